@@ -1,7 +1,7 @@
 """Signals a job that would hide it: a shell that exits with 0, or outlives its child.
 
 It acts as the killers of rule 12 do. A shutdown or a logout signals every process of the sandbox, and an
-out-of-memory killer the one with the highest score.
+out-of-memory killer the one with the highest score. A person picks the shell, or its child.
 """
 
 import asyncio
@@ -21,7 +21,10 @@ from tidepool.client import Client, JobSpec
 
 _SIGNALS = (Signals.SIGKILL, Signals.SIGTERM, Signals.SIGHUP, Signals.SIGINT, Signals.SIGQUIT)
 _EVERY, _HIGHEST = "every process", "the process with the highest oom_score"
-_BLOWS = [*((each, _EVERY) for each in _SIGNALS), (Signals.SIGKILL, _HIGHEST), (Signals.SIGTERM, _HIGHEST)]
+_BLOWS = [
+    *itertools.product(_SIGNALS, (_EVERY, "sh", "sleep")),
+    *((each, _HIGHEST) for each in (Signals.SIGKILL, Signals.SIGTERM)),
+]
 _PATIENCE_SECONDS = 90.0
 _SCRIPT = "trap 'exit 0' TERM HUP INT QUIT; sleep 3; echo $TIDEPOOL_EPOCH"
 
@@ -56,11 +59,17 @@ def _send(number: Signals, whom: str, mark: str) -> int:
                 variables = dict(word.partition("=")[::2] for word in words)
                 if variables.get("MARK") == mark and (space := _pid_space(pid)):
                     victims = [each for each in ours if _pid_space(each) == space]
-                    for victim in victims if whom == _EVERY else [max(victims, key=_oom_score)]:
+                    for victim in _chosen(victims, whom):
                         with suppress(ProcessLookupError):
                             os.kill(victim, number)
                     return int(variables["TIDEPOOL_EPOCH"])
     return 0
+
+
+def _chosen(victims: list[int], whom: str) -> list[int]:
+    if whom == _HIGHEST:
+        return [max(victims, key=_oom_score)]
+    return [pid for pid in victims if whom in (_EVERY, Path(f"/proc/{pid}/comm").read_text().strip())]
 
 
 def _pid_space(pid: int) -> str | None:

@@ -154,7 +154,7 @@ def _check_command(spec: JobSpec) -> None:
     for variable in spec.env:
         if not variable or "=" in variable:
             raise _invalid(f"{variable[:80]!r} cannot name a variable in env: it is empty or holds '='.")
-        if variable.startswith("TIDEPOOL_"):
+        if variable.startswith("TIDEPOOL_") and variable not in ("TIDEPOOL_OWN_85", "TIDEPOOL_UNBUFFERED"):
             raise _invalid(f"env cannot set {variable[:80]!r}: the pool sets the TIDEPOOL_ variables.")
 
 

@@ -15,7 +15,8 @@ from tidepool.host.runtime import bubblewrap, machine, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.safe_points.lingering import finish_filters
+from tidepool.host.runtime.safe_points.lingering import Lingering
+from tidepool.host.runtime.witness import Witness
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
@@ -40,6 +41,9 @@ class Run:
         self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
         self._killed = threading.Event()
         self._unfinished = ""
+        self.lingering = Lingering(self.pids)
+        self._witness = Witness()
+        self._is_in_doubt = False  # process 1 cannot rule out that a signal called off an exit with 85
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -70,8 +74,17 @@ class Run:
                     await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
         finally:
             self.kill()
+            self._witness.close()  # while its sandbox's number is still its own
             complaint = await self._reap()
         return self._outcome(report, complaint)
+
+    def disturbance(self) -> Outcome | None:
+        """Why nothing that the job has done since can be believed, as the kernel has witnessed."""
+        if number := self._witness.strangers_signal():
+            return Outcome(
+                Cause.KILLED, 128 + number, f"one of its processes was sent {_name(number)} from outside"
+            )
+        return _IN_DOUBT if self._is_in_doubt and self._witness.has_seen_a_crash() else None
 
     def kill(self) -> None:
         self._killed.set()
@@ -114,13 +127,16 @@ class Run:
                 errors="replace"
             )
             kind, _, text = report.partition(" ")
-            if kind != "left_off":
+            if kind == "left_off":
+                self.objection = text
+            elif kind == "in_doubt_if_crashed":
+                self._is_in_doubt = True
+            else:
                 return report
-            self.objection = text
 
     async def _let_filters_finish(self) -> str:
         self.is_lingering = True
-        self._unfinished = await asyncio.to_thread(finish_filters, self.pids, self._killed)
+        self._unfinished = await asyncio.to_thread(self.lingering.finish_filters, self._killed)
         if self._init_handle is not None:
             with suppress(ProcessLookupError):
                 linux.pidfd_send_signal(self._init_handle, signal.SIGUSR1)
@@ -133,10 +149,11 @@ class Run:
             self.init, self._init_handle = init, linux.pidfd_open(init)
             self._launch.looks.open(f"/proc/{init}/root{bubblewrap.LOOKS}")
             await asyncio.to_thread(machine.choose_first_pid, init)
+            is_witnessed = self._witness.begin(init)
             if self._cgroup and not self._killed.is_set():
                 await asyncio.to_thread(self._cgroup.take, init)
             if not self._killed.is_set():
-                self._reports.send(b"g")
+                self._reports.send(b"w" if is_witnessed else b"g")
                 return True
         return False
 
@@ -170,6 +187,8 @@ class Run:
             return Outcome(Cause.LOST, detail="the host paused it, which may have cut a system call short")
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
+        if kind == "ended" and (disturbance := self.disturbance()):
+            return disturbance
         if self._unfinished and report in ("ended 0", f"ended {CHECKPOINT_EXIT_CODE}"):
             return Outcome(Cause.EXITED, 1, self._unfinished)
         if report == "ended 0" and self.objection:
@@ -184,10 +203,14 @@ class Run:
 def _ending(code: int, checkpoint_signal: str | None) -> Outcome:
     if code >= 0:
         return Outcome(Cause.EXITED, code)
-    name = signal.Signals(-code).name if -code in set(signal.Signals) else f"signal {-code}"
+    name = _name(-code)
     if name in _SENT_FROM_OUTSIDE or name == checkpoint_signal:
         return Outcome(Cause.KILLED, 128 - code, f"killed by {name}")
     return Outcome(Cause.EXITED, 128 - code, f"crashed with {name}")
+
+
+def _name(number: int) -> str:
+    return signal.Signals(number).name if number in set(signal.Signals) else f"signal {number}"
 
 
 def _kill_and_free(init: int, init_handle: int) -> None:

@@ -10,6 +10,7 @@ The job cannot kill it, or pass for a sender outside the sandbox.
 import os
 import resource
 import sys
+import time
 
 from tidepool.host.runtime.init import logs, seccomp
 from tidepool.host.runtime.init.allocations import Allocations
@@ -28,6 +29,7 @@ VOUCHED = (signal.SIGCONT, -1)  # with SI_QUEUE, from `freezer/waking.py`
 FINISH = signal.SIGUSR1  # from the agent, once it has let the job's filters finish
 AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
+STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS = 0.5, 2.0  # of the run, if nothing else would notice
 FIRST_VICTIM = 1000  # the highest oom_score_adj
 PR_SET_DUMPABLE = 4
 KEYCTL_JOIN_SESSION_KEYRING = 1
@@ -132,9 +134,9 @@ def is_from_outside(info: "signal.struct_siginfo") -> bool:
     return info.si_signo in TERMINATIONS and info.si_pid == 0 and (info.si_signo, info.si_code) != VOUCHED
 
 
-def watch(job: int, exits: Exits) -> str:
+def watch(job: int, exits: Exits, is_witnessed: bool) -> str:
     """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
-    code = None
+    code, began = None, time.monotonic()
     while code is None:
         if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
             return f"signalled {info.si_signo}"
@@ -148,7 +150,10 @@ def watch(job: int, exits: Exits) -> str:
     for number in signal.sigpending() & TERMINATIONS:
         if is_from_outside(signal.sigwaitinfo({number})):
             return f"signalled {number}"
-    if (late := signal.sigtimedwait(TERMINATIONS, STRAGGLER_SECONDS)) and is_from_outside(late):
+    wait = (
+        0.0 if is_witnessed else min((time.monotonic() - began) * STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS)
+    )
+    if (late := signal.sigtimedwait(TERMINATIONS, max(wait, STRAGGLER_SECONDS))) and is_from_outside(late):
         return f"signalled {late.si_signo}"
     return f"ended {exits.meant(code)}"
 
@@ -165,14 +170,19 @@ def main(
 ) -> None:
     confine(max_processes + bool(restart_files), memory)  # its server has one thread more
     report("ready")
-    if not os.read(0, 1):
+    if not (answer := os.read(0, 1)):
         return  # the agent died before bubblewrap had tied our life to it
+    is_witnessed = answer == b"w"  # by the kernel too: see `witness.py`
     descriptors = [int(number) for number in sys.argv[2:]]
     exits = Exits(lambda text: report(f"left_off {text}"), logs.note)
 
+    is_settled = environment.get("TIDEPOOL_OWN_85") == "1"
+
     def on_doubt() -> None:
-        if environment.get("TIDEPOOL_OWN_85") != "1":
-            end("in_doubt")
+        nonlocal is_settled
+        if not is_settled:
+            report("in_doubt_if_crashed") if is_witnessed else end("in_doubt")
+            is_settled = True
 
     backstop = Backstop(call_offs := CallOffs(), on_doubt)
     allocations = Allocations(disk, end, backstop.allocates)
@@ -188,7 +198,7 @@ def main(
     except OSError as error:
         end(f"cannot_watch {error.strerror}")
     call_offs.job = str(job := start(command, environment, descriptors, oom_score, nice))
-    ending = watch(job, exits)
+    ending = watch(job, exits, is_witnessed)
     if ending.startswith("ended") and (restart_files or backstop.has_excused):
         if restart_files:
             server.catch_up()

@@ -1,0 +1,116 @@
+"""Just enough of the kernel's BPF to run a small program at a tracepoint. All of it goes with the process."""
+
+import ctypes
+import os
+import struct
+
+_BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine, -1)
+_CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _ATTACH = 0, 1, 2, 3, 5, 17
+_HASH, _RAW_TRACEPOINT = 1, 17
+_LICENCE = b"Apache-2.0"  # so the helpers that read the kernel's memory are not for us
+FRAME = 10  # the register that points past the stack
+EQUAL, ABOVE, UNEQUAL, BELOW = 0x10, 0x20, 0x50, 0xA0
+FIND, PUT, REMOVE, CURRENT_IN_NAMESPACE = 1, 2, 3, 120  # helpers
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class Table:
+    """From one 64-bit number to another."""
+
+    def __init__(self, size: int) -> None:
+        self.descriptor = _call(_CREATE, struct.pack("4I", _HASH, 8, 8, size))
+
+    def get(self, key: int) -> int:
+        """0 if it is missing."""
+        return self._ask(_LOOK_UP, key)
+
+    def put(self, key: int, value: int) -> None:
+        self._ask(_UPDATE, key, value)
+
+    def remove(self, key: int) -> None:
+        self._ask(_DELETE, key)
+
+    def _ask(self, command: int, key: int, value: int = 0) -> int:
+        keys, values = ctypes.c_uint64(key), ctypes.c_uint64(value)
+        addresses = ctypes.addressof(keys), 0 if command == _DELETE else ctypes.addressof(values)
+        try:
+            _call(command, struct.pack("I4x3Q", self.descriptor, *addresses, 0))
+        except FileNotFoundError:
+            return 0
+        return values.value
+
+
+class Program:
+    """Register 6 points to the tracepoint's arguments. A slot is 8 bytes of the stack, counted from 1."""
+
+    def __init__(self) -> None:
+        self._steps: list[tuple[int, int, int, int | str, int]] = []
+        self._labels: dict[str, int] = {}
+        self.copy(6, 1)
+
+    def label(self, name: str) -> None:
+        self._labels[name] = len(self._steps)
+
+    def set(self, register: int, value: int, kind: int = 0) -> None:
+        self._steps += [(0x18, register, kind, 0, value), (0, 0, 0, 0, value >> 32)]
+
+    def copy(self, register: int, source: int) -> None:
+        self._steps.append((0xBF, register, source, 0, 0))
+
+    def add(self, register: int, value: int) -> None:
+        self._steps.append((0x07, register, 0, 0, value))
+
+    def load(self, register: int, pointer: int, offset: int, size: int = 8) -> None:
+        self._steps.append(({4: 0x61, 8: 0x79}[size], register, pointer, offset, 0))
+
+    def store(self, slot: int, register: int) -> None:
+        self._steps.append((0x7B, FRAME, register, -8 * slot, 0))
+
+    def jump_if(self, register: int, test: int, value: int, label: str) -> None:
+        self._steps.append((0x05 | test, register, 0, label, value))
+
+    def jump_if_against(self, register: int, test: int, other: int, label: str) -> None:
+        self._steps.append((0x0D | test, register, other, label, 0))
+
+    def jump(self, label: str) -> None:
+        self._steps.append((0x05, 0, 0, label, 0))
+
+    def point(self, register: int, slot: int) -> None:
+        self.copy(register, FRAME)
+        self.add(register, -8 * slot)
+
+    def call(self, helper: int) -> None:
+        """With registers 1 to 5, which it spoils. The result is in 0."""
+        self._steps.append((0x85, 0, 0, 0, helper))
+
+    def use(self, table: Table, helper: int, key_slot: int, value_slot: int = 0) -> None:
+        self.set(1, table.descriptor, kind=1)
+        self.point(2, key_slot)
+        if value_slot:
+            self.point(3, value_slot)
+            self.set(4, 0)
+        self.call(helper)
+
+    def attach(self, tracepoint: str) -> None:
+        """The label `end` is added. Raises OSError if the kernel refuses."""
+        self.label("end")
+        self.set(0, 0)
+        self._steps.append((0x95, 0, 0, 0, 0))
+        code = b""
+        for at, (operation, register, source, offset, value) in enumerate(self._steps):
+            offset = self._labels[offset] - at - 1 if isinstance(offset, str) else offset
+            code += struct.pack("BBhI", operation, register | source << 4, offset, value & 0xFFFFFFFF)
+        buffers = [ctypes.create_string_buffer(each) for each in (code, _LICENCE, tracepoint.encode())]
+        steps, licence, name = map(ctypes.addressof, buffers)
+        program = _call(_LOAD, struct.pack("2I2Q", _RAW_TRACEPOINT, len(self._steps), steps, licence))
+        try:
+            _call(_ATTACH, struct.pack("QI", name, program))
+        finally:
+            os.close(program)
+
+
+def _call(command: int, attributes: bytes) -> int:
+    result: int = _libc.syscall(_BPF, command, attributes, len(attributes))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result

@@ -1,0 +1,184 @@
+"""Has the kernel note each signal that a stranger sends to any process of a job, and each of its crashes.
+
+The note is made before the signal can be taken, and nothing stands between the job and the kernel. It needs
+an agent that runs as root, on Linux 5.7 or newer. Without it only process 1 is a witness.
+"""
+
+import logging
+import os
+import signal
+import threading
+from functools import cache
+
+from tidepool.host.runtime import bpf
+from tidepool.host.runtime.bpf import ABOVE, BELOW, EQUAL, FIND, PUT, REMOVE, UNEQUAL, Program, Table
+
+log = logging.getLogger(__name__)
+
+MAX_THREADS = 1 << 15  # of all jobs
+MAX_NOTES = 1 << 10
+_HARMLESS = (
+    *(signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU, signal.SIGCONT),
+    *(signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH),
+)
+_CRASHES = (signal.SIGILL, signal.SIGTRAP, signal.SIGSEGV)
+_ENROL = signal.SIGURG  # from the agent, which so shows the kernel which thread is a new process 1
+_ENROLLING, _CRASHED = 0, 1 << 30  # a key, and what is added to a sandbox's
+_NO_INFO, _FROM_KERNEL = 0, 1  # in place of a signal's details
+_STACK_BYTES = 1 << 15
+_TASK, _SANDBOX, _NUMBER, _PIDS = 1, 2, 3, 4  # slots
+
+
+class _Kernel:
+    """A sandbox goes by the inode of its pid namespace, and a thread by its address in the kernel."""
+
+    def __init__(self) -> None:
+        self.notes, self._threads = Table(MAX_NOTES), Table(MAX_THREADS)
+        self._namespace = os.stat("/proc/self/ns/pid")
+        self._lock = threading.Lock()
+        self._at_death().attach("sched_process_free")
+        self._at_birth().attach("sched_process_fork")
+        self._at_signal().attach("signal_generate")
+
+    def enrol(self, init: int, sandbox: int) -> None:
+        with self._lock:
+            self.notes.put(_ENROLLING, sandbox)
+            try:
+                os.kill(init, _ENROL)
+            finally:
+                self.notes.remove(_ENROLLING)
+
+    def _at_death(self) -> Program:
+        code = Program()
+        _take_task(code, 0)
+        code.use(self._threads, REMOVE, _TASK)
+        return code
+
+    def _at_birth(self) -> Program:
+        code = Program()
+        _take_task(code, 0)
+        _find_sandbox(code, self._threads, _TASK)
+        _take_task(code, 1)
+        code.use(self._threads, PUT, _TASK, _SANDBOX)
+        return code
+
+    def _at_signal(self) -> Program:
+        """Its arguments are the number, the details and the target. Register 7 has the number."""
+        code = Program()
+        code.load(7, 6, 0)
+        code.store(_NUMBER, 7)
+        _take_task(code, 2)
+        code.set(2, self._namespace.st_ino)
+        self._ask_if_sender_is_in_namespace(code)
+        code.jump_if(0, UNEQUAL, 0, "not ours")
+        code.load(1, bpf.FRAME, -8 * _PIDS + 4, size=4)
+        code.jump_if(1, UNEQUAL, os.getpid(), "not ours")
+        code.jump_if(7, UNEQUAL, _ENROL, "end")
+        code.set(1, _ENROLLING)
+        code.store(_SANDBOX, 1)
+        _find_sandbox(code, self.notes, _SANDBOX)
+        code.use(self._threads, PUT, _TASK, _SANDBOX)
+        code.jump("end")
+
+        code.label("not ours")
+        _find_sandbox(code, self._threads, _TASK)
+        code.copy(2, 8)
+        self._ask_if_sender_is_in_namespace(code)
+        code.jump_if(0, EQUAL, 0, "its own")
+        for number in _HARMLESS:
+            code.jump_if(7, EQUAL, number, "end")
+        code.load(1, 6, 8)
+        code.jump_if(1, EQUAL, _NO_INFO, "note")
+        code.jump_if(1, EQUAL, _FROM_KERNEL, "the kernel's")
+        # The job's own timer fires on any thread that runs, but its details are not on that one's stack.
+        code.jump_if_against(6, ABOVE, 1, "end")
+        code.add(1, -_STACK_BYTES)
+        code.jump_if_against(6, BELOW, 1, "end")
+        code.jump("note")
+
+        code.label("the kernel's")  # for want of memory, or else as a terminal or a timer of the job's asks
+        code.jump_if(7, EQUAL, signal.SIGKILL, "note")
+        code.jump("end")
+
+        code.label("its own")
+        code.add(8, _CRASHED)
+        code.store(_SANDBOX, 8)
+        for number in _CRASHES:
+            code.jump_if(7, EQUAL, number, "note")
+        code.jump("end")
+
+        code.label("note")
+        code.use(self.notes, PUT, _SANDBOX, _NUMBER)
+        return code
+
+    def _ask_if_sender_is_in_namespace(self, code: Program) -> None:
+        """That of register 2. The answer is 0 if it is."""
+        code.set(1, self._namespace.st_dev)
+        code.point(3, _PIDS)
+        code.set(4, 8)
+        code.call(bpf.CURRENT_IN_NAMESPACE)
+
+
+def _take_task(code: Program, argument: int) -> None:
+    code.load(1, 6, 8 * argument)
+    code.store(_TASK, 1)
+
+
+def _find_sandbox(code: Program, table: Table, key: int) -> None:
+    """Into its slot and register 8, or the program ends."""
+    code.use(table, FIND, key)
+    code.jump_if(0, EQUAL, 0, "end")
+    code.load(8, 0, 0)
+    code.store(_SANDBOX, 8)
+
+
+@cache
+def _kernel(agent: int) -> _Kernel | None:
+    try:
+        return _Kernel()
+    except OSError as error:
+        log.info("A signal for a single one of a job's processes will go unseen, without BPF: %s", error)
+        return None
+
+
+def is_available() -> bool:
+    return _kernel(os.getpid()) is not None
+
+
+class Witness:
+    """Of one run of a command. What it has seen can still be asked after `close`."""
+
+    def __init__(self) -> None:
+        self._kernel: _Kernel | None = None
+        self._sandbox = self._signal = self._crash = 0
+
+    def begin(self, init: int) -> bool:
+        """Before process 1 has any thread or child. False if this host has no such witness."""
+        if kernel := _kernel(os.getpid()):
+            self._sandbox = os.stat(f"/proc/{init}/ns/pid").st_ino
+            self._forget(kernel)
+            kernel.enrol(init, self._sandbox)
+            self._kernel = kernel
+        return bool(kernel)
+
+    def strangers_signal(self) -> int:
+        """Its number, or 0."""
+        if self._kernel:
+            self._signal = self._signal or self._kernel.notes.get(self._sandbox)
+        return self._signal
+
+    def has_seen_a_crash(self) -> bool:
+        if self._kernel:
+            self._crash = self._crash or self._kernel.notes.get(self._sandbox + _CRASHED)
+        return bool(self._crash)
+
+    def close(self) -> None:
+        self.strangers_signal()
+        self.has_seen_a_crash()
+        if kernel := self._kernel:
+            self._kernel = None
+            self._forget(kernel)
+
+    def _forget(self, kernel: _Kernel) -> None:
+        for key in (self._sandbox, self._sandbox + _CRASHED):
+            kernel.notes.remove(key)
