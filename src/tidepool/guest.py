@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from types import FrameType
+from types import CodeType, FrameType
 
 _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
@@ -21,6 +21,7 @@ _offers_made: "dict[int, int]" = {}  # by the kernel's id of the thread, which a
 _MOST_DESCRIBED = 128  # threads, in one offer
 _savers: "set[int]" = set()
 _THREAD_POOLS = ("threading", "concurrent.futures.thread", "multiprocessing.pool", "queue", __name__)
+_READ_ONLY = (b"/usr/", b"/lib", b"/etc/", b"/data/", b"/software/")
 _FOLDER = "/tmp/.tidepool-background"
 # Where a thread that has nothing to do waits, by module and function.
 _IDLING = {
@@ -28,9 +29,20 @@ _IDLING = {
     *(("multiprocessing.connection", name) for name in ("_recv", "wait")),
     ("concurrent.futures.thread", "_worker"),
     ("multiprocessing.pool", "_handle_tasks"),
+    ("multiprocessing.pool", "worker"),
     ("selectors", "select"),
     ("socket", "accept"),
 }
+# What shows that it waits there in the middle of a task.
+_MID_TASK = {
+    ("concurrent.futures.thread", "run"),
+    *(("concurrent.futures._base", name) for name in ("result", "wait", "as_completed")),
+    *(("subprocess", name) for name in ("communicate", "wait")),
+    *(("queue", name) for name in ("put", "join")),
+    *(("multiprocessing.pool", name) for name in ("get", "next", "mapstar", "starmapstar")),
+    ("threading", "acquire"),
+}
+_QUEUES = {"_worker": "work_queue", "worker": "inqueue", "get": "self"}  # by function, where tasks wait
 
 
 def due() -> bool:
@@ -51,10 +63,11 @@ def safe_point() -> None:
     if is_passing:
         return
     _offers_made[thread] = made + 1
+    words = _other_threads()[:_MOST_DESCRIBED] + ["background"] * (not made and _has_background_call())
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(None)  # whatever default the program has set
         connection.connect(_OFFERS)
-        connection.sendall(" ".join(["x", str(thread), *_other_threads()[:_MOST_DESCRIBED]]).encode())
+        connection.sendall(" ".join(["x", str(thread), *words]).encode())
         connection.recv(1)
 
 
@@ -179,9 +192,30 @@ def _busy_threads() -> list[str]:
     return [
         names.get(ident, str(ident))
         for ident, frame in sys._current_frames().items()
-        if ident != threading.get_ident()
-        and (frame.f_globals.get("__name__"), frame.f_code.co_name) not in _IDLING
+        if ident != threading.get_ident() and not _is_idle(frame)
     ]
+
+
+def _is_idle(top: FrameType) -> bool:
+    places = {frame: (frame.f_globals.get("__name__"), frame.f_code.co_name) for frame in _stack(top)}
+    if places[top] not in _IDLING or _MID_TASK.intersection(places.values()):
+        return False
+    for frame, (module, function) in places.items():
+        if module in _THREAD_POOLS and function in _QUEUES:
+            queue = frame.f_locals.get(_QUEUES[function])
+            if getattr(queue, "queue", None) if function == "get" else (queue and queue.qsize()):
+                return False  # a task has come, and the thread has yet to wake
+            if function != "get" and frame is not top:
+                return False
+    return True
+
+
+def _has_background_call() -> bool:
+    """Whether the code that is running, or any function in it, names `save_in_background`."""
+    codes = [frame.f_code for frame in _own_frames(sys._getframe())]
+    for code in codes:
+        codes += [each for each in code.co_consts if isinstance(each, CodeType)]
+    return any("save_in_background" in code.co_names for code in codes)
 
 
 def _fork(write: Callable[[Path], object]) -> bool:
@@ -193,6 +227,7 @@ def _fork(write: Callable[[Path], object]) -> bool:
             os.waitpid(child, 0)
         return True
     try:
+        _stop_sharing_files()
         if not os.fork():
             if random:
                 random.setstate(generator)
@@ -200,6 +235,20 @@ def _fork(write: Callable[[Path], object]) -> bool:
             _save(write, _hide_shared_memory)
     finally:
         os._exit(0)
+
+
+def _stop_sharing_files() -> None:
+    """Or the child would hold the job's locks on them, and move its positions in them."""
+    import fcntl
+
+    for link in list(Path("/proc/self/fd").iterdir()):
+        with suppress(OSError):
+            if link.is_file():
+                number = int(link.name)
+                own = os.open(link, fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND))
+                os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
+                os.dup2(own, number, os.get_inheritable(number))
+                os.close(own)
 
 
 def _save(write: Callable[[Path], object], prepare: Callable[[], object] = int) -> bool:
@@ -238,7 +287,7 @@ def _hide_shared_memory() -> None:
 
     protect = ctypes.CDLL(None).mprotect
     for line in Path("/proc/self/maps").read_bytes().splitlines():
-        addresses, rights = line.split()[:2]
-        if rights[1::2] == b"ws":
+        addresses, rights, *rest = line.split(maxsplit=5)
+        if rights[3:] == b"s" and not (rights[1:2] == b"-" and rest[-1].startswith(_READ_ONLY)):
             start, end = (int(each, 16) for each in addresses.split(b"-"))
             protect(ctypes.c_size_t(start), ctypes.c_size_t(end - start), 0)

@@ -110,6 +110,17 @@ async def test_a_plain_safe_point_before_any_background_save_is_declined(start, 
 
 THREAD = "threading.Thread(target={}, name='helper', daemon=True).start()"
 AT_WORK = THREAD.format("lambda: [time.sleep(0.01) for _ in iter(int, 1)]")
+MAPPED = (
+    "file = open('/tmp/live', 'w+b', 0); file.write(b'x'); "
+    "view = mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_READ)"
+)
+WAITS_FOR_TOOL = "import subprocess; {}; time.sleep(0.2)".format(
+    THREAD.format("lambda: subprocess.run(['sleep', '600'], capture_output=True)")
+)
+WAITS_IN_TASK = (
+    "from concurrent.futures import ThreadPoolExecutor; ThreadPoolExecutor().submit(threading.Event().wait); "
+    "time.sleep(0.2)"
+)
 FAILURES = {
     "raises": (program(write="1 / 0"), "failed: ZeroDivisionError: division by zero"),
     "is killed": (program(write="os.kill(os.getpid(), 9)"), "its process died"),
@@ -119,6 +130,10 @@ FAILURES = {
         program(write="global f; f = open(folder / 'f', 'w'); f.write('x')"),
         "left 'f' open",
     ),
+    "reads a file that it has mapped only to read": (program(MAPPED, "view[0]"), "reads shared memory"),
+    "writes nothing": (program(write="return"), "wrote no file"),
+    "has a thread that waits for a tool": (program(WAITS_FOR_TOOL), "was at work"),
+    "has a task that waits for an event": (program(WAITS_IN_TASK), "was at work"),
     "has a thread at work": (program(AT_WORK), "the thread 'helper' was at work"),
 }
 
@@ -211,3 +226,76 @@ async def test_a_save_is_not_finished_while_a_helper_still_writes_its_file(start
     echo ok >"$TIDEPOOL_BACKGROUND_REPORT"; sleep 600"""
     _, folder = await save(await start(script))
     assert (folder / "state").read_text() == "whole\n"
+
+
+async def test_the_child_does_not_keep_a_lock_that_the_job_has_closed(start):
+    take = "import fcntl; lock = open('/tmp/lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    job = await start(program(take, step=f"lock.close(); {take}"))
+    output, folder = await capture(job)
+    while len(job.stdout) < len(output) + 20:
+        assert not job.launch.stderr.read_text()
+        await asyncio.sleep(0.01)
+    (job.launch.scratch / "tmp/go").touch()
+    await folder
+
+
+async def test_a_link_into_the_folder_leads_to_the_restored_file(start):
+    _, folder = await save(await start(program(write="(folder / 'latest').symlink_to(folder / 'state')")))
+    assert str((folder / "latest").readlink()) == "/work/state"
+
+
+NESTED = "os.mkdir(folder / 'run'); open(folder / 'run/model-1', 'w').close()"
+STATE = "open('state', 'w').write('1')"
+BESIDE = {
+    "only a log beside it": (f"{STATE}; open('run/log', 'a').write('1')", False),
+    "one file of two": ("open('run/model-1', 'w').write('1')", False),
+    "only a new mode": ("open('run/model-1', 'w').write('1'); os.chmod('state', 0o600)", False),
+    "a later step's": (f"{STATE}; open('run/model-20', 'w').write('1')", True),
+}
+
+
+@pytest.mark.parametrize("leaving", ["guest.safe_point()", "raise SystemExit(85)"])
+@pytest.mark.parametrize("written", BESIDE)
+async def test_another_kind_of_safe_point_needs_each_file_of_the_background_save(start, written, leaving):
+    writing, is_enough = BESIDE[written]
+    before = f"os.makedirs('run', exist_ok=True); {STATE}; os.utime('state', (0, 2**33))"  # by a wrong clock
+    job = await start(program(before, NESTED, f"if os.path.exists('/tmp/plain'): {writing}; {leaving}"))
+    await save(job)
+    (job.launch.scratch / "tmp/plain").touch()
+    job.sandbox.set_wanted(True)
+    event = await job.sandbox.next_event()
+    if is_enough:
+        assert await job.sandbox.freeze()
+    elif "85" in leaving:
+        assert isinstance(event, Outcome) and "in the background" in event.detail
+    else:
+        with pytest.raises(Declined, match="in the background"):
+            await job.sandbox.freeze()
+
+
+async def is_saved(job):
+    await job.reach_safe_point()
+    try:
+        return bool(await job.sandbox.freeze())
+    except Declined:
+        return False
+
+
+@pytest.mark.parametrize(("written", "is_taken"), [("pass", False), (STATE, True)])
+async def test_a_plain_safe_point_before_the_first_call_needs_some_state(start, written, is_taken):
+    assert await is_saved(await start(program(f"print(0); {written}; guest.safe_point()"))) == is_taken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 210: any file passes for the state")
+async def test_a_log_is_not_that_state(start):
+    assert not await is_saved(await start(program("print(0, file=open('log', 'a')); guest.safe_point()")))
+
+
+async def test_workers_that_share_one_answer_and_read_it_through_a_buffer_are_given_none(start):
+    source = "import os; file = open(os.environ['TIDEPOOL_BACKGROUND']); os.fork(); print(repr(file.read()))"
+    job = await start(["python3", "-c", f"import time; time.sleep(0.3); {source}"])
+    await job.reach_safe_point()
+    while len(job.sandbox._run.pids()) < 3:
+        await asyncio.sleep(0.01)
+    with pytest.raises(Declined, match="just 5 bytes"):
+        await job.sandbox.freeze()

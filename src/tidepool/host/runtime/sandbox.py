@@ -105,6 +105,7 @@ class ProcessSandbox:
         else:
             raise Declined(_STIRRING, positions)
         self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
+        self._end(run.disturbance())
         if run.objection:
             raise Declined(f"{run.objection}.", positions)
         if self._launch.spec.restart_files:
@@ -280,9 +281,9 @@ class ProcessSandbox:
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
-        return await asyncio.to_thread(self._judge, outcome, due_file)
+        return await asyncio.to_thread(self._judge, outcome, due_file, gate.offers.savers_inside)
 
-    def _judge(self, outcome: Outcome, due_file: DueFile) -> Outcome:
+    def _judge(self, outcome: Outcome, due_file: DueFile, savers: set[str]) -> Outcome:
         def as_answer(end: Outcome) -> Outcome:
             return due_file.judge(self._signaller.judge(end) if self._signaller else end)
 
@@ -295,6 +296,10 @@ class ProcessSandbox:
         if judged == RESTART:
             going_back = as_answer(Outcome(Cause.EXITED, 1))  # which it can only if it was asked
             is_asked = bool(going_back.signal_after)
+            if savers & self._logs.noted_at_exit("alive") and (
+                lack := self._background.objection_to_restart()
+            ):
+                return replace(going_back, detail=lack)
             if (log := self._logs.list_exited(is_asked)) and is_asked:
                 detail = f"starting again after exit 85 would empty {log[-60:]!r}. {_APPEND}"
                 return replace(going_back, detail=detail)
@@ -308,17 +313,22 @@ class ProcessSandbox:
         try:
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
                 if run.init and not limits.can_skip():
-                    await asyncio.to_thread(self._logs.look, run.pids(), self._due)
+                    await asyncio.to_thread(self._look_over, run)
                     lowered = lowered or run.set_session_nice(LOWEST_NICE)
                     self._end(
                         await asyncio.to_thread(lambda: self._background.check(run.pids(), limits.check))
                     )
+                    self._end(run.disturbance())
         finally:
             run.kill()
             asking.cancel()
             self._thaw()
             await asyncio.wait([ending, asking])
         return ending.result()
+
+    def _look_over(self, run: Run) -> None:
+        self._logs.look(run.pids(), self._due)
+        run.lingering.look()
 
     def _end_if_failed(self, asking: asyncio.Task[None]) -> None:
         """The job would otherwise run on, and never be asked to save."""

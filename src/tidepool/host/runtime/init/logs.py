@@ -8,14 +8,14 @@ NOTES = "/tmp/.tidepool-logs/exits"
 
 
 def note(exiting: str) -> None:
-    """Writes each open pipe, those that the process feeds however indirectly, and each file behind `>`."""
+    """Writes each process and open pipe, those that this one feeds, and each file behind `>`."""
     files = {pid: _files_of(pid) for pid in live_pids()}
     fed, reached = set(), [exiting]
     for pid in reached:
         fed |= {file for number, file in _files_of(pid).items() if number in ("1", "2")}
         reached += [each for each in files if files[each].get("0") in fed and each not in reached]
     lines = {f"open {file}" for each in files.values() for file in each.values()}
-    lines |= {f"fed {file}" for file in fed}
+    lines |= {f"fed {file}" for file in fed} | {f"alive {pid}" for pid in files}
     for pid, numbers in files.items():
         is_tee = pid in reached and read_proc(pid, "comm") == b"tee\n"
         logs = (_log_of(pid, number) for number in numbers if is_tee or number in ("1", "2"))

@@ -3,6 +3,8 @@
 import os
 import select
 import signal
+import stat
+import sys
 import tempfile
 import threading
 import time
@@ -15,13 +17,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tidepool import process_tree
+from tidepool.checkpoint import tree
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, usage
-from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points import Declined, processes
+from tidepool.host.runtime.safe_points.laid_files import LaidFiles, file_time, is_written_since
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import BACKGROUND_FOLDER, BACKGROUND_REPORTS, TMP
+from tidepool.model.job_paths import BACKGROUND_FOLDER, BACKGROUND_REPORTS, TMP, WORK
 
 FORK, WAIT = b"fork\n", b"wait\n"
 LOOK_SECONDS = 0.05
@@ -29,7 +32,6 @@ MEMORY_LOOK_SHARE = 0.05  # of the time, as sharing out the pages of a large pro
 STUCK_SECONDS = 60.0
 UNSEEN_SECONDS = 5.0  # a saver has its memory before it opens the report, and after it has closed it
 MAX_REPORT_BYTES = 1 << 16
-_FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which is never ahead of a file's times
 
 
 class Background:
@@ -48,10 +50,10 @@ class Background:
         self._saver_seen_at = -inf
         self._has_child = False
         self._failure = ""
-        self._began_at = 0
+        self._began_at = self._started_at = 0
         self._owners: set[int] = set()  # of the latest save's state
         self._known: set[int] = set()  # those of the last good save
-        self._laid: tuple[list[str], int] = [], 0  # the names that the last good save wrote, and its start
+        self._laid: LaidFiles | None = None  # by the last good save
 
     def begin(
         self, callers: set[int], owners: set[int], pids: Callable[[], list[int]]
@@ -77,29 +79,44 @@ class Background:
         self._callers, self._has_child = callers, self._answer == FORK
         self._older, self._saver_seen_at = set(pids()), time.monotonic() if self._has_child else -inf
         self._owners = owners
-        self._began_at = time.clock_gettime_ns(_FILE_CLOCK)
+        self._began_at = file_time()
         done: Future[Path | None] = Future()
         arguments = (reports, len(callers), pids, done)
         self._thread = threading.Thread(target=self._run, args=arguments, name="job-background", daemon=True)
         self._thread.start()
         return self._answer, done
 
-    def objection(self, owners: set[int]) -> str:
-        """To a plain safe point, if a process that saves in the background may have no fresh state."""
-        names, since = self._laid
-        if owners - self._known:
+    def started(self) -> None:
+        """At each start of the command."""
+        self._started_at, self._laid = file_time(), None
+
+    def objection(self, owners: set[int], means_to: bool = False) -> str:
+        """To a plain safe point, if a process that saves in the background may have no fresh state.
+
+        `means_to` says that the program has such a call, which it has yet to make.
+        """
+        if owners - self._known or (means_to and not owners and not self._has_written()):
             return (
                 "It saves in the background, and has yet to do so. Until then the host cannot tell whether "
                 "its state is in /work at a plain safe point."
             )
-        if not (names and owners):
-            return ""
-        files = (file for name in names for _, file in walk(self._launch.directory / name))
-        if any(file.st_ctime_ns >= since for file in files):
+        return self._lack("at a plain safe point") if owners else ""
+
+    def objection_to_restart(self) -> str:
+        """After an exit with 85 beside a process that saves in the background."""
+        if self._laid or self._has_written():
+            return self._lack("after exit 85")
+        return "It saves in the background, and exited with 85 before it had written any state to /work."
+
+    def _has_written(self) -> bool:
+        return is_written_since(self._launch.directory, self._started_at)
+
+    def _lack(self, when: str) -> str:
+        if not (name := self._laid and self._laid.missing()):
             return ""
         return (
-            f"It saves {names[0][-60:]!r} in the background, so at a plain safe point that file is missing "
-            "or old. Write it to /work before such a safe point."
+            f"It saves {name[-60:]!r} in the background, so {when} that file is missing or old. "
+            "Write it to /work first."
         )
 
     def explain(self, verdict: Outcome) -> Outcome:
@@ -155,8 +172,10 @@ class Background:
             folder = self._shown.rename(self._launch.scratch / "background")  # out of the job's sight
             if not _is_folder(folder):
                 raise Declined("Its background save replaced its folder.")
-            self._laid = sorted(os.listdir(folder)), self._began_at
-            self._known = self._owners
+            if (laid := LaidFiles(folder, self._launch.directory, self._began_at)).is_empty:
+                raise _failed("it wrote no file into the folder that it was given")
+            _lead_links_to_work(folder)
+            self._laid, self._known = laid, self._owners
             folder = folder.rename(tempfile.mkdtemp(prefix="background-", dir=self._launch.scratch.parent))
         except (Declined, OSError) as error:
             _end(self._savers() - self._callers)
@@ -216,6 +235,17 @@ def _writing_in_folder(pids: list[int]) -> set[int]:
     """A helper, such as a compressor, may outlast the saver's report."""
     inside = f"{TMP}/{BACKGROUND_FOLDER}/"
     return {pid for pid in pids[1:] if any(path.startswith(inside) for path in processes.written_by(pid))}
+
+
+def _lead_links_to_work(folder: Path) -> None:
+    """After a restore the folder's files are there."""
+    inside = f"{TMP}/{BACKGROUND_FOLDER}"
+    for depth, parent, name, status in tree.walk(folder, sys.maxsize):
+        if depth and stat.S_ISLNK(status.st_mode):
+            target = os.fsdecode(os.readlink(name, dir_fd=parent))
+            if f"{target}/".startswith(f"{inside}/"):
+                os.unlink(name, dir_fd=parent)
+                os.symlink(WORK + target.removeprefix(inside), name, dir_fd=parent)
 
 
 def _is_folder(path: Path) -> bool:

@@ -1,18 +1,20 @@
 """All that one run of a job's command passes through on its way to a checkpoint."""
 
 import os
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
 
 from tidepool.host.runtime.interface import Launch, OutputPositions
-from tidepool.host.runtime.safe_points import Declined
-from tidepool.host.runtime.safe_points.background import Background
+from tidepool.host.runtime.safe_points import Declined, processes
+from tidepool.host.runtime.safe_points.background import FORK, Background
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.restart_files import RestartFiles
 from tidepool.host.runtime.safe_points.settling import Settling
 
+READ_SECONDS = 1.0  # for a worker that has opened TIDEPOOL_BACKGROUND to begin its read
 _OVERDRAWN = "It has read answers from TIDEPOOL_FD that it had not asked for. Read one byte for each offer."
 
 
@@ -32,6 +34,7 @@ class Gate:
             lambda path: bool(self._restart_files and self._restart_files.matches(path))
         )
         self._restart_files: RestartFiles | None = None
+        background.started()
         self.offers = Offers(launch.scratch / "control", pids, self._offered, on_error)
         self.job_ends = [self.offers.job_end]
         if globs := launch.spec.restart_files:
@@ -49,7 +52,10 @@ class Gate:
             raise Declined(_OVERDRAWN, drain())
         try:
             reason = self._settling.settle(self._pids, offers.waiting, offers.history, drain, is_provisional)
-            reason = reason or self._background.objection(offers.savers(but_forkers=True))
+            forkers = offers.forkers()
+            means_to = not forkers and not offers.history.background_callers.isdisjoint(offers.waiting())
+            reason = reason or self._background.objection(offers.savers(but_forkers=True), means_to)
+            reason = reason or _objection_to_sharing(forkers)
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
@@ -94,3 +100,15 @@ class Gate:
         if self._restart_files:
             self._restart_files.drop()
         self._on_offer()
+
+
+def _objection_to_sharing(forkers: dict[int, set[int]]) -> str:
+    """Workers that opened the path together share one FIFO, and each must take just its own answer."""
+    deadline = time.monotonic() + READ_SECONDS
+    for writer, callers in forkers.items():
+        for pid in callers if len(callers) > 1 else ():
+            while not (call := processes.read_in_progress(pid, writer)) and time.monotonic() < deadline:
+                time.sleep(0.001)
+            if not (call and call.name == "read" and call.arguments[2] == len(FORK)):
+                return "Its workers read TIDEPOOL_BACKGROUND at the same moment. Have each read just 5 bytes."
+    return ""

@@ -47,6 +47,7 @@ class Offerers:
         self.marks: dict[int, Traffic] = {}
         self.beside: dict[int, set[int]] = {}  # for each that an offer spoke for, its children then
         self.threads: dict[int, Threads] = {}
+        self.background_callers: set[int] = set()  # whose programs have a call of `save_in_background`
         self._workers: set[int] = set()  # without their tools
         self._holding: list[Threads] = []
         self._parents: dict[int, int] = {}
@@ -79,6 +80,8 @@ class Offerers:
 
         The description is that of `tidepool.guest`, with ids as the job sees them.
         """
+        if b"background" in description.split():
+            self.background_callers.add(pid)
         ids = process_tree.threads(pid)
         threads = self.threads.setdefault(pid, Threads())
         threads.offered = {each: threads.offered[each] for each in ids if each in threads.offered}
@@ -105,6 +108,7 @@ class Offerers:
 
     def _keep(self, alive: set[int]) -> None:
         self.themselves &= alive
+        self.background_callers &= alive
         for pid in self._parents.keys() - alive:
             for table in (self._parents, self.counts, self.first_at, self.marks, self.beside, self.threads):
                 table.pop(pid, None)

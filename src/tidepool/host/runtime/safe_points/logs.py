@@ -114,12 +114,14 @@ class Logs:
             records = tee_records.carried(tee_records.read(self._tmp), processes.identities(pids), False)
             self._list([(each.state, each.cut_at, each.path) for each in records], self._interrupted)
 
+    def noted_at_exit(self, wanted: str) -> set[str]:
+        """By process 1, at this start's exits with 85."""
+        notes = (line.partition(" ") for line in _read(self._tmp, f"{tee_records.FOLDER}/exits").split("\n"))
+        return {text for kind, _, text in notes if kind == wanted}
+
     def list_exited(self, is_asked: bool) -> str:
         """After exit 85. Names a log behind `>` that was open at that exit, if there is one."""
-        notes = [line.partition(" ") for line in _read(self._tmp, f"{tee_records.FOLDER}/exits").split("\n")]
-        running, fed, logs = (
-            {text for kind, _, text in notes if kind == wanted} for wanted in ("open", "fed", "log")
-        )
+        running, fed, logs = map(self.noted_at_exit, ("open", "fed", "log"))
         records = list(tee_records.read(self._tmp))
         copies = {each.path for each in records if each.state == "other" and each.input in fed}
         filled = {log: status for log in logs | copies if (status := self._kept.status_of(log))}

@@ -47,6 +47,7 @@ class Offers:
         self._flag = control / PASSING_FLAG
         self._readers: set[int] = set()  # of the path, at the last offer that was made so
         self._savers: set[int] = set()  # the processes that have offered to save in the background
+        self.savers_inside: set[str] = set()  # all that ever have, as the job numbers them
         self._known: set[int] | None = None  # all the processes, while the path is an empty file
         self.history = Offerers()
         self._pids, self._on_offer, self._on_error = pids, on_offer, on_error
@@ -308,6 +309,7 @@ class Offers:
                 self.history.note(reader)
             if name == BACKGROUND_PATH:
                 self._savers = self._savers.intersection(self._pids()) | set(map(speaks_for, readers))
+                self.savers_inside |= {processes.pid_inside(pid) for pid in self._savers}
             self._writers[writer], self._readers = name, readers
             self._hold_or_answer(was_holding)
         return self._rest_if_busy()

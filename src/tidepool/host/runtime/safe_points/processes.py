@@ -121,6 +121,10 @@ def traffic(pid: int, thread: int = 0) -> Traffic:
     return Traffic()
 
 
+def pid_inside(pid: int) -> str:
+    return process_tree.read_fields(f"/proc/{pid}/status").get("NSpid", "0").split()[-1]
+
+
 def command_of(pid: int) -> list[str]:
     return Path(f"/proc/{pid}/cmdline").read_bytes().decode(errors="replace").split("\0")[:-1]
 
