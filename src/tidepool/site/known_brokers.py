@@ -10,6 +10,8 @@ from tidepool.model.ids import Address
 from tidepool.net.addresses import checked_address
 from tidepool.node.folder import Folder
 
+FORMER_BROKERS = 32
+
 log = logging.getLogger(__name__)
 
 
@@ -36,8 +38,10 @@ class KnownBrokers:
         return tuple(dict.fromkeys((*self._learnt, *self._configured)))
 
     def learn(self, addresses: tuple[Address, ...]) -> None:
-        if addresses and addresses != self._learnt:
-            self._learnt = addresses
+        """Former ones are kept, since a backup is restored at the address of the broker that took it."""
+        former = [each for each in self._learnt if each not in addresses][:FORMER_BROKERS]
+        if (learnt := (*addresses, *former)) != self._learnt and addresses:
+            self._learnt = learnt
             self._unsaved.set()
 
     async def keep_saved(self) -> None:

@@ -1,0 +1,146 @@
+"""Ways in which the ledger still loses writes, or stops. Each has a file in journal/bugs/."""
+
+import asyncio
+import os
+import shutil
+import time
+from contextlib import closing
+
+import pytest
+
+from tests.broker_core.harness import Pool
+from tests.broker_core.test_core_trust import restart_a_running_pool
+from tidepool.broker.backup.folder import BackupFolder
+from tidepool.broker.backup.restore import restore_backup
+from tidepool.broker.backup.take import take_backup
+from tidepool.broker.ledger.interface import read_all
+from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.peers import read_roster
+from tidepool.broker.recovery import start_without
+from tidepool.model.errors import TidepoolError
+from tidepool.model.spec import JobSpec
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def accepted(submit):
+    try:
+        return submit()
+    except TidepoolError:
+        return None
+
+
+@open_bug("bug 310: a restored broker believes one that joined after the backup")
+def test_a_restored_broker_adopts_no_roster_from_brokers_that_joined_after_its_backup(brokers, tmp_path):
+    pool = brokers(1)
+    (backup := BackupFolder(tmp_path / "backup")).prepare()
+    asyncio.run(take_backup(pool.folder("broker1"), backup))
+    pool.grow(3)
+    pool.wait_until_ready()
+    pool.pool.kill("broker1")
+    (path := pool.folder("broker1").path).rename(tmp_path / "old")
+    asyncio.run(restore_backup(backup, path))
+    pool.pool.start("broker1")
+    until = time.monotonic() + 90
+    while time.monotonic() < until:
+        assert not read_roster(pool.folder("broker1")).replicated
+        time.sleep(0.05)
+
+
+@open_bug("bug 311: nothing is admitted until most desktops return")
+def test_a_pool_takes_jobs_after_a_power_cut_with_one_host_back_in_each_lab():
+    pool = Pool()
+    restart_a_running_pool(pool, new=["north", "south"])
+    for campus in ("north", "south"):
+        pool.report(campus, *(f"{campus}-{lab}1" for lab in "abc"))
+    pool.wait(3600)
+    assert accepted(pool.submit)
+
+
+@open_bug("bug 313: a wiped broker votes before its vault is filled")
+def test_a_wiped_broker_is_not_ready_while_it_lacks_files(brokers, tmp_path):
+    pool = brokers(3)
+    (tmp_path / "data").write_text("precious")
+    with pool.client() as client:
+        client.upload([tmp_path / "data"])
+    pool.pool.kill("broker3")
+    pool.pool.wipe("broker3")
+    (users := pool.folder("broker3").data / "vault/users").mkdir(parents=True)
+    (users / "admin").touch()  # so that none of that user's files can arrive
+    pool.pool.start("broker3")
+    until = time.monotonic() + 90
+    while time.monotonic() < until:
+        assert not pool.status("broker3")["ready"]
+        time.sleep(0.1)
+
+
+@open_bug("bug 313: with two brokers the ledger is on one disk")
+def test_the_second_of_two_brokers_has_an_acknowledged_job_on_its_disk(brokers):
+    pool = brokers(2)
+    pool.submit(1)
+    pool.pool.kill(*pool.names)
+    files = (file for file in pool.folder("broker2").data.rglob("*") if file.is_file())
+    assert any(b"job-0" in file.read_bytes() for file in files)
+
+
+@open_bug("bug 313: SQLite drops its log from a damaged frame on")
+async def test_a_damaged_frame_of_a_lone_brokers_log_loses_no_later_commit(tmp_path):
+    with closing(SqliteLedger(tmp_path / "running/ledger.sqlite")) as ledger:
+        term = await ledger.take()
+        start = (tmp_path / "running/ledger.sqlite-wal").stat().st_size
+        for key in ("first", "second"):
+            await term.write({key: b"acknowledged"})
+        crashed = shutil.copytree(tmp_path / "running", tmp_path / "crashed")
+    content = bytearray((log := crashed / "ledger.sqlite-wal").read_bytes())
+    content[start + 100] ^= 1
+    log.write_bytes(content)
+    with closing(SqliteLedger(crashed / "ledger.sqlite")) as ledger:
+        assert "second" in dict(await read_all(await ledger.take()))
+
+
+@open_bug("bug 315: a rollback that no node can prove goes unnoticed")
+@pytest.mark.parametrize("what", ["the broker's memory", "every disk"])
+def test_no_id_is_given_twice_after_a_rollback_of(what):
+    pool = Pool()
+    earlier = pool.ledger.copy()
+    lost = pool.submit()
+    pool.ledger = earlier
+    pool.restart()  # with no doubt, as a process that resumes has none
+    if what == "every disk":
+        restart_a_running_pool(pool, new=["north", "south"])
+        for campus in ("north", "south"):
+            pool.report(campus, *(f"{campus}-{lab}{number}" for lab in "abc" for number in "12"))
+        pool.wait(5)
+    assert accepted(pool.submit) != lost
+
+
+@open_bug("bug 315: giving up brokers that are only cut off makes two pools")
+def test_two_groups_of_brokers_never_both_take_jobs(brokers):
+    pool = brokers(3)
+    pool.submit(1)
+    pool.pool.pause("broker2", "broker3")
+    start_without(pool.folder("broker1"), ["broker2", "broker3"])
+    with pool.client("broker1") as client:
+        first = accepted(lambda: client.submit(JobSpec(("true",))))
+    pool.pool.kill("broker1", *(node.name for node in pool.pool.nodes if node.name not in pool.names))
+    pool.pool.resume("broker2", "broker3")
+    with pool.client("broker2", "broker3") as client:
+        assert not (first and accepted(lambda: client.submit(JobSpec(("true",)))))
+
+
+@open_bug("bug 702: a cluster that etcd 3.5 founds refuses members of 3.4")
+def test_the_broker_with_the_newest_etcd_does_not_found_the_cluster(brokers, tmp_path, monkeypatch):
+    (newer := tmp_path / "bin/etcd").parent.mkdir()
+    newer.write_text(
+        '#!/bin/sh\n[ "$1" = --version ] && exec echo "etcd Version: 3.5.99"\n'
+        f'exec {shutil.which("etcd")} "$@"\n'
+    )
+    newer.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", f"{newer.parent}:{os.environ['PATH']}")
+        pool = brokers(1)
+    pool.grow(3)
+    pool.wait_until_ready()
+    assert "Founding generation" not in pool.log("broker1")
