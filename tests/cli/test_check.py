@@ -170,3 +170,11 @@ def test_an_exit_with_85_that_a_pipeline_hides_is_named(check):
     save = 'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; exit 85; fi'
     exit_code, said = check(f"({counting('echo $n; sleep 0.05', save=save, offer=':')}) | tee -a log")
     assert (exit_code, "pipefail" in said) == (1, True), said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 605: only a long job's start is tried")
+def test_a_long_job_whose_later_stage_cannot_resume_does_not_pass(check):
+    first = counting(
+        "echo $n; sleep 0.02", until=10**5, end="m=0; while :; do echo $((m=m+1)); " + OFFER + "; done"
+    )
+    assert check(first, "--within=4s")[0] != 0

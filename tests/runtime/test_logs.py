@@ -186,3 +186,35 @@ async def test_a_loop_that_leaves_between_cases_is_saved_with_each_cases_own_fil
     assert await job.finish() == SUCCESS
     cases = (job.work / "all").read_text().split()
     assert cases == [str(number + 1) for number in range(len(cases))]
+
+
+def own_file(opening):
+    source = f"{opening}; print(os.environ['TIDEPOOL_CHECKPOINT'], file=log, flush=True); guest.safe_point()"
+    return f'python3 -c "import os; from tidepool import guest; {source}"'
+
+
+@pytest.mark.parametrize(
+    ("opening", "files"),
+    [
+        ("log = open('log', 'w')", {"log": "1\n", "log.before-restore-7": "0\n"}),
+        ("open('log', 'a+').close(); open('log').read(); log = open('log', 'w')", {"log": "1\n"}),
+        ("log = open('log', 'a' if guest.resumed_from() else 'w')", {"log": "0\n1\n"}),
+    ],
+)
+async def test_lines_that_a_program_empties_from_its_own_log_are_kept_beside_it(
+    start, tmp_path, opening, files
+):
+    job = await restored(start, tmp_path, own_file(opening))
+    assert {path.name: path.read_text() for path in job.work.iterdir()} == files
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 214: the log itself lacks those lines")
+async def test_a_log_that_its_program_opens_anew_is_whole_after_a_restore(start, tmp_path):
+    job = await restored(start, tmp_path, own_file("log = open('log', 'w')"))
+    assert (job.work / "log").read_text() == "0\n1\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 213: it looks like a file made anew")
+async def test_a_wrappers_own_exit_85_does_not_silently_empty_its_programs_log(start):
+    job = await start(bash(f"{ROUND}(echo $n) >log; {AGAIN}"))
+    assert await job.finish() != SUCCESS or (job.work / "log").read_text() == "1\n2\n3\n"

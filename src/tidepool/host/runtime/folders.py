@@ -27,16 +27,25 @@ def walk(root: Path) -> Iterator[tuple[str, os.stat_result]]:
 
 def open_under(root: Path, path: str, mode: str = "rb") -> IO[bytes]:
     """A regular file that exists. Raises OSError for anything else, and for a path that leads outside."""
-    names = path.split("/")
+    with reached(root, path) as found:
+        if not found.is_file():
+            raise FileNotFoundError(path)
+        return found.open(mode)
+
+
+@contextmanager
+def reached(root: Path, path: str) -> Iterator[Path]:
+    """Lends a path to what is there, which no link on the way has led to."""
+    names = path.split("/") if path else []
     if ".." in names or "\0" in path:
         raise FileNotFoundError(path)
     with ExitStack() as stack:
         stack.callback(os.close, found := os.open(root, os.O_PATH))
         for name in names:
             stack.callback(os.close, found := os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=found))
-        if not stat.S_ISREG(os.fstat(found).st_mode):
+        if stat.S_ISLNK(os.fstat(found).st_mode):
             raise FileNotFoundError(path)
-        return open(f"/proc/self/fd/{found}", mode)
+        yield Path(f"/proc/self/fd/{found}")
 
 
 @contextmanager

@@ -13,10 +13,10 @@ from tidepool.model.job_paths import WORK
 _GONE_OR_HIDDEN = (FileNotFoundError, ProcessLookupError, PermissionError)
 
 
-def logs_of(pid: int) -> Iterator[str]:
-    """By their paths in the job's directory."""
+def logs_of(pid: int, with_its_own: bool = False) -> Iterator[str]:
+    """By their paths in the job's directory. Its own are any other files that it is writing so."""
     with suppress(*_GONE_OR_HIDDEN):
-        for number in _output_descriptors(pid):
+        for number in os.listdir(f"/proc/{pid}/fd") if with_its_own else _output_descriptors(pid):
             with suppress(*_GONE_OR_HIDDEN):
                 path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
                 is_filled = stat.S_ISREG(file.st_mode) and file.st_size and file.st_nlink

@@ -1,5 +1,6 @@
 """Copies of a job's logs as a start found them, which show later whether it has emptied one."""
 
+import fcntl
 import os
 from collections.abc import Container, Iterable
 from contextlib import suppress
@@ -7,7 +8,7 @@ from pathlib import Path
 from typing import IO
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime.folders import open_under
+from tidepool.host.runtime.folders import open_under, reached
 from tidepool.model.job_paths import WORK
 
 MAX_LOG_BYTES = 32 << 20
@@ -28,6 +29,13 @@ class KeptLogs:
             return status if (status := os.fstat(file.fileno())).st_size else None
         return None
 
+    def is_text(self, log: str) -> bool:
+        """By its end, which must be that of a line."""
+        with suppress(OSError), self._open(log) as file:
+            file.seek(max(file.seek(0, os.SEEK_END) - HEAD_BYTES, 0))
+            return (tail := file.read(HEAD_BYTES)).endswith(b"\n") and b"\0" not in tail
+        return False
+
     def keep(self, logs: Iterable[str]) -> None:
         remove_tree(self._folder)
         self._folder.mkdir()
@@ -43,6 +51,18 @@ class KeptLogs:
     def mend(self, in_use: Container[str]) -> set[str]:
         """Fills again those that were emptied and then left alone, and returns the others that lack lines."""
         return {log for log in self._kept if not self._is_whole(log, log not in in_use)}
+
+    def set_aside(self, log: str, suffix: str) -> None:
+        """Puts the lines that it has lost beside it, unless the job has read it, as it does its state."""
+        copy, before = self._kept.pop(log)
+        text, (folder, name) = copy.read_bytes(), os.path.split(log.removeprefix(f"{WORK}/"))
+        if len(text) < before.st_size:
+            return
+        with suppress(OSError), self._open(log) as file, reached(self._directory, folder) as parent:
+            if not os.fstat(file.fileno()).st_atime_ns:
+                with (parent / (name + suffix)).open("xb") as aside:
+                    os.fchown(aside.fileno(), before.st_uid, before.st_gid)
+                    aside.write(text)
 
     def _is_whole(self, log: str, may_fill: bool) -> bool:
         """One that the job has moved or removed is its own affair."""
@@ -65,4 +85,7 @@ class KeptLogs:
         return True
 
     def _open(self, log: str, mode: str = "rb") -> IO[bytes]:
-        return open_under(self._directory, log.removeprefix(f"{WORK}/"), mode)
+        file = open_under(self._directory, log.removeprefix(f"{WORK}/"), mode)
+        with suppress(PermissionError):
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_NOATIME)  # or our reads would pass for the job's
+        return file

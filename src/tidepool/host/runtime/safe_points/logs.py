@@ -27,8 +27,9 @@ LIST = ".tidepool-tee"  # in the job's directory
 MAX_LIST_BYTES = 16 << 20
 MAX_SEEN = 10_000
 TRIAL_SECONDS = 2.0
-# Besides the states of `tee_records`: the output of a program that exited with 85, and of any other.
-INTERRUPTED, SEEN = "interrupted", "seen"
+# Besides the states of `tee_records`: the output of a program that exited with 85, that of any other, and a
+# file that a program was itself writing at the save.
+_LOGS = INTERRUPTED, SEEN, OWN = "interrupted", "seen", "own"
 _LISTED = re.compile(rf"^(?:(\w+) (\d{{1,9}}) )?({WORK}/.+)$", re.MULTILINE)  # a bare path is `cut 1`
 
 
@@ -45,6 +46,7 @@ class Logs:
         self._while_asked: set[str] = set()
         self._heeding: set[str] = set()  # the pipes that were open when the signal was heeded
         self._interrupted: set[str] = set()
+        self._own: set[str] = set()
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -61,7 +63,7 @@ class Logs:
         self.unlist()
         folder, fresh = self._tmp / tee_records.FOLDER, self._launch.scratch / "records"
         remove_tree(folder) if folder.is_dir() and not folder.is_symlink() else folder.unlink(missing_ok=True)
-        if tees := [each for each in listed if each[0] not in (INTERRUPTED, SEEN)]:
+        if tees := [each for each in listed if each[0] not in _LOGS]:
             fresh.mkdir()
             for state, cut_at, path in tees:
                 tee_records.write(fresh, state or "cut", int(cut_at or 1), path)
@@ -70,7 +72,8 @@ class Logs:
         self._interrupted = {path for state, _, path in listed if state == INTERRUPTED}
         self._seen = {path for state, _, path in listed if state == SEEN}
         self._writers, self._while_asked, self._heeding = {}, set(), set()
-        self._kept.keep([*self._interrupted, *self._on_trial, *sorted(self._seen)])
+        self._own = {path for state, _, path in listed if state == OWN}
+        self._kept.keep([*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen)])
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""
@@ -103,6 +106,8 @@ class Logs:
         """
         with self._lock:
             emptied = self._kept.mend({path for pid in pids[1:] for path in processes.written_by(pid)})
+            for log in emptied & self._own - self._interrupted:
+                self._kept.set_aside(log, f".before-restore-{self._launch.epoch}")
             if log := min(emptied & self._on_trial - self._replaced, default=""):
                 return log, True
             return (log, False) if (log := min(emptied & self._interrupted, default="")) else None
@@ -112,7 +117,10 @@ class Logs:
         with self._lock:
             self._on_trial, self._while_asked, self._heeding = set(), set(), set()
             records = tee_records.carried(tee_records.read(self._tmp), processes.identities(pids), False)
-            self._list([(each.state, each.cut_at, each.path) for each in records], self._interrupted)
+            entries = [(each.state, each.cut_at, each.path) for each in records]
+            own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
+            own = {log for log in own - self._writers.keys() if self._kept.is_text(log)}
+            self._list(entries + [(OWN, 1, log) for log in sorted(own)], self._interrupted)
 
     def noted_at_exit(self, wanted: str) -> set[str]:
         """By process 1, at this start's exits with 85."""

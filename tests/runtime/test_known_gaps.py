@@ -1,0 +1,92 @@
+"""Sound jobs that are not saved or cannot end, and ends that should not be believed."""
+
+import pytest
+
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
+OFFER = "cat $TIDEPOOL_SAFE_POINT"
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {reason}")
+
+
+async def end_after_one_save(job):
+    job.sandbox.set_due(True)
+    if isinstance(await job.sandbox.next_event(), SafePoint):
+        job.sandbox.set_due(False)
+    return await job.finish()
+
+
+@open_bug("204: a second look passes for going on")
+async def test_an_exit_in_answer_to_a_request_is_not_believed_after_a_second_look(start):
+    job = await start(f"{UNTIL_DUE}; {OFFER}; [ -e $TIDEPOOL_DUE ]; exit 0")
+    assert await end_after_one_save(job) != SUCCESS
+
+
+@open_bug("204: a look that follows no link is not seen")
+async def test_nor_after_a_look_at_the_link_itself(start):
+    job = await start("until [ -L /run/tidepool/due ]; do sleep 0.01; done")
+    assert await end_after_one_save(job) != SUCCESS
+
+
+@open_bug("204: a signalled job is believed after half an hour")
+async def test_nor_after_it_has_offered_for_long_on_its_way_out(start, monkeypatch):
+    monkeypatch.setattr("tidepool.host.runtime.signaller.LEAVING_SECONDS", 0.05)
+    script = f"trap '{OFFER}; sleep 0.2; {OFFER}; exit 0' TERM; while :; do sleep 0.01; done"
+    job = await start(script, checkpoint_signal="SIGTERM")
+    job.sandbox.set_wanted(True)
+    assert await end_after_one_save(job) != SUCCESS
+
+
+@open_bug("204: a job that ends just after its look goes back")
+async def test_a_job_that_has_finished_just_after_its_answer_is_not_started_again(start):
+    assert await end_after_one_save(await start(f"{UNTIL_DUE}; {OFFER}; echo >result")) == SUCCESS
+
+
+@open_bug("220: the host cannot turn this buffering off")
+async def test_a_restart_files_checkpoint_has_what_was_printed_before_it(start):
+    job = await start(
+        ["python3", "-I", "-c", "print('line'); open('a.cpt', 'w').write('1')"], restart_files=("*.cpt",)
+    )
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("line\n")
+
+
+STEP = "sh -c '[ -e $0 ] || { touch $0; exit 85; }'"
+
+
+@open_bug("222: it looks like a hidden exit")
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"code=0; for case in a b; do {STEP} $case || code=$?; done; exit $code",
+        f"{STEP} a || {STEP} a --resume",
+    ],
+)
+async def test_a_script_that_deals_with_exit_85_in_its_own_way_succeeds(start, script):
+    assert await (await start(script)).finish() == SUCCESS
+
+
+@open_bug("228: such a job is never saved")
+async def test_a_job_whose_output_goes_to_a_new_file_is_saved(start):
+    job = await start(f"exec >log; echo 1; {OFFER}")
+    await job.reach_safe_point()
+    try:
+        positions = await job.sandbox.freeze()
+    except Declined:
+        positions = None
+    assert positions
+
+
+@open_bug("228: such a job is never saved")
+async def test_a_program_that_saves_and_exits_with_0_on_its_signal_is_saved(start):
+    job = await start(
+        "trap 'echo 1 >state; exit 0' TERM; while :; do sleep 0.01; done", checkpoint_signal="SIGTERM"
+    )
+    job.sandbox.set_due(True)
+    assert isinstance(await job.sandbox.next_event(), SafePoint)
