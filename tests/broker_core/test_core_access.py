@@ -48,6 +48,18 @@ def test_a_restore_does_not_make_a_used_server_token_good_again(role):
     assert pool.core.members.enrol("unused", "third", "key3", "third:1").role is role
 
 
+def test_with_no_witness_no_server_token_outlives_a_restore():
+    pool = Witnessed()
+    pool.core.members.add_join_token(JoinGrant(Role.BROKER, "north"), "perhaps used")
+    pool.flush()
+    commit(ledger := {}, dict(_recovered(list(pool.ledger.items()), [], 0)))
+    pool.ledger = ledger
+    pool.restart()
+    pool.core.trust.accept()
+    refused(Code.UNAUTHENTICATED, pool.core.members.enrol, "perhaps used", "stranger", "key", "stranger:1")
+    assert pool.core.members.grant_of("join")
+
+
 @pytest.mark.parametrize("how", ["revoked", "demoted"])
 @pytest.mark.parametrize(("leaver", "other"), [("admin", "bob"), ("bob", "admin")])
 def test_a_restore_does_not_bring_back_the_administrator_who_handed_over(leaver, other, how, tmp_path):

@@ -222,3 +222,18 @@ def test_no_handshake_is_under_way_when_the_process_exits(broker, folder):
         ports = paused.getsockname()[1], broker(SUBMITTED).server_port
         arguments = folder.pool_keys().authority, *(f"127.0.0.1:{port}" for port in ports)
         assert subprocess.check_output([sys.executable, "-c", LEAVES_A_HANDSHAKE, *arguments]) == b"1\n"
+
+
+def test_only_the_callers_thread_shakes_hands(broker, client_of, monkeypatch):
+    """A thread that has been inside OpenSSL crashes the process if it ends while that exits."""
+    threads, shake = set(), ssl.SSLSocket.do_handshake
+
+    def noting(line, *arguments):
+        if not line.server_side:
+            threads.add(threading.current_thread())
+        return shake(line, *arguments)
+
+    monkeypatch.setattr(ssl.SSLSocket, "do_handshake", noting)
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        assert client_of(paused, broker(SUBMITTED)).submit(SPEC) == "7"
+    assert threads == {threading.current_thread()}

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import shutil
 import time
 from contextlib import suppress
 from functools import partial
@@ -197,7 +198,13 @@ class Broker:
         settings = Settings(max_queued=chosen.max_queued, default_quota=chosen.default_quota)
         core = BrokerCore(records, term, self._signer, settings, now=time.monotonic(), wall=time.time())
         seed_new_pool(core, self._folder)
+        self._measure_disk(core)
         return core
+
+    def _measure_disk(self, core: BrokerCore) -> None:
+        with suppress(OSError):
+            disk = shutil.disk_usage(self._folder.data)
+            core.note_disk(disk.total, disk.free)
 
     async def _keep_in_step(self) -> NoReturn:
         """The leader tells the others who the brokers are, and they learn from it who leads."""
@@ -209,6 +216,7 @@ class Broker:
             if self._leadership.leading:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
+                    self._leadership.commit_loop().apply(self._measure_disk)
                     await self._announce()
                 with suppress(TidepoolError, OSError):
                     await self._hand_over_rescue_token()

@@ -7,7 +7,7 @@ import msgspec
 
 from tidepool.client.transport import Transport
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.limits import check_job_id, check_name
+from tidepool.model.limits import check_job_id, check_key, check_name, check_spec
 from tidepool.model.routes import LINGER_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
 from tidepool.model.views import Request, SubmitRequest
 
@@ -70,6 +70,21 @@ def batches(requests: Iterable[SubmitRequest]) -> Iterator[BatchRequest]:
         size += length
     if batch:
         yield BatchRequest(tuple(batch))
+
+
+def why_unsendable(request: SubmitRequest) -> TidepoolError | None:
+    """What would have a whole batch refused."""
+    try:
+        encoded = _encode(request)
+        msgspec.json.decode(encoded, type=SubmitRequest)
+        if len(encoded) > MAX_BODY_BYTES // 2:
+            check_spec(request.spec)
+            check_key(request.key or "")
+    except TidepoolError as error:
+        return error
+    except (TypeError, ValueError, OverflowError, msgspec.MsgspecError) as error:
+        return TidepoolError(Code.INVALID, f"{str(error)[:300]}.")
+    return None
 
 
 def _encode(request: Request) -> bytes:

@@ -3,14 +3,14 @@
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Self, TypeVar
 
 from msgspec import structs
 
 from tidepool.client.admin import Admin
-from tidepool.client.calls import Caller, batches
+from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig, client_file
 from tidepool.client.inputs import data_sources, input_sources
@@ -101,29 +101,53 @@ class Client:
         """
         if guest_software is not None and spec.runtime != VM:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
-        sources = data_sources(data)
-        check_data_names(spec.data | sources, spec.runtime)
-        if software is not None:
-            check_spec(spec)
-            spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
-        with ExitStack() as temporary:
-            if spec.runtime == VM:
-                from tidepool.client.drives import drives_of
-
-                sources = temporary.enter_context(drives_of(guest_software, sources))
-            for name, path in sources.items():
-                check_spec(spec)
-                spec = structs.replace(
-                    spec, data=spec.data | {name: self.upload_data(path, progress=progress)}
-                )
-        if inputs:
-            check_spec(spec)
-            spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))
         key = _new_key() if key is None else key
+        may_upload_again = True
+        while True:
+            complete = self._with_uploads(
+                spec, inputs, software, data_sources(data), guest_software, progress
+            )
+            try:
+                return self._call(routes.SUBMIT, SubmitRequest(complete, key)).id
+            except TidepoolError as error:
+                if not (may_upload_again and complete != spec and error.message == routes.INPUTS_ARE_GONE):
+                    raise _with_key(error, key) from None
+            may_upload_again = False
+
+    def _with_uploads(
+        self,
+        spec: JobSpec,
+        inputs: Sequence[Path | str],
+        software: Path | str | None,
+        sources: dict[str, Path],
+        guest_software: Path | str | None,
+        progress: Progress,
+    ) -> JobSpec:
+        check_data_names(spec.data | sources, spec.runtime)
+        given = set(spec.bundles())
         try:
-            return self._call(routes.SUBMIT, SubmitRequest(spec, key)).id
+            if software is not None:
+                check_spec(spec)
+                spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
+            with ExitStack() as temporary:
+                if spec.runtime == VM:
+                    from tidepool.client.drives import drives_of
+
+                    sources = temporary.enter_context(drives_of(guest_software, sources))
+                for name, path in sources.items():
+                    check_spec(spec)
+                    bundle = self.upload_data(path, progress=progress)
+                    spec = structs.replace(spec, data=spec.data | {name: bundle})
+            if inputs:
+                check_spec(spec)
+                spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))
         except TidepoolError as error:
-            raise _with_key(error, key) from None
+            uploaded = tuple(bundle for bundle in spec.bundles() if bundle not in given)
+            if uploaded and error.code is not Code.UNAVAILABLE:
+                with suppress(TidepoolError):  # they would stop counting within the hour
+                    self._call(routes.ABANDON_UPLOADS, routes.UploadsRequest(uploaded))
+            raise
+        return spec
 
     def submit_many(self, specs: Iterable[JobSpec], *, key: str | None = None) -> list[JobId | TidepoolError]:
         """Each spec's id or its refusal, in order. Far quicker than `submit` in a loop.
@@ -132,6 +156,8 @@ class Client:
         """
         key = _new_key() if key is None else key
         requests = [SubmitRequest(spec, f"{key}-{index}") for index, spec in enumerate(specs)]
+        refusals = [why_unsendable(request) for request in requests]
+        requests = [request for request, refusal in zip(requests, refusals, strict=True) if not refusal]
         outcomes: list[JobId | TidepoolError] = []
         try:
             for batch in batches(requests):
@@ -139,7 +165,8 @@ class Client:
                     outcomes.append(each if isinstance(each, str) else TidepoolError(each.code, each.message))
         except TidepoolError as error:  # raising it would lose the ids so far
             outcomes += [_with_key(error, key)] * (len(requests) - len(outcomes))
-        return outcomes
+        answers = iter(outcomes)
+        return [refusal or next(answers) for refusal in refusals]
 
     def upload(self, inputs: Sequence[Path | str], *, progress: Progress = ignore) -> Bundle:
         """Each path lands under its base name. `.` or a trailing slash means a folder's contents."""

@@ -6,11 +6,9 @@ gets past a paused broker quickly, and grow with each miss, which lets a slow on
 
 import http.client
 import math
-import queue
 import random
 import socket
 import ssl
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -31,7 +29,7 @@ from tidepool.model.ids import Address, UserName
 from tidepool.model.limits import check_name
 from tidepool.model.problem import HTTP_STATUS, Problem
 from tidepool.model.routes import ACT_AS_HEADER, FORGOTTEN, POSITION_HEADER, STAMP_HEADER
-from tidepool.net.addresses import LEADER_HEADER
+from tidepool.net.addresses import LEADER_HEADER, split_address
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import visitor_context
 
@@ -62,14 +60,10 @@ class _Connection(http.client.HTTPConnection):
 
     auto_open = 0
 
-    def __init__(self, address: Address, context: ssl.SSLContext, timeout: float) -> None:
+    def __init__(self, address: Address, line: ssl.SSLSocket) -> None:
         super().__init__(address)
         self.address = address
-        plain = socket.create_connection((self.host, self.port), timeout)
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
-        plain.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, PIECE_BYTES)
-        self.sock = handshakes.secure(plain, context, tls_name(Role.BROKER))
+        self.sock = line
         self._unsent = bytearray()
 
     def send(self, data: Any) -> None:
@@ -228,7 +222,7 @@ class Transport:
     def _clear_tls_errors(self) -> None:
         """OpenSSL 3.5 leaves a broken pipe in the thread's error queue, where it fails each later call.
 
-        Python empties that queue only when it makes a TLS object, and other threads make our connections.
+        Python empties that queue only when it makes a TLS object, and the next connection may be an idle one.
         """
         self._context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=tls_name(Role.BROKER))
 
@@ -250,35 +244,11 @@ class Transport:
         self.close()
 
     def _connect(self, timeout: float) -> _Connection:
-        """Race the brokers' handshakes, because a paused broker's kernel still accepts connections."""
-        outcomes: queue.SimpleQueue[_Connection | OSError] = queue.SimpleQueue()
-        first = threading.Lock()
-
-        def dial(address: Address) -> None:
-            try:
-                connection = _Connection(address, self._context, timeout)
-            except OSError as error:
-                outcomes.put(error)
-                return
-            if first.acquire(blocking=False):
-                outcomes.put(connection)
-            else:
-                connection.close()
-
-        untried = deque(self._brokers)
-        failures: list[OSError] = []
-        while len(failures) < len(self._brokers):
-            if untried:
-                threading.Thread(target=dial, args=(untried.popleft(),), daemon=True).start()
-            try:
-                outcome = outcomes.get(timeout=HEDGE_SECONDS if untried else timeout)
-            except queue.Empty:
-                if untried:
-                    continue
-                raise TimeoutError("timed out") from None
-            if isinstance(outcome, _Connection):
-                return outcome
-            failures.append(outcome)
+        dial, name = partial(_dial, timeout=timeout), tls_name(Role.BROKER)
+        outcome = handshakes.race(self._brokers, dial, self._context, name, HEDGE_SECONDS, timeout)
+        if isinstance(outcome, tuple):
+            return _Connection(*outcome)
+        failures = outcome
         if all(isinstance(failure, ssl.SSLCertVerificationError) for failure in failures):
             raise TidepoolError(
                 Code.UNAUTHENTICATED,
@@ -286,6 +256,14 @@ class Transport:
                 f"for ({failures[0]}). Ask your administrator for a current client file.",
             )
         raise failures[0]
+
+
+def _dial(address: Address, timeout: float) -> socket.socket:
+    plain = socket.create_connection(split_address(address), timeout)
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
+    plain.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, PIECE_BYTES)
+    return plain
 
 
 def _trusting(ca: str) -> ssl.SSLContext:

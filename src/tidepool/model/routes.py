@@ -47,6 +47,7 @@ POSITION_HEADER = "Tidepool-Position"  # of the ledger: in the answer to such a 
 FORGOTTEN = "forgotten"  # in place of a position, if no repeat can learn what became of the change
 LINGER_HEADER = "Tidepool-Linger"  # the seconds to which a `wait` may be drawn out, with signs of life
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
+INPUTS_ARE_GONE = "The vault does not have these inputs. Upload the inputs again."
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
 Offset: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
@@ -158,6 +159,10 @@ class ImageRequest(Request, frozen=True):
     image: Bundle  # which you have uploaded
 
 
+class UploadsRequest(Request, frozen=True):
+    bundles: Annotated[tuple[Bundle, ...], Meta(max_length=MAX_BATCH)] = ()
+
+
 class DefaultImage(Struct, frozen=True):
     image: Bundle | None
 
@@ -194,6 +199,9 @@ _TOKENS = "/v1/users/{name}/tokens"
 
 SUBMIT = Route("POST", "/v1/jobs", SubmitRequest, Submitted, "Submit a job or an array")
 SUBMIT_BATCH = Route("POST", "/v1/batches", BatchRequest, BatchAnswer, "Submit several, each on its merits")
+ABANDON_UPLOADS = Route(
+    "POST", "/v1/uploads/abandon", UploadsRequest, Nothing, "Stop paying for uploads that no job will name"
+)
 JOBS = Route("GET", "/v1/jobs", JobsQuery, JobPage, "List your jobs and arrays, newest first")
 STATUS = Route("GET", _JOB, StatusQuery, JobView, "Show a job, or sum up an array")
 SPEC = Route("GET", f"{_JOB}/spec", Nothing, JobSpec, "Show what was submitted")

@@ -53,7 +53,7 @@ class Call:
                 answer = use(core, user)
                 core.callers.note_change(subjects)
                 return answer, ""
-            asked = msgspec.msgpack.encode((route.method, route.path, user, self.subject, request))
+            asked = msgspec.json.encode((route.method, route.path, user, self.subject, request))
             try:
                 outcome = core.callers.once(
                     core.accounts.authenticate(self.token).name,

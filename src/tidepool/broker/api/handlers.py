@@ -159,6 +159,13 @@ def _set_default_image(core: BrokerCore, user: UserName, _subject: str, request:
     return Nothing()
 
 
+def _abandon_uploads(
+    core: BrokerCore, user: UserName, _subject: str, request: routes.UploadsRequest
+) -> Nothing:
+    core.storage.settle_uploads(user, request.bundles)
+    return Nothing()
+
+
 def _act(route: Route[Q, Nothing], act: Callable[[BrokerCore, Q], object]) -> None:
     """Serve a route that has no answer."""
 
@@ -184,6 +191,7 @@ _serve(routes.OUTPUT, _output)
 _serve(routes.TAIL, _tail)
 _step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
 _step(routes.SUBMIT_BATCH, _submit_batch)
+_step(routes.ABANDON_UPLOADS, _abandon_uploads)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))
 _step(routes.CHECKPOINTS, lambda core, user, job, q: core.exports.page(user, job, q.after, q.limit))

@@ -104,9 +104,16 @@ class Admission:
         self._settings = settings
 
     def submit(self, user: UserName, request: SubmitRequest) -> Submitted:
-        limits.check_spec(request.spec)
         submission = Submission(user, request.spec, self._clock.wall, request.key)
-        return self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
+        try:
+            limits.check_spec(request.spec)
+            submitted = self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
+        except TidepoolError as error:
+            if error.code is not Code.UNAVAILABLE:
+                self._storage.settle_uploads(user, request.spec.bundles())
+            raise
+        self._storage.settle_uploads(user, request.spec.bundles())
+        return submitted
 
     def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
         """Submits the failed jobs afresh, under a new id with the same task numbers (rule 1)."""
@@ -191,12 +198,13 @@ class Admission:
         for bundle, owner in submission.uploads.items():
             self._storage.require_inputs(owner, bundle)
         self._require_queue_room(user, demand, count)
+        users_jobs = self._jobs.portfolios[user].counts.total()
+        self._jobs.footprint.require_room(submission, count, users_jobs, self._jobs.counts.total())
+        self._storage.charge_again(
+            user, (each for each, owner in submission.uploads.items() if owner == user)
+        )
         self._outbox.boundary()
-        family = self._jobs.add(submission)
-        for bundle, owner in submission.uploads.items():
-            if owner == user:
-                self._storage.unpin(user, bundle.digest)
-        return Submitted(str(family.number), count)
+        return Submitted(str(self._jobs.add(submission).number), count)
 
     def _bound(self, submission: Submission) -> Submission:
         """A VM gets its flavour and its image for good, so that any host that suits it can resume it."""

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from tidepool.broker.core.directory import Demand
 from tidepool.broker.core.family import Family, Group, Volume, stored_bytes
+from tidepool.broker.core.footprint import Footprint, weight_of, weight_of_packed
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Submission, Table
@@ -49,11 +50,17 @@ class Archive:
     """It takes single jobs out of `families`, and puts an array's volumes in the place of their records."""
 
     def __init__(
-        self, outbox: Outbox, histories: Histories, families: dict[JobId, Family], volume_jobs: int
+        self,
+        outbox: Outbox,
+        histories: Histories,
+        families: dict[JobId, Family],
+        footprint: Footprint,
+        volume_jobs: int,
     ) -> None:
         self._outbox = outbox
         self._histories = histories
         self._families = families
+        self._footprint = footprint
         self._volume_jobs = volume_jobs
         self._singles: dict[int, Volume] = {}
         self._piles: dict[Group, dict[int, Family]] = {}  # dormant, and not yet packed
@@ -64,6 +71,7 @@ class Archive:
     def shelve(self, volume: Volume) -> None:
         if volume.group.array is None:
             self._singles.update(dict.fromkeys(volume.members, volume))
+            self._footprint.add(volume.group.user, weight_of_packed(volume))
         else:
             self._families[str(volume.group.array)].records.update(dict.fromkeys(volume.members, volume))
 
@@ -128,6 +136,8 @@ class Archive:
             return None
         self._outbox.cut()
         self._outbox.delete(volume.key)
+        if not family.is_array:
+            self._footprint.add(volume.group.user, -weight_of_packed(volume))
         for member, rows in self._open(volume).items():
             job = volume.group.job_id(member)
             for key, value in rows.keyed(job):
@@ -140,6 +150,7 @@ class Archive:
                 single = family if member == family.number else self.family(member)
                 assert single
                 self._families[job] = single
+                self._footprint.add(volume.group.user, weight_of(single.submission))
                 del self._singles[member]
         self._outbox.boundary()
         return volume
@@ -176,6 +187,7 @@ class Archive:
             del pile[member]
         if not pile:
             del self._piles[group]
+        self._footprint.add(group.user, -sum(map(weight_of, singles)))
         keys = tuple(each.key for each in singles)
         uploads = tuple((owner, bundle.digest) for each in singles for bundle, owner in each.uploads.items())
         volume = Volume(group, tuple(contents), keys, uploads, stored, _compress(_encode(contents)))

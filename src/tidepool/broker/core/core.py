@@ -142,6 +142,10 @@ class BrokerCore:
         """Of a cold file. A ledger in doubt may be an old one, that knows nothing of it."""
         return not self.trust.explain() and self.file_is_unused(name, self.stamp().sequence)
 
+    def note_disk(self, size: int, free: int) -> None:
+        """Of the disk that this broker's ledger is on, in bytes."""
+        self._jobs.footprint.measure(size, free)
+
     def write_anyway(self) -> None:
         self._outbox.touch()
 

@@ -6,6 +6,7 @@ and backed up like them. A `Kept` row refers to it until its time is up, and so 
 """
 
 import heapq
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -57,7 +58,11 @@ class Exports:
         """Has the saved checkpoints brought to the vault, ahead of those that nobody waits for."""
         family, only = self._jobs.owned(user, job)
         count, records = 0, []
-        for task in self.to_resume(family, only) if to_resume else _tasks_with_a_past(family, only):
+        tasks = _tasks_with_a_past(family, only)
+        if to_resume and not only:
+            states = _states_to_resume(family)
+            tasks = [task for task in tasks if family.state_of(task) in states]
+        for task in tasks:
             record = self._jobs.record(family, task)
             if record is None or (checkpoint := record.resumable) is None:
                 continue
@@ -78,9 +83,10 @@ class Exports:
         """Of an array, the jobs that failed or were cancelled. If there are none, those that are not over."""
         if only:
             return [] if only.state is JobState.SUCCEEDED else [task_of(only.id)]
-        states = set(_STOPPED).intersection(family.counts) or set(JobState) - FINAL_STATES
+        states = _states_to_resume(family)
+        others = {task for task in family.records if family.state_of(task) not in states}
         tasks = family.tasks if family.submission.rest in states else sorted(family.records)
-        return [task for task in tasks if family.state_of(task) in states]
+        return list(filterfalse(others.__contains__, tasks))
 
     def origins(self, subject: JobId, key: str | None, family: Family, tasks: list[int]) -> dict[int, Origin]:
         """What those tasks resume from. It refuses while one is on its way, or if saved work is lost."""
@@ -253,6 +259,10 @@ class Exports:
 
 
 _DROPPED = "The vault dropped the upload, and it will be made again."
+
+
+def _states_to_resume(family: Family) -> set[JobState]:
+    return set(_STOPPED).intersection(family.counts) or set(JobState) - FINAL_STATES
 
 
 def _tasks_with_a_past(family: Family, only: JobRecord | None) -> list[int]:

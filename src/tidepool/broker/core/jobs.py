@@ -12,6 +12,7 @@ import msgspec
 from tidepool.broker.core.archive import Archive
 from tidepool.broker.core.directory import Demand
 from tidepool.broker.core.family import REST, Family, Group, Volume, queue_place, stored_bytes
+from tidepool.broker.core.footprint import Footprint, weight_of
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table
@@ -75,7 +76,8 @@ class Jobs:
         self._queue = queue
         self._histories = histories
         self.families: dict[JobId, Family] = {}  # except the single jobs that are archived
-        self.archive = Archive(outbox, histories, self.families, volume_jobs)
+        self.footprint = Footprint()
+        self.archive = Archive(outbox, histories, self.families, self.footprint, volume_jobs)
         self.portfolios: defaultdict[UserName, Portfolio] = defaultdict(Portfolio)
         self.counts: Counter[JobState] = Counter()
         self.on_campus: defaultdict[CampusName, dict[JobId, Family]] = defaultdict(dict)
@@ -204,6 +206,7 @@ class Jobs:
         self.archive.forget(family)
         portfolio = self.portfolios[submission.user]
         del self.families[name]
+        self.footprint.add(submission.user, -weight_of(submission))
         del portfolio.numbers[bisect.bisect_left(portfolio.numbers, family.number)]
         if submission.key is not None:
             del portfolio.keys[submission.key]
@@ -265,6 +268,7 @@ class Jobs:
         submission = family.submission
         portfolio = self.portfolios[submission.user]
         self.families[str(family.number)] = family
+        self.footprint.add(submission.user, weight_of(submission))
         portfolio.numbers.append(family.number)
         if submission.key is not None:
             portfolio.keys[submission.key] = family.number

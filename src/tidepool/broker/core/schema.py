@@ -163,6 +163,7 @@ class Inputs(Struct, frozen=True):
     bundle: Bundle
     whole: bool = False
     is_default_image: bool = False  # which keeps it, and lets any user's job name it
+    is_spare: bool = False  # its submission was refused. It is not charged, and gives way to other uploads.
 
 
 class Kept(Struct, frozen=True):

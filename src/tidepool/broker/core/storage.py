@@ -4,7 +4,8 @@ Output and results need no mark of their own (rule 14): a final record never cha
 reused. For inputs, the mark is the write that drops their record, because an upload's number is never reused.
 """
 
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, HostName, JobId, UserName, task_of
 from tidepool.model.job import JobRecord
+from tidepool.model.routes import INPUTS_ARE_GONE
 from tidepool.model.spec import Bundle
 from tidepool.model.units import format_size
 
@@ -47,6 +49,8 @@ class Storage:
         self._inputs: dict[tuple[UserName, Digest], Inputs] = {}
         self._input_bytes: Counter[UserName] = Counter()
         self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
+        self._claims: Counter[tuple[UserName, Digest]] = Counter()  # finished offers, less submissions
+        self._spares: defaultdict[UserName, dict[Digest, int]] = defaultdict(dict)  # with their sizes
         self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
@@ -54,8 +58,7 @@ class Storage:
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
                 self.default_image, self.image_lender = inputs.bundle, user
-            self._inputs[user, digest] = inputs
-            self._input_bytes[user] += inputs.bundle.size
+            self._enter(user, digest, inputs)
             if not jobs.portfolios[user].inputs[digest]:
                 self.pin(user, digest)
 
@@ -136,10 +139,13 @@ class Storage:
             raise TidepoolError(
                 Code.INVALID, f"That bundle's size is {known.bundle.size}, not {bundle.size}."
             )
+        if known and known.is_spare:
+            self.charge_again(user, [known.bundle])
         if known is None or known.bundle != bundle:
             self._require_room(user, bundle.size - (known.bundle.size if known else 0))
             self._outbox.boundary()
             self._store(user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle))
+            self._drop_spares_beyond_quota(user)
         self.pin(user, bundle.digest)
         return self._inputs[user, bundle.digest].number
 
@@ -149,6 +155,7 @@ class Storage:
         if inputs is None or inputs.number != number:
             raise TidepoolError(Code.CONFLICT, "The upload took too long and was dropped. Upload it again.")
         self.pin(user, digest)
+        self._claims[user, digest] += 1
         if not inputs.whole:
             self._outbox.boundary()
             self._store(user, digest, replace(inputs, whole=True))
@@ -169,13 +176,47 @@ class Storage:
 
     def require_inputs(self, user: UserName, bundle: Bundle) -> None:
         if not self.has_inputs(user, bundle):
-            raise TidepoolError(
-                Code.INVALID, "The vault does not have these inputs. Upload the inputs again."
-            )
+            raise TidepoolError(Code.INVALID, INPUTS_ARE_GONE)
+
+    def charge_again(self, user: UserName, bundles: Iterable[Bundle]) -> None:
+        """Those of them that are spare."""
+        spares = {each.digest: each.size for each in bundles if each.digest in self._spares[user]}
+        self._require_room(user, sum(spares.values()))
+        for digest in spares:
+            self._outbox.boundary()
+            self._store(user, digest, replace(self._inputs[user, digest], is_spare=False))
+
+    def settle_uploads(self, user: UserName, bundles: Iterable[Bundle]) -> None:
+        """One submission that uploaded them has been taken or refused. Others may still be on their way."""
+        for bundle in dict.fromkeys(bundles):
+            key = (user, bundle.digest)
+            if key not in self._pins or not self.has_inputs(user, bundle):
+                continue
+            self._claims[key] -= 1
+            if self._claims[key] > 0:
+                continue
+            del self._claims[key]
+            inputs = self._inputs[key]
+            if inputs.is_default_image or self._jobs.portfolios[user].inputs[bundle.digest]:
+                self.unpin(*key)
+            elif not inputs.is_spare:  # it stays, for the corrected submission or another that shares it
+                self._outbox.boundary()
+                self._store(*key, replace(inputs, is_spare=True))
+
+    def _drop_spares_beyond_quota(self, user: UserName) -> None:
+        excess = sum(self._spares[user].values()) - self.quota_left(user)
+        for digest, size in list(self._spares[user].items()):
+            if excess <= 0:
+                return
+            excess -= size
+            self._outbox.boundary()
+            self.unpin(user, digest)
+            self._store(user, digest, None)
 
     def set_default_image(self, user: UserName, image: Bundle) -> None:
         """Jobs that were given the one before it keep theirs."""
         self.require_inputs(user, image)
+        self.charge_again(user, [image])
         self._outbox.boundary()
         former, lender = self.default_image, self.image_lender
         self.default_image, self.image_lender = image, user
@@ -186,12 +227,14 @@ class Storage:
             self.drop_if_unused(lender, former.digest)
 
     def unpin(self, user: UserName, digest: Digest) -> None:
-        """A submission names the bundle, and keeps it from now on."""
+        self._claims.pop((user, digest), None)
         self._pins.pop((user, digest), None)
 
     def refer(self, user: UserName, bundle: Bundle) -> None:
         """Keeps it until `let_go`, as a submission would."""
         self._jobs.portfolios[user].inputs[bundle.digest] += 1
+        if bundle.digest in self._spares[user]:
+            self._store(user, bundle.digest, replace(self._inputs[user, bundle.digest], is_spare=False))
         self.unpin(user, bundle.digest)
 
     def let_go(self, user: UserName, bundle: Bundle) -> None:
@@ -234,11 +277,18 @@ class Storage:
 
     def _store(self, user: UserName, digest: Digest, inputs: Inputs | None) -> None:
         key = Table.INPUTS.key(f"{user}/{digest}")
-        if old := self._inputs.pop((user, digest), None):
+        self._spares[user].pop(digest, None)
+        if (old := self._inputs.pop((user, digest), None)) and not old.is_spare:
             self._input_bytes[user] -= old.bundle.size
         if inputs is None:
             self._outbox.delete(key)
             return
-        self._inputs[user, digest] = inputs
-        self._input_bytes[user] += inputs.bundle.size
+        self._enter(user, digest, inputs)
         self._outbox.put(key, inputs)
+
+    def _enter(self, user: UserName, digest: Digest, inputs: Inputs) -> None:
+        self._inputs[user, digest] = inputs
+        if inputs.is_spare:
+            self._spares[user][digest] = inputs.bundle.size
+        else:
+            self._input_bytes[user] += inputs.bundle.size

@@ -188,6 +188,7 @@ class LedgerTrust:
             self._outbox.skip(counter, LEAST_SKIP + chance % LEAST_SKIP)
         if doubt.review and not doubt.review.is_covered:
             self._control.hold_all(MAY_BE_CANCELLED)
+            self._members.revoke_unused_server_tokens()
         self._settle(Doubt())
 
     def accept_recovered(self) -> None:

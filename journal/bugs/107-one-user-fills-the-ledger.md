@@ -1,0 +1,23 @@
+# 107: one user's queued jobs filled the ledger's disk
+
+State: partly fixed.
+
+Found by independent testing of the guards.
+
+**How it showed.** Jobs with 120 KB of variables each, within every limit, filled a 200 MB disk. Others' saves stopped, and `cancel` failed.
+
+**Cause.** Admission counted jobs and never bytes.
+
+**Fix** (`broker/core/footprint.py`). The leader counts each user's submissions at their encoded size, and 100 bytes for every job, from the moment that it is taken.
+All users together get a tenth of the disk, and at most 2 GB, a quarter of etcd's quota. One user may hold three times what is left, so there is room for the next.
+A user with over 1 MB is also held to a quarter of what is free. Cancelling and removing are never refused.
+
+**Rejected.** Charging the storage quota: quotas may add up to more than the disk. Counting volumes at their packed size: variables that compress to nothing come back whole when
+one job of the volume is cancelled.
+
+**Not covered.** Only the leader's disk is measured. Histories are covered by the 100 bytes only on average, and a removed job's old revisions stay in etcd for a minute.
+That `remove` cannot be written under etcd's NOSPACE alarm was found by reading, and was not reproduced or changed: the budget keeps submissions far from that quota.
+
+**Cost.** One more encoding of each spec. On a disk under 1.4 GB an array of a million is refused.
+
+**Tests.** The first two of `tests/broker_core/test_core_room.py`.
