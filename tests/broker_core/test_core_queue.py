@@ -86,6 +86,11 @@ def test_a_bad_spec_changes_nothing(pool, spec):
     assert pool.flush() == []
 
 
+@pytest.mark.parametrize("variable", ["TIDEPOOL_OWN_85", "TIDEPOOL_UNBUFFERED"])
+def test_env_may_set_the_variables_that_a_job_gives_to_the_pool(pool, variable):
+    assert pool.submit(env={variable: "1"})
+
+
 def test_an_array_is_one_record_until_its_jobs_start(pool):
     keys = set(pool.ledger)
     array = pool.submit(array=1_000_000)

@@ -1,0 +1,28 @@
+# 201: a killed worker, or a slow shutdown, passed for the job's own end
+
+State: partly fixed. It is fixed where the agent runs as root. The packaged service does not.
+
+**Found by** independent testing of the runtime. `worker | tee log` succeeded after 3 of 40 steps when the worker was killed, and so did a program that
+exits with 0 on SIGTERM when a shutdown reached it 0.3 s before the rest. The drill had been changed to send only what the design caught.
+
+**Cause.** Since [the tracer was removed](../outside-signals.md), process 1 was the only witness, and waited 20 ms for its own signal.
+
+**Fix.** `host/runtime/witness.py` loads three small BPF programs, once for each agent. Two keep a table of each sandbox's threads. The third runs at
+`signal_generate`, before the target can take the signal, and notes any sender outside the sandbox but the agent. The note is read at each freeze, at the end and at each look
+at the limits. Nothing stops or wakes the job, so the tracer's wrong answers cannot return. Without that witness, process 1 now waits for half the run's length, up to 2 s.
+
+| Also weighed, on paper | Why not |
+|---|---|
+| The process connector, or a pidfd's exit information | They show a death, but neither its sender nor a signal that is handled. |
+| Noting the job's own `kill` by seccomp | A handed-over call fails with EINTR if a signal arrives. In dash's `kill $a $b`, the first death's SIGCHLD would do just that. |
+| The tracer, for agents that are not root | It rules out debuggers, `io_uring` and arm64, the freezer could not hold a traced thread, and its cure for short writes was never whole. |
+
+A job's own timer fires on whichever thread is running, so it looks like a stranger. The signal's code would tell, but the helpers that read kernel memory are only for programs under the GPL.
+A sender's details lie on its own stack and a timer's do not, so the program compares two addresses.
+
+**Open.** An agent that is not root still misses a signal for an inner process alone, and a shutdown that takes over 2 s to reach process 1. Next to try: a root step of the service that loads the programs
+and hands the agent their tables.
+
+**Cost.** Each agent's programs run at every fork, exit and signal of the machine, which was not measured, and its table takes a few MB. Without root, each exit of the command takes up to 2 s longer.
+
+**Tests.** `tests/runtime/test_strangers_signals.py`, with an expected failure for the open part. The drill `promises-signals` aims at single processes again: in one run, all 22 signalled jobs ended right.

@@ -1,0 +1,17 @@
+# 209: the guard against a safe point without state was fooled
+
+State: fixed.
+
+**Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
+
+**Cause.** The guard kept only top-level names, was content with any one, and compared change times with the wall clock.
+
+**Fix.** `safe_points/laid_files.py` wants every file of the save, and compares each with its own inode, size and time at the save's end. Asking for the very same names would fail a job that
+numbers its files by step, so names that differ only in numbers stand in for each other. Exit 85 is judged too, if a process that saves in the background was alive at it: the job fails, or goes back if it was asked.
+An empty folder is no save, and an absolute link into the folder is turned to `/work`.
+
+**Not covered.** The guard knows only the present instance. A job that is restored into a phase with no background call is believed, as in [210](210-plain-safe-point-first.md).
+
+**Cost.** A job that wrote only some of the files is now declined.
+
+**Tests.** `test_another_kind_of_safe_point_needs_each_file_of_the_background_save`, the link's test and the failure "writes nothing", in `tests/runtime/test_background_saves.py`.

@@ -1,0 +1,19 @@
+# 214: a log that the program opens with "w" loses its earlier lines
+
+State: partly fixed. The lines are kept, but not in the log.
+
+**Found by** [the journal](../hidden-exits.md), and shown by independent testing of the runtime.
+
+**Cause.** The program itself empties the file when it starts again.
+
+**Done.** A checkpoint lists the text files that were open for writing. If the restored job begins one again without having read it, the saved text is put beside it as `NAME.before-restore-EPOCH`. `tidepool check` already catches the case.
+
+| Weighed, on paper | Why not |
+|---|---|
+| Joining the pieces | It corrupts a progress file that is rewritten in place, and doubles a header. |
+| Declining the save, or failing the job | LAMMPS opens its log so, and must be saved and finish. |
+| Turning the open into an append | The same, and it changes what a call means. |
+
+**Cost.** Such a job has one more result for each restore, also for a progress file that it keeps open. On a disk that keeps no access times, so has one with a state file that it keeps open.
+
+**Tests.** `test_lines_that_a_program_empties_from_its_own_log_are_kept_beside_it` in `tests/runtime/test_logs.py`, and the expected failure after it.

@@ -1,0 +1,25 @@
+# 217: a worker was saved in mid-step
+
+State: partly fixed. The four ways that were found are closed, and a fifth remains.
+
+**Found by** independent testing of the runtime. Lines appeared twice after a restore.
+
+| Cause | Fix |
+|---|---|
+| An idle worker woke before the freeze. | Its counters, children and call are compared on the frozen job, which is thawed and awaited again if they differ. |
+| A worker in the main shell was an ancestor, and so not awaited. | An offer through `cat` or a command in the foreground is the shell's own. An ancestor that has offered beside the offerer is a worker. |
+| Any blocked read or lock passed for idle. | An idle worker must have written nothing since its own last offer. |
+| Threads were not workers. | `tidepool.guest` names its thread. For other programs the host sees which thread waits for the answer. |
+
+A pool's worker has always written its result since its offer. It is excused if that was its only write, or if nobody is left at work who could give it a task.
+
+**Wrong guesses.** Allowing one byte for the offer itself let a worker that printed one byte pass, so the host now reads the counters once the thread waits. Bash does not make a function in the background
+ignore SIGINT, so that sign of `&` is used only for commands. Pool workers close their queue's writing end, so a queue cannot be known by that. A sleep that a freeze has interrupted shows as
+`restart_syscall`, which passed for a wait for a child.
+
+**Open.** A worker that has never offered is awaited for only 3 s. After that it cannot be told from an MPI rank that waits at a barrier, or from a monitor.
+
+**Cost.** With several workers no offer takes a short cut, and neither does a threaded process's by path or descriptor. Such an offer takes [about a millisecond or two](../passing-offers.md) in place of tens of microseconds.
+A Node program's first five or so saves each waited 1 s for its other threads.
+
+**Tests.** `tests/runtime/test_workers.py`, with an expected failure for the open part.
