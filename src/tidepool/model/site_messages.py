@@ -162,6 +162,7 @@ class Load(Message, frozen=True):
     link_use: dict[str, float]  # by lab or campus name, the share of its budget in use
     last_resort: bool = False  # its saves must cross an uplink that is too thin for them
     uplink_granted: tuple[int, int] = (0, 0)  # to checkpoints, out and in; the vaults keep to what is left
+    waiting_moves: int = 0  # off drained or closing hosts, that another campus's slot would serve
 
 
 class Assign(Message, frozen=True):

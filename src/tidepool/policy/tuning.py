@@ -96,6 +96,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Starting and restoring
     retry_seconds: float = 3.0  # whatever crosses the broker to another campus may be lost, and is repeated
     recheck_seconds: float = 10.0
+    revisit_seconds: float = 60.0  # every job is reconciled this often, whatever events came
     answer_seconds: float = 1.5  # for a host to begin preparing, doubled for each that has not
     longest_answer_seconds: float = 12.0
     hand_back_seconds: float = 1.0  # a new job that finds no slot returns to the broker's queue

@@ -250,10 +250,9 @@ class CampusCore:
         state = self.state
         leaving = [job for job in state.dirty if job.run.leaves_for and state.jobs.get(job.id) is job]
         crossing = [state.jobs[job] for each in state.fleet.other_campuses.values() for job in each.expects]
-        for job in [*leaving, *self._reconciler.queue.in_order(), *reversed(crossing)]:
-            if not any(lab.free for lab in state.fleet.labs.values()):
-                return
+        for job in leaving:
             self._reconcile(job)
+        self._reconciler.queue.offer_slots(self._reconcile, reversed(crossing))
 
     def _report(self, host: Host, report: JobReport, *, greeting: bool = False) -> None:
         state = self.state
@@ -306,7 +305,7 @@ class CampusCore:
         state = self.state
         if isinstance(order, Book):
             if order.job not in state.jobs and (
-                order.job in host.bookings or host.unbooked.fits(order.needs)
+                order.job in host.bookings or host.room_for(None).fits(order.needs)
             ):
                 self._remote_slots[host, order.job] = state.clock.now + self.state.tuning.lease_seconds
                 state.book(host, order.job, order.needs)
@@ -327,7 +326,7 @@ class CampusCore:
     def _replan(self, plans: tuple[CampusPlan, ...]) -> None:
         for host in self.state.fleet.replan(links.Plans(plans)):
             self.state.host_changed(host)
-            self.state.mark_watchers(host)
+        self.state.dirty.update(dict.fromkeys(self.state.jobs.values()))
         self.state.links.refit()
         self._chores_at = -inf
 
@@ -395,11 +394,17 @@ class CampusCore:
             self._publish_load()
 
     def _publish_load(self) -> None:
-        state, waiting = self.state, self._reconciler.queue.claims()
+        state, queue = self.state, self._reconciler.queue
+        waiting = queue.claims()
         restores = sum(job.is_restore for job in waiting)
-        openings = count_openings(state, len(waiting))
         load = Load(
-            openings, self._jobs_seen, restores, self._link_use, is_last_resort(state), self._gauge.granted
+            count_openings(state, len(waiting) - restores + queue.earmarks.slots),
+            self._jobs_seen,
+            restores,
+            self._link_use,
+            is_last_resort(state),
+            self._gauge.granted,
+            queue.movers,
         )
         if load != self._load:
             self._load = load

@@ -1,6 +1,8 @@
 """The pool's hosts as one campus's controller sees them: its own first hand, the others by the directory."""
 
 from collections import deque
+from collections.abc import Collection
+from itertools import takewhile
 from math import inf
 
 from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
@@ -17,6 +19,19 @@ SAVES_SHARE_OF_WRITES = 0.5  # of what an owner allows; the rest is for the jobs
 
 def is_empty(holding: Holding) -> bool:
     return not (holding.instance or holding.copies or holding.in_memory)
+
+
+def left_of(room: Room, taken: Collection[Resources]) -> Room:
+    if not taken:
+        return room
+    return Room(
+        max(0, room.slots - len(taken)),
+        Resources(
+            room.free.memory - sum(needs.memory for needs in taken),
+            room.free.disk - sum(needs.disk for needs in taken),
+            room.free.cores - sum(needs.cores for needs in taken),
+        ),
+    )
 
 
 class Campus:
@@ -83,6 +98,7 @@ class Host:
         self.damaged, self.damage, self.written, self.errors = 0, "", 0, 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
+        self.earmarks: dict[JobId, Resources] = {}  # kept for waiting jobs, the most urgent first
         self.holdings: dict[JobId, Holding] = {}
         self.rival_copies: set[tuple[JobId, Checkpoint]] = set()  # listed by a clone that was turned away
         self.rival_heard_at = 0.0
@@ -125,21 +141,18 @@ class Host:
 
     @property
     def unbooked(self) -> Room:
-        if not self.bookings:
-            return self.room
-        free, booked = self.room.free, self.bookings.values()
-        return Room(
-            max(0, self.room.slots - len(booked)),
-            Resources(
-                free.memory - sum(needs.memory for needs in booked),
-                free.disk - sum(needs.disk for needs in booked),
-                free.cores - sum(needs.cores for needs in booked),
-            ),
-        )
+        return left_of(self.room, self.bookings.values()) if self.bookings else self.room
+
+    def room_for(self, job: JobId | None) -> Room:
+        """What is neither booked nor kept for a job ahead of that one."""
+        ahead = [self.earmarks[each] for each in takewhile(lambda each: each != job, self.earmarks)]
+        room = left_of(self.unbooked, ahead)
+        is_used_up = min(room.free.memory, room.free.disk, room.free.cores) <= 0
+        return Room(0, Resources(0, self.unbooked.free.disk, 0)) if ahead and is_used_up else room
 
     @property
     def info(self) -> HostInfo:
-        lab, room = self.lab, self.unbooked
+        lab, room = self.lab, self.room_for(None)
         return HostInfo(
             self.name,
             lab.campus,
@@ -199,6 +212,11 @@ class Fleet:
         self.has_broker = False
         self.slots_freed_at: deque[float] = deque(maxlen=20)  # on this campus
         self._broker_link = Link(campus, self._broker_budget())
+
+    @property
+    def last_closing(self) -> float:
+        """Of the labs that have a free slot."""
+        return max((lab.closes for lab in self.labs.values() if lab.free), default=-inf)
 
     def enrol(self, info: HostInfo) -> Host:
         host = self.hosts.get(info.name)

@@ -63,6 +63,7 @@ class Run:
     def __init__(self) -> None:
         self.phase = RunPhase.WAITING
         self.candidate: Candidate | None = None
+        self.berth: Host | None = None  # has a slot booked, while the job is saved for a move
         self.unanswered = 0  # candidates in a row whose host did not answer in time
         self.started_at: float | None = None  # of the runner, on our clock
         self.heard_at = -inf  # when the runner was last known to exist

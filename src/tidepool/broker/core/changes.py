@@ -180,6 +180,8 @@ class Changes:
         promotes = _names(record.trial, claim)
         if _names(record.runner, claim) or (promotes and claim.on_trial):
             raise RefusedError("that ticket has already been granted an epoch")
+        if self._directory.is_drained(host) and not promotes:  # it may have been called empty
+            raise RefusedError(f"{host.name} is drained")
         epoch = record.trial.epoch if record.trial and promotes else record.last_epoch + 1
         placement = Placement(claim.host, claim.ticket, epoch)
         if claim.on_trial:

@@ -60,7 +60,7 @@ class Dispatcher:
         self._clock = clock
         self._settings = settings
         self.intakes: dict[CampusName, Intake] = {}
-        self._ripens_at: float | None = None  # set exactly while restores wait
+        self._ripens_at: float | None = None  # set exactly while restores or moves wait
         self._worth_a_round = False
 
     @property
@@ -84,7 +84,7 @@ class Dispatcher:
             intake.unseen.popleft()
         intake.ripening = min(intake.ripening, intake.openings)
         intake.ripe = min(intake.ripe, intake.openings)
-        if not self.waiting_restores:
+        if not (self.waiting_restores or any(each.load.waiting_moves for each in self.intakes.values())):
             self._ripens_at = None
         elif self._ripens_at is None:
             self._begin_period(keep_ripened=False)

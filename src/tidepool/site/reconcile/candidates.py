@@ -36,16 +36,40 @@ class Candidates:
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
     ) -> bool:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
-        if host := self._pick(job, holders, patience, no_better):
+        if host := job.run.berth or self._pick(job, holders, patience, no_better):
+            job.run.berth = None
             self._book(job, host, holders)
         return host is not None
+
+    def book_berth(
+        self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool]
+    ) -> bool:
+        """As `begin`, for a job whose checkpoint is yet to be made."""
+        job.run.berth = self._pick(job, holders, patience, no_better)
+        if job.run.berth:
+            self._book_slot(job, job.run.berth, holders)
+        return job.run.berth is not None
+
+    def give_up_berth(self, job: Job) -> None:
+        if berth := job.run.berth:
+            job.run.berth = None
+            self._state.unbook(berth, job.id)
+            self._state.mark(job)
+
+    def free_a_berth_for(self, restore: Job) -> None:
+        """A job that stands still goes before one that only wants to move."""
+        for job in self._state.jobs.values():
+            berth = job.run.berth
+            if berth and berth.local and berth.could_run(restore.spec, restore.record.needs):
+                self.give_up_berth(job)
+                return
 
     def advance(self, job: Job, holders: list[Host]) -> tuple[Host, InstanceReport] | None:
         """Take the next step, and return the candidate once it is ready. One that fails is abandoned."""
         state, run, candidate = self._state, job.run, job.run.candidate
         assert candidate is not None
         host, instance = candidate.host, job.instance_on(candidate.host)
-        if not host.in_touch or candidate.origin != job.record.checkpoint:
+        if not host.in_touch or host.drained or candidate.origin != job.record.checkpoint:
             self.abandon(job)
         elif candidate.asked_at is None:
             self._fetch_then_prepare(job, candidate, holders)
@@ -108,8 +132,11 @@ class Candidates:
         )
 
     def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
+        job.run.candidate = Candidate(host, job.record.checkpoint)
+        self._book_slot(job, host, holders)
+
+    def _book_slot(self, job: Job, host: Host, holders: list[Host]) -> None:
         state, record = self._state, job.record
-        job.run.candidate = Candidate(host, record.checkpoint)
         room = min(least_room(record.footprint), host.unbooked.free.memory)
         state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
         state.watch(job, host)

@@ -12,6 +12,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.reconcile.holders import HOLDERS, Holders
+from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.state import CampusState
 
 MOST_HOLDERS = 6  # keeps a job's record small
@@ -26,7 +27,7 @@ class Copies:
     def save(self, job: Job, capture: Capture, runner: Host, priority: Priority) -> bool:
         """Bring the capture nearer to being saved. False if that cannot be done now."""
         state, checkpoint = self._state, capture.proposal.checkpoint
-        vouched = _counted(job, state.holders(job, checkpoint), runner)
+        vouched = _counted(job, _unless_emptied(job, state.holders(job, checkpoint)), runner)
         if _span_two_labs(vouched):
             self._commit(job, capture, vouched)
             return True
@@ -105,7 +106,7 @@ class Copies:
         if not holders or state.detector.is_in_grace():
             return
         self._holders.choose(job, runner)
-        priority = Priority.SPARE if _span_two_labs(_counted(job, holders, runner)) else Priority.REPAIR
+        priority = self._need_of_copies(job, _counted(job, holders, runner))
         sources = holders + self._transfers.relays(job, checkpoint)
         for target in job.save.holders:
             if target.in_touch and target not in holders:
@@ -115,6 +116,14 @@ class Copies:
                     break
         if not job.changing:
             self._record_holders(job, checkpoint, holders, runner)
+
+    def _need_of_copies(self, job: Job, holders: list[Host]) -> Priority:
+        """The background may never get a turn, so it will not do for a copy that must leave its host."""
+        if not _span_two_labs(holders):
+            return Priority.REPAIR
+        now = self._state.clock.now
+        staying = [host for host in holders if not host.drained and now < leave_at(job, host, self._state)]
+        return Priority.SPARE if _span_two_labs(staying) else Priority.SAVE
 
     def _urgency(self, job: Job, runner: Host) -> Priority:
         """A save is also the repair of the checkpoint before it."""
@@ -186,8 +195,7 @@ class Copies:
     ) -> None:
         record = job.record
         running = record.runner.host if record.runner else None
-        # A drained host may have been called empty. If its copy is needed, it is still found.
-        found = [host for host in found if not host.drained or host.name in record.holders] or found
+        found = _unless_emptied(job, found) or found
         holders = [host for host in found if host.name != running]
         at_home = [host for host in holders if host is not job.save.replica]
         if _span_two_labs(_counted(job, at_home, runner)):
@@ -209,6 +217,11 @@ class Copies:
 
 def _span_two_labs(hosts: list[Host]) -> bool:
     return any(host.lab is not hosts[0].lab for host in hosts)
+
+
+def _unless_emptied(job: Job, holders: list[Host]) -> list[Host]:
+    """A drained host may have been called empty. If its copy is needed, it is still found."""
+    return [host for host in holders if not host.drained or host.name in job.record.holders]
 
 
 def _counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:

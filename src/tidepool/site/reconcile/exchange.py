@@ -48,14 +48,22 @@ class Exchange:
     def _match(self) -> list[Job]:
         """Gives each departure a restore, and calls off the others. Returns the restores that have none."""
         self._expire()
-        unserved = [job for job in self._queue.claims() if job.has_lost_its_host]
+        unserved = [job for job in self._queue.claims() if self._is_displaced(job)]
         # Those that can no longer be called off come first.
         for job in sorted(self._departures, key=lambda job: self._is_leaving(job) and not job.changing):
             if restore := self._successor(job, self._departures[job].runner, unserved):
                 unserved.remove(restore)
+                self._queue.promise_slot(restore)
             elif self._is_leaving(job) and not job.changing:
                 self._call_off(job)
         return unserved
+
+    def _is_displaced(self, job: Job) -> bool:
+        """A host that has only just fallen silent may be paused, and a move cannot be taken back."""
+        state, runner = self._state, self._state.runner_of(job)
+        if runner and not (runner.in_touch or runner.is_known_gone):
+            return state.clock.now >= runner.since + state.tuning.usual_trial_seconds
+        return job.has_lost_its_host
 
     def _expire(self) -> None:
         """A job that has gone counts a little longer, until its host has reported the slot."""
@@ -95,6 +103,7 @@ class Exchange:
             pays = loss < min(self._queue.wait_of_last(len(unserved)) / 2, state.tuning.exchange_loss_seconds)
             if pays and (restore := self._successor(job, runner, unserved)):
                 unserved.remove(restore)
+                self._queue.promise_slot(restore)
                 room[replica.lab.campus] -= 1
                 job.run.leaves_for = replica.lab.campus
                 self._departures[job] = _Departure(runner, runner.room.slots, now)

@@ -71,14 +71,17 @@ class Holders:
         state, placement = self._state, self._placement
         for index, host in enumerate(kept):
             place = Place.NOWHERE if host.drained else placement.place(host.lab, runner)
-            if place is Place.HOME or (
-                place is Place.CLOSING and state.clock.now < leave_at(job, host, state)
-            ):
+            must_leave = state.clock.reached(leave_at(job, host, state)) or host.drained
+            if place in (Place.HOME, Place.CLOSING) and not must_leave:
                 continue
+            if must_leave:
+                state.clock.again_in(state.tuning.recheck_seconds)
             if better := placement.holder(job, runner, kept[:index] + kept[index + 1 :], better_than=place):
                 kept[index] = better
                 return
-        is_steady = job.record.runner is not None and not (job.run.candidate or job.record.trial)
+        is_steady = job.record.runner is not None and not (
+            job.run.candidate or job.run.berth or job.record.trial
+        )
         has_time = job.size / kept[0].links[0].inward.budget < job.pace.interval / 2
         if is_steady and has_time and self._lacks_free_slot(job, kept):
             kept[-1] = placement.holder_with_slot(job, runner, kept[:-1]) or kept[-1]
@@ -125,6 +128,8 @@ class Holders:
 
     def _will_stay(self, job: Job, host: Host) -> bool:
         state, capture = self._state, job.save.capture
+        if host.drained and host.name not in job.record.holders:
+            return False  # it may have been called empty
         if host.in_touch:
             serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
             wanted = capture.proposal.checkpoint if capture else job.record.checkpoint

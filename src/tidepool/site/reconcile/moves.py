@@ -1,9 +1,9 @@
 """Whether a healthy job should leave its host, and where it would be no better off."""
 
-from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from tidepool.model.ids import CampusName
 from tidepool.model.reasons import GAVE_ITS_SLOT
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -13,9 +13,13 @@ from tidepool.site.state import CampusState
 
 class Move(NamedTuple):
     why: str
-    no_better: Callable[[Host], bool]
     saved_after: float  # it sets out from a checkpoint that was captured no earlier
-    patience: float = 0.0  # how long its copy may take to reach another campus
+    patience: float  # how long its copy may take to reach another campus
+    open_past: float = -inf  # a lab that closes by then is no better
+    campus: CampusName | None = None  # if only that one will do
+
+    def no_better(self, host: Host) -> bool:
+        return host.lab.closes <= self.open_past or self.campus not in (None, host.lab.campus)
 
 
 def leave_at(job: Job, host: Host, state: CampusState) -> float:
@@ -24,39 +28,36 @@ def leave_at(job: Job, host: Host, state: CampusState) -> float:
 
 
 def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
-    clock, run, lab = state.clock, job.run, runner.lab
-    since = clock.now if run.move_after is None else run.move_after
-    may_try, is_closing = clock.now >= run.stay_until, clock.reached(leave_at(job, runner, state))
-
-    def closes_too(host: Host) -> bool:
-        return host.lab.closes <= lab.closes < inf
-
-    def is_elsewhere(host: Host) -> bool:
-        return host.lab.campus != run.leaves_for or host.lab.closes < clock.now + state.tuning.closing_seconds
-
+    clock, run, lab, tuning = state.clock, job.run, runner.lab, state.tuning
     if run.leaves_for:
-        return Move(GAVE_ITS_SLOT, is_elsewhere, job.save.safe_at, state.tuning.quick_move_seconds)
-    if may_try and runner.drained:
-        return Move(
-            "moved off a drained host", lambda host: False, since, state.tuning.drain_patience_seconds
-        )
-    if is_closing:
-        why = f"moved before {lab.name} closed"
-        has_slot = any(each.free and each.closes > lab.closes for each in state.fleet.home_labs)
-        if may_try and (has_slot or run.candidate):
-            return Move(why, closes_too, since)
-        at = _last_save_at(job, runner, state)  # it has nowhere to go, and so loses only the work after this
-        return Move(why, closes_too, at) if job.save.safe_at < at and clock.reached(at) else None
+        stays_open = clock.now + tuning.closing_seconds
+        return Move(GAVE_ITS_SLOT, job.save.safe_at, tuning.quick_move_seconds, stays_open, run.leaves_for)
+    since = clock.now if run.move_after is None else run.move_after
+    if runner.drained and clock.reached(run.stay_until):
+        return Move("moved off a drained host", since, tuning.drain_patience_seconds)
+    if clock.reached(leave_at(job, runner, state)) and clock.reached(run.stay_until):
+        return Move(f"moved before {lab.name} closed", since, (lab.closes - clock.now) / 2, lab.closes)
     return None
+
+
+def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:
+    """A job that cannot leave a closing lab loses only the work after that time."""
+    if not state.clock.reached(leave_at(job, runner, state)):
+        return None
+    at = _last_save_at(job, runner, state)
+    return at if job.save.safe_at < at and state.clock.reached(at) else None
 
 
 def give_up_at(job: Job, runner: Host, move: Move, state: CampusState) -> float:
     """A job is not saved while it moves. Each try gets longer, so that a slow move still arrives."""
     tuning, ends = state.tuning, [runner, *([job.run.candidate.host] if job.run.candidate else [])]
-    copy_seconds = 2 * job.size / min(host.links[0].inward.budget for host in ends)
+    is_far = not ends[-1].local
+    links = [host.links[0] for host in ends] + [host.lab.uplink for host in ends if is_far]
+    copy_seconds = 2 * job.size / min(link.inward.budget for link in links)
     allowed = doubled(tuning.move_seconds, job.run.late_moves + 1, tuning.longest_move_seconds)
     began, last_save_at = max(job.save.saved_at, move.saved_after), _last_save_at(job, runner, state)
-    is_doubtful = job.run.late_moves > 0 and began < last_save_at  # so it must not cost the last save
+    # One that may not arrive in time must not cost the last save.
+    is_doubtful = (is_far or job.run.late_moves > 0) and began < last_save_at
     return min(began + copy_seconds + allowed, last_save_at if is_doubtful else inf)
 
 

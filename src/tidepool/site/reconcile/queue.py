@@ -1,10 +1,13 @@
-"""The jobs of this campus that wait for a slot. Restores go first (rule 13)."""
+"""The jobs of this campus that wait for a slot. Restores go first, and then moves (rule 13)."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from math import inf
 
 from tidepool.model.job import Cause
 from tidepool.site.job import Job
+from tidepool.site.reconcile.earmarks import Earmarks
+from tidepool.site.reconcile.moves import Move
 from tidepool.site.state import CampusState
 
 
@@ -12,16 +15,30 @@ from tidepool.site.state import CampusState
 class _Waiter:
     since: float
     claims_slot: bool = True
+    is_owed: bool = False  # a running job has been sent away to make room for it
+    open_past: float = -inf  # a lab that closes by then is of no use to it
 
 
 class SlotQueue:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._waiters: dict[Job, _Waiter] = {}
+        self._movers: dict[Job, _Waiter] = {}  # running jobs that must leave their hosts
+        self.earmarks = Earmarks(state)
+
+    @property
+    def movers(self) -> int:
+        """That a slot on another campus could serve."""
+        last = max((lab.closes for lab in self._state.fleet.other_labs), default=-inf)
+        return sum(mover.open_past < last for mover in self._movers.values())
+
+    def has(self, job: Job) -> bool:
+        return job in self._waiters
 
     def join(self, job: Job) -> float:
         """Returns when it first did."""
         health = self._state.health
+        self._state.has_free_slot |= job.is_restore and not self.has(job)  # some may be worth keeping
         waiter = self._waiters.setdefault(job, _Waiter(self._state.clock.now))
         last = health.last_failure(job)
         # One that hosts refuse must not keep their slots from the jobs behind it.
@@ -30,10 +47,41 @@ class SlotQueue:
         return waiter.since
 
     def leave(self, job: Job) -> None:
-        self._waiters.pop(job, None)
+        if self._waiters.pop(job, None):
+            self.earmarks.release(job)
 
-    def in_order(self) -> list[Job]:
-        return sorted(self._waiters, key=lambda job: (not job.is_restore, -self.urgency(job)))
+    def join_movers(self, job: Job, move: Move) -> None:
+        self._movers.setdefault(job, _Waiter(self._state.clock.now)).open_past = move.open_past
+
+    def leave_movers(self, job: Job) -> None:
+        if self._movers.pop(job, None):
+            self.earmarks.release(job)
+
+    def promise_slot(self, job: Job) -> None:
+        """It goes first, or another would take the slot and yet another job would be sent away."""
+        self._waiters[job].is_owed = True
+
+    def offer_slots(self, reconcile: Callable[[Job], None], crossing: Iterable[Job]) -> None:
+        """To each in turn. One that cannot start yet may keep slots from those behind it.
+
+        The jobs that are `crossing` to another campus may be better off with a slot at home.
+        """
+        state, waiters = self._state, self._waiters
+        ranked = sorted(waiters, key=lambda job: (not waiters[job].is_owed, -self.urgency(job)))
+        restores, new = (
+            [job for job in ranked if job.is_restore],
+            [job for job in ranked if not job.is_restore],
+        )
+        last_closing = state.fleet.last_closing
+        movers = [job for job, mover in self._movers.items() if mover.open_past < last_closing]
+        with self.earmarks.afresh():
+            for job in dict.fromkeys([*restores, *crossing, *movers, *new]):
+                if not any(lab.free for lab in state.fleet.labs.values()):
+                    break
+                reconcile(job)
+                waiter = waiters.get(job) or self._movers.get(job)
+                if waiter and waiter.claims_slot and job.is_restore:
+                    self.earmarks.keep(job, state.clock.now - waiter.since, waiter.open_past)
 
     def claims(self) -> list[Job]:
         """Those that will take a slot when one comes free."""

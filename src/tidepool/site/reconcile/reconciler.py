@@ -1,7 +1,5 @@
 """The one function that decides about a job. It is called whenever anything about the job changes."""
 
-from math import inf
-
 from tidepool.model.host_messages import Ask
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.site.fleet import Host
@@ -46,7 +44,7 @@ class Reconciler:
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""
         clock = self._state.clock
-        clock.deadline = inf
+        clock.deadline = clock.now + self._state.tuning.revisit_seconds
         self._transfers.tidy(job)
         if not job.changing and clock.reached(job.rest_until):  # one change to the record at a time
             self.exports.step(job)
@@ -109,5 +107,6 @@ class Reconciler:
             (job.id not in host.holdings and host.name in record.possible_holders)
             or (shipment is not None and shipment.rate > 0)
             or job.is_prepared_on(host)
+            or host is job.run.berth
             or (record.trial is not None and record.trial.host == host.name)
         )

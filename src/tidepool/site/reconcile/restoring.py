@@ -20,6 +20,7 @@ from tidepool.site.state import CampusState
 
 RIVAL_GONE_SECONDS = 100.0  # a clone that is turned away calls again within 30 s, for as long as it runs
 _KEEP_CANDIDATE = (RunPhase.PREPARING, RunPhase.MOVING, RunPhase.GRACE)
+_MAY_MOVE = (RunPhase.RUNNING, RunPhase.MOVING)
 _KEEP_PLACE_IN_QUEUE = (RunPhase.WAITING, RunPhase.GRACE)
 
 
@@ -34,8 +35,24 @@ class Restoring:
         job.run.phase = phase
         if job.run.candidate and phase not in _KEEP_CANDIDATE:
             self._candidates.abandon(job)
+        if phase not in _MAY_MOVE:
+            self.find_slot(job, None)
         if phase not in _KEEP_PLACE_IN_QUEUE:
             self._queue.leave(job)
+
+    def find_slot(self, job: Job, move: Move | None) -> Move | None:
+        """Returns the move if it can go ahead. A slot is booked first, or a new job would take it."""
+        state, run, saved = self._state, job.run, job.record.checkpoint
+        if run.berth and not (move and run.berth.takes_more and not move.no_better(run.berth)):
+            self._candidates.give_up_berth(job)
+        if move and not (run.berth or run.candidate or run.leaves_for):
+            holders = state.holders(job, saved) if saved else []
+            has_hope = state.fleet.last_closing > move.open_past
+            if not (has_hope and self._candidates.book_berth(job, holders, move.patience, move.no_better)):
+                self._queue.join_movers(job, move)
+                return None
+        self._queue.leave_movers(job)
+        return move
 
     def step(self, job: Job, lost: Host | None, *, is_dead: bool) -> None:
         """`lost` is the runner's host, and `is_dead` says that the runner is known to be no more."""
@@ -81,6 +98,8 @@ class Restoring:
 
     def _wait(self, job: Job) -> None:
         state, tuning = self._state, self._state.tuning
+        if job.is_restore and not self._queue.has(job):
+            self._candidates.free_a_berth_for(job)
         since, has_failed = self._queue.join(job), state.health.last_failure(job) is not None
         state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
         state.clock.reached(state.health.retry_at(job))

@@ -7,7 +7,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
-from tidepool.site.reconcile.moves import give_up_at, wanted_move
+from tidepool.site.reconcile.moves import Move, give_up_at, last_save_due, wanted_move
 from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
@@ -61,6 +61,8 @@ class Running:
         if job.record.trial:
             state.change(job, Note(shown, "", void_trial=True))
             return
+        move = wanted_move(job, runner, state) if saved and is_at_work else None
+        move = self._restoring.find_slot(job, move)
         if job.run.candidate or job.run.leaves_for:
             pass  # a save would undo the move, and wait for the links that it booked
         elif is_at_work and job.run.move_after is None and self._replicas.puts_off_saves(job):
@@ -78,7 +80,7 @@ class Running:
             state.note(job, shown, *reasons.why_no_holders(job, state))
             return
         elif is_at_work:
-            self._move_or_order_save(job, placement, runner)
+            self._move_or_order_save(job, placement, runner, move)
         trouble, link = "" if has_ended else instance.trouble, self._saving.held_up_by(job)
         state.note(job, shown, *reasons.why_unsaved(job, runner, trouble, link, state))
 
@@ -96,11 +98,10 @@ class Running:
         elif state.clock.reached(run.started_at + 1.001 * needed):  # or rounding could have it ask for ever
             state.order(runner, Ask(job.id))
 
-    def _move_or_order_save(self, job: Job, placement: Placement, runner: Host) -> None:
+    def _move_or_order_save(self, job: Job, placement: Placement, runner: Host, move: Move | None) -> None:
         """A move is a save at once, and then a restore from it."""
         state, run, saved = self._state, job.run, job.record.saved
-        move = wanted_move(job, runner, state) if saved else None
-        run.move_after = move.saved_after if move else None
+        run.move_after = move.saved_after if move else last_save_due(job, runner, state)
         if move and saved and job.save.safe_at >= move.saved_after:
             if state.clock.reached(give_up_at(job, runner, move, state)):
                 run.late_moves += 1
@@ -108,6 +109,7 @@ class Running:
                 return
             run.move_after = run.leaves_for = None
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
+            state.mark(job)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
         self._saving.order_next(job, placement.epoch, runner, at_once=run.move_after is not None)
 

@@ -18,7 +18,7 @@ from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Campus, Host, Lab
-from tidepool.site.job import Job
+from tidepool.site.job import Job, RunPhase
 from tidepool.site.state import CampusState
 
 LEAST_SIZE = 1 << 20  # so that a job with next to nothing to save still prefers an idle link
@@ -52,6 +52,8 @@ class Placement:
             shared = disk_shared_with_copy(job, host, holders)
             wanted = replace(needs, disk=needs.disk - shared) if shared else needs
             if not host.has_slot_for(job.spec, wanted) or barred(host) or state.health.avoids(job, host):
+                return False
+            if host.earmarks and not host.room_for(job.id).fits(wanted):
                 return False
             return host.could_run(job.spec, needs) and can_fetch(job, host, holders)
 
@@ -326,6 +328,8 @@ class Placement:
         if sum(lab.in_touch > 0 for lab in fleet.home_labs) < 2:
             return True  # one copy must cross it anyway, and the second is relayed on the far side
         uplink = fleet.uplink.outward
+        if job.run.phase is RunPhase.IDLE:  # it has no saves to wait for that
+            return uplink.backlog_seconds <= tuning.move_backlog_seconds
         first_copy_seconds = (uplink.owed_bytes + job.size) / uplink.budget
         interval = affordable_interval(weight_of(job.pace.delta_size), uplink, tuning)
         return max(first_copy_seconds, interval) <= max(job.pace.interval, tuning.recheck_seconds)
