@@ -11,7 +11,6 @@ DESIGNS = {
     "growing-deltas": growing_deltas.growing_deltas,
     "no-trials": switches.no_trials,
     "spare-slots": switches.spare_slots,
-    "staging": queues.staging,
     "whole-route": switches.whole_route,
 }
 

@@ -79,13 +79,7 @@ def test_no_save_waits_for_a_replica_and_none_costs_a_second_write():
     pool.until_clean(400)
 
 
-NOT_SENT_AHEAD = pytest.mark.xfail(
-    strict=True, reason="A copy sets out only once a slot is free, and two take 54 s: journal/one-queue.md"
-)
-
-
-@pytest.mark.parametrize("seconds", [pytest.param(15, marks=NOT_SENT_AHEAD), 70])
-def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs(seconds):
+def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs():
     pool = Pool((*NORTH, *SOUTH), plans(4 * MIB), replica_share=0.0)
     on_north = start_on_north(pool, *[replace(LONG, size=48 * MIB)] * 6, checkpoint_every=60.0)
     on_south = [pool.saved_job(checkpoint_every=60.0) for _ in SOUTH]
@@ -95,7 +89,7 @@ def test_displaced_jobs_get_another_campus_s_slots_before_new_jobs(seconds):
     pool.run(120)
     for job in on_south[:2]:
         pool.call(lambda core, job=job: core.control.cancel("ada", job))
-    pool.until(lambda: all(pool.status(job).state == "running" for job in displaced), seconds)
+    pool.until(lambda: all(pool.status(job).state == "running" for job in displaced), 15)
     assert pool.status(backlog).counts == {"queued": 6}
 
 

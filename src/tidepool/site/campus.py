@@ -54,7 +54,7 @@ from tidepool.site.mishaps import Mishaps
 from tidepool.site.reconcile.exchange import Exchange
 from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.records import Records
-from tidepool.site.services.admission import count_openings, is_last_resort
+from tidepool.site.services.admission import Admission
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
@@ -80,7 +80,8 @@ class CampusCore:
         self._membership = Membership(state, self._pacer)
         self._reconciler = Reconciler(state, self._transfers, self._pacer)
         self._exchange = Exchange(state, self._reconciler.queue)
-        self._records = Records(state, self._membership, self._reconciler, self._pacer)
+        self._admission = Admission(state)
+        self._records = Records(state, self._membership, self._reconciler, self._pacer, self._admission)
         self._remote_slots: dict[tuple[Host, JobId], float] = {}
         self.overruns = 0
         self.mishaps = Mishaps(state)
@@ -352,6 +353,7 @@ class CampusCore:
         state.has_free_slot = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
         state.health.expire()
+        self._reconciler.replicas.send_ahead(self._reconciler.queue.restores())
         self._reconciler.replicas.plan()
         self._exchange.make_room(self._reconciler.replicas.current)
         self._remote.dismiss_lapsed()
@@ -398,11 +400,11 @@ class CampusCore:
         waiting = queue.claims()
         restores = sum(job.is_restore for job in waiting)
         load = Load(
-            count_openings(state, len(waiting) - restores + queue.earmarks.slots),
+            self._admission.count_openings(len(waiting) - restores + queue.earmarks.slots),
             self._jobs_seen,
             restores,
             self._link_use,
-            is_last_resort(state),
+            self._admission.is_last_resort(),
             self._gauge.granted,
             queue.movers,
         )

@@ -184,6 +184,7 @@ class Pace:
         self.exposure = 1.0  # the share of its losses after which it would go back to its last save
         self.planned: tuple[Host, int, bool] | None = None  # the runner and capture that all those are for
         self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
+        self.pressure = 0.0  # of that link, when this was planned
         self.ordered: Order | None = None  # what its runner was last told
         self.route: list[Link] = []
         self.route_from: Host | None = None  # the runner for which that was worked out

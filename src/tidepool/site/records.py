@@ -10,6 +10,7 @@ from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
 from tidepool.site.membership import Membership
 from tidepool.site.reconcile.reconciler import Reconciler
+from tidepool.site.services.admission import Admission
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
@@ -22,9 +23,15 @@ _for_hosts = attrgetter("saved", "runner", "trial", "campus")
 
 class Records:
     def __init__(
-        self, state: CampusState, membership: Membership, reconciler: Reconciler, pacer: Pacer
+        self,
+        state: CampusState,
+        membership: Membership,
+        reconciler: Reconciler,
+        pacer: Pacer,
+        admission: Admission,
     ) -> None:
         self._pacer = pacer
+        self._admission = admission
         self._state = state
         self._membership = membership
         self._reconciler = reconciler
@@ -135,6 +142,7 @@ class Records:
     def _forget(self, job: Job) -> None:
         state = self._state
         self._reconciler.forget(job)
+        self._admission.forget(job)
         if job.record.runner:
             state.health.left_campus(job)
         if job.record.state is not JobState.QUEUED:

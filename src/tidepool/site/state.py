@@ -59,6 +59,12 @@ class CampusState:
         """Those, and the hosts that have it only in memory."""
         return [h for h in self.present.get(job.id, ()) if h.in_touch and h.can_send(job.id, checkpoint)]
 
+    def lacks_exporter(self, job: Job) -> bool:
+        """An export is wanted, and its holders are reclaimed. They serve a copy, but write nothing out."""
+        saved = job.record.saved
+        holders = self.holders(job, saved.checkpoint) if saved and job.record.export else []
+        return bool(holders) and not any(host.state.is_lent for host in holders)
+
     # What is said
 
     def order(self, host: Host, order: JobOrder) -> None:

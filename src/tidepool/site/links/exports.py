@@ -89,7 +89,8 @@ class Exports:
             self._begin(job, effort, wanted, checkpoint)
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
-        return [h for h in self._state.holders(job, checkpoint) if h.offer and RESUME in h.offer.features]
+        lent = (host for host in self._state.holders(job, checkpoint) if host.state.is_lent)
+        return [host for host in lent if host.offer and RESUME in host.offer.features]
 
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:
         state = self._state
@@ -101,10 +102,12 @@ class Exports:
             state.watch(job, host)
         elif state.detector.is_in_grace():
             return
+        elif state.lacks_exporter(job) and any(host.takes_more for host in state.fleet.hosts.values()):
+            state.clock.again_in(state.tuning.retry_seconds)  # a copy goes to a host that is lent
         elif awaited := self._awaited(job, checkpoint):
             state.clock.reached(state.clock.now + 10 * self._state.tuning.retry_seconds)
             names = ", ".join(sorted(host.name for host in awaited))
-            trouble = f"It waits for one of these hosts to return, or to be upgraded: {names}."[:500]
+            trouble = f"It waits for one of these hosts to return, to be lent or to be upgraded: {names}."[:500]
             if trouble != wanted.trouble and all(h.has_told_of(job.id) for h in awaited if h.in_touch):
                 self._say(job, Exported(trouble=trouble))
         else:

@@ -197,7 +197,8 @@ class Transfers:
         elif leg.is_relay and fault in _OF_ITS_FEED and (feed := self.of(job).get(leg.source)):
             feed.may_relay = False  # the fault may be its feed's, so nobody is blamed
         else:
-            state.health.transfer_failed(job, leg.source, shipment.target, fault)
+            sources = state.sources(job, shipment.checkpoint)
+            state.health.transfer_failed(job, leg.source, shipment.target, fault, sources)
 
     def _is_half_done(self, job: Job, shipping: Shipping) -> bool:
         shipments = self.of(job)
@@ -223,14 +224,20 @@ class Transfers:
             and is_as_near
             and all(each.has_copy(job.id, shipping.checkpoint) for each in (first, second))
             and not self._state.health.avoids(job, second)
+            and self._state.health.broke_at(job, second, target) == -inf
         ):
             return [first, second]
         return [first]
 
-    def _cost(self, job: Job, source: Host, target: Host) -> tuple[bool, float]:
+    def _cost(self, job: Job, source: Host, target: Host) -> tuple[float, bool, float]:
         seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
         runs_it = job.record.runner is not None and job.record.runner.host == source.name
-        return self._state.health.avoids(job, source), seconds * (2 if runs_it else 1)
+        health = self._state.health
+        return (
+            health.broke_at(job, source, target),
+            health.avoids(job, source),
+            seconds * (2 if runs_it else 1),
+        )
 
     def _ceiling(self, job: Job, leg: Leg) -> float:
         """A relay can go no faster than its feed."""

@@ -119,7 +119,7 @@ class Copies:
 
     def _need_of_copies(self, job: Job, holders: list[Host]) -> Priority:
         """The background may never get a turn, so it will not do for a copy that must leave its host."""
-        if not _span_two_labs(holders):
+        if not _span_two_labs(holders) or self._state.lacks_exporter(job):
             return Priority.REPAIR
         now = self._state.clock.now
         staying = [host for host in holders if not host.drained and now < leave_at(job, host, self._state)]

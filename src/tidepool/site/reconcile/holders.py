@@ -69,9 +69,10 @@ class Holders:
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
         state, placement = self._state, self._placement
+        needs_lender = state.lacks_exporter(job) and not any(host.state.is_lent for host in kept)
         for index, host in enumerate(kept):
-            place = Place.NOWHERE if host.drained else placement.place(host.lab, runner)
-            must_leave = state.clock.reached(leave_at(job, host, state)) or host.drained
+            place = Place.NOWHERE if host.drained or needs_lender else placement.place(host.lab, runner)
+            must_leave = state.clock.reached(leave_at(job, host, state)) or place is Place.NOWHERE
             if place in (Place.HOME, Place.CLOSING) and not must_leave:
                 continue
             if must_leave:

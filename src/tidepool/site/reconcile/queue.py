@@ -83,6 +83,10 @@ class SlotQueue:
                 if waiter and waiter.claims_slot and job.is_restore:
                     self.earmarks.keep(job, state.clock.now - waiter.since, waiter.open_past)
 
+    def restores(self) -> list[Job]:
+        """Those that will take a slot when one comes free, the most urgent first."""
+        return sorted((job for job in self.claims() if job.is_restore), key=self.urgency, reverse=True)
+
     def claims(self) -> list[Job]:
         """Those that will take a slot when one comes free."""
         return [job for job, waiter in self._waiters.items() if waiter.claims_slot]

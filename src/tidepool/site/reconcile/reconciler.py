@@ -27,6 +27,7 @@ class Reconciler:
     def __init__(self, state: CampusState, transfers: Transfers, pacer: Pacer) -> None:
         self._state = state
         self._transfers = transfers
+        self._pacer = pacer
         placement, inputs = Placement(state), Inputs(state)
         self.queue = SlotQueue(state)
         self.exports = Exports(state)
@@ -72,6 +73,7 @@ class Reconciler:
             self._running.step(job, record.runner, runner)
         elif record.state is JobState.HELD or record.state in FINAL_STATES:
             self._restoring.enter(job, RunPhase.IDLE)
+            self._pacer.route(job, None)
         else:
             self._restoring.step(job, None, is_dead=True)
         # A draft may wait long for a busy link, and does nothing for the saved checkpoint.

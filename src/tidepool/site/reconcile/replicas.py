@@ -4,8 +4,11 @@ It is brought up to date after each commit, so no save waits for an uplink. Such
 its campus, and can change campus without sending anything (see `exchange.py`).
 
 A share of the uplink goes first to keeping replicas current, and what is left to first copies.
+
+A job that waits for a slot gets one too, while the uplinks are clear, to take the next slot there.
 """
 
+from collections import Counter
 from math import inf
 
 from tidepool.policy.bandwidth import Priority
@@ -21,6 +24,7 @@ REFRESHES_A_SECOND = 20  # at most, since each costs the broker some messages
 FIRST_COPY_SECONDS = 600.0  # none is begun that should take longer, or awaited for twice that
 INCUMBENT = 0.5  # of its cost, so that jobs of about the same cost do not take turns
 LEAST_FOR_FIRST_COPIES = 0.1  # of the share
+SLOTS_A_READY_RESTORE = 200  # of another campus, for each copy that waits there beyond the first two
 
 
 class Replicas:
@@ -52,6 +56,26 @@ class Replicas:
             self._choose()
         while self._unseeded and state.clock.now >= self._seed_at and self._seed():
             pass
+
+    def send_ahead(self, restores: list[Job]) -> None:
+        """Call it every `PLAN_SECONDS`, with the jobs that wait for a slot, the most urgent first."""
+        state = self._state
+        if not state.fleet.other_labs or state.detector.is_in_grace():
+            return
+        restores = [job for job in restores if job.record.saved and job.run.phase is RunPhase.WAITING]
+        places = {job: self._base_of(job) or self._bound_for(job) for job in restores}
+        ready = Counter(host.lab.campus for host in places.values() if host)
+        for job, host in places.items():
+            if host:
+                self._send(job, host, job.pace.delta_size or job.size)
+                continue
+            for campus in state.fleet.other_campuses.values():
+                most = 2 + campus.slots // SLOTS_A_READY_RESTORE
+                is_wanted = ready[campus.name] < most and not campus.free_slots  # or it would restore there
+                if is_wanted and self._is_clear(campus) and (host := self._placement.replica(job, campus)):
+                    self._send(job, host, job.size)
+                    ready[campus.name] += 1
+                    break
 
     def refresh(self, job: Job) -> None:
         """For a running job with no save under way."""
@@ -142,6 +166,9 @@ class Replicas:
                 job.save.replica = host
                 return host
         return None
+
+    def _bound_for(self, job: Job) -> Host | None:
+        return job.save.replica if job.save.replica in self._transfers.of(job) else None
 
     def _is_fit(self, job: Job, host: Host) -> bool:
         return host.takes_more and host not in job.save.holders and not self._state.health.avoids(job, host)

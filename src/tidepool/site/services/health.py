@@ -61,6 +61,7 @@ class _JobHealth:
     exits: int = 0  # in all. One that fails again and again says little about any host.
     recent_exits: int = 0  # since it last did well
     breaks: int = 0  # of its transfers, since one arrived
+    broke_at: dict[tuple[Host, Host], float] = field(default_factory=dict)  # by source and target
     unreachable: dict[Host, Host] = field(default_factory=dict)  # and who dialled each, since its last save
 
 
@@ -289,11 +290,19 @@ class Health:
 
     # Transfers
 
-    def transfer_failed(self, job: Job, source: Host, target: Host, fault: TransferFault) -> None:
+    def transfer_failed(
+        self, job: Job, source: Host, target: Host, fault: TransferFault, sources: Iterable[Host]
+    ) -> None:
+        """`sources` are all the hosts that could send it."""
         known, seconds = self._of(job), self._tuning.transfer_backoff_seconds
         known.breaks += 1
         if fault is TransferFault.BROKEN and known.breaks < REPEATED:
             return  # it resumes, so the same pair is worth another try
+        if fault in (TransferFault.BROKEN, TransferFault.UNREACHABLE):
+            untried = [each for each in sources if self.broke_at(job, each, target) == -inf]
+            known.broke_at[source, target] = self._clock.now
+            if source in untried and len(untried) > 1:
+                return  # it may only be the way between these two
         suspect, other = (source, target) if fault in _SOURCES_FAULTS else (target, source)
         self.back_off(job, suspect, seconds)
         if fault is not TransferFault.FULL:  # either end may be to blame, so try others for both
@@ -303,6 +312,12 @@ class Health:
             known.unreachable[dialled] = dialler
             if sum(each.lab is target.lab for each in known.unreachable) >= REPEATED:
                 known.until[target.lab] = self._clock.now + seconds
+
+    def broke_at(self, job: Job, source: Host, target: Host) -> float:
+        """When a transfer between the two last failed, if it did lately."""
+        known = self._jobs.get(job.id)
+        at = known.broke_at.get((source, target), -inf) if known else -inf
+        return at if self._clock.now < at + self._tuning.longest_backoff_seconds else -inf
 
     def transfer_arrived(self, job: Job, target: Host) -> None:
         if known := self._jobs.get(job.id):

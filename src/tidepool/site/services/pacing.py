@@ -16,10 +16,11 @@ from tidepool.policy.reliability import Reliability
 from tidepool.policy.save_plans import Plan, Planner
 from tidepool.policy.timetable import DAY
 from tidepool.site.fleet import Host
-from tidepool.site.job import Capture, Job, Order
+from tidepool.site.job import Capture, Job, Order, RunPhase
 from tidepool.site.state import CampusState
 
 GB = 1e9
+EASED = 0.7  # of the pressure on a job's links for which its saves were slowed
 
 
 class Pacer:
@@ -62,9 +63,7 @@ class Pacer:
         pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
         if pace.drafts_to not in holders:
             pace.drafts_to = None
-        chain = _chain(runner, holders, pace.drafts_to)
-        hops = [path(sender, holder) for sender, holder in pairwise(chain)]
-        route = [host.wear for host in holders if host.wear] + [link for hop in hops for link in hop]
+        hops, route = _hops(job, runner), _route(job, runner)
         disks = [disk for host in holders for disk in (host.disk, host.lab.disks)]
         if job.record.saved and pace.interval:
             pace.weight = pace.delta.weight(pace.interval, self._pressure(route), pace.exposure)
@@ -76,6 +75,8 @@ class Pacer:
         if pace.drafts_to and hops:
             drafts = pace.delta.weight(pace.draft_interval, self._pressure(hops[0]))
             loads = [(link, max(drafts, load) if link in hops[0] else load) for link, load in loads]
+        if job.run.phase is RunPhase.IDLE:  # it keeps its copies, and saves no more
+            loads = []
         for link, load in pace.loads:
             link.weight, link.savers = max(0.0, link.weight - load), link.savers - 1
         for link, load in loads:
@@ -98,9 +99,12 @@ class Pacer:
         )
 
     def plan(self, job: Job, runner: Host) -> None:
-        """Once for each capture, and again when a pause of its drafts begins or ends."""
+        """Once for each capture, and again when a pause of its drafts begins or ends, or its links ease."""
         pace, tuning, asked = job.pace, self._state.tuning, job.spec.checkpoint_every
         may_draft = self._state.clock.reached(job.save.no_drafts_until) and not runner.is_limited
+        if pace.slowed_by and self._has_eased(job, runner):
+            pace.planned = pace.ordered = None
+            self.route(job, runner)
         if pace.planned == (planned := (runner, job.record.next_number, may_draft)):
             return
         pace.planned = planned
@@ -115,9 +119,11 @@ class Pacer:
                     best, peer = drafts, host
             if best.interval <= pace.delta.affordable_interval(planner.link_pressure, best.exposure):
                 pace.slowed_by = max(pace.route, key=lambda link: link.pressure)
+                self._state.clock.again_in(max(asked or inf, tuning.recheck_seconds))
         _, pace.interval, pace.draft_interval, pace.exposure = best
         pace.drafts_to = peer
         self.route(job, runner)
+        pace.pressure = self._pressure(pace.route)
 
     def may_stay_draft(self, job: Job, capture: Capture) -> bool:
         """Unless it is the capture that comes nearest to the time of its next save."""
@@ -127,6 +133,13 @@ class Pacer:
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
         return self._save_at(job) + 2 * job.pace.draft_interval
+
+    def _has_eased(self, job: Job, runner: Host) -> bool:
+        """Its next capture may be days away, and meanwhile holders, budgets and other jobs change."""
+        if job.spec.checkpoint_every:
+            self._state.clock.again_in(max(job.spec.checkpoint_every, self._state.tuning.recheck_seconds))
+        route = _route(job, runner)
+        return job.pace.slowed_by not in route or self._pressure(route) < EASED * job.pace.pressure
 
     def _save_at(self, job: Job) -> float:
         return job.save.safe_at + max(job.pace.interval, job.pace.earliest_save)
@@ -223,8 +236,14 @@ class Pacer:
         return due
 
 
-def _chain(runner: Host | None, holders: list[Host], first: Host | None) -> list[Host]:
-    return [runner, *sorted(holders, key=lambda host: host is not first)] if runner else []
+def _hops(job: Job, runner: Host | None) -> list[list[Link]]:
+    holders = sorted(job.save.holders, key=lambda host: host is not job.pace.drafts_to)
+    return [path(sender, holder) for sender, holder in pairwise([runner, *holders])] if runner else []
+
+
+def _route(job: Job, runner: Host | None) -> list[Link]:
+    wear = [host.wear for host in job.save.holders if host.wear]
+    return wear + [link for hop in _hops(job, runner) for link in hop]
 
 
 def _expansion(job: Job) -> float:

@@ -1,0 +1,74 @@
+"""What went badly once is not taken to last for ever."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from drills.chaos.program import Program
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_replicas import cancel
+from tests.site.test_site_turns import STORES
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+
+@pytest.mark.parametrize("cut", [0, 1])
+def test_a_restore_comes_from_the_holder_that_its_new_host_can_reach(cut):
+    pool = Pool((*grid("north", 2, 1), *STORES), (CampusPlan("north", host_link=10 * MIB),))
+    spare = pool.machines["north-b1"]
+    spare.kill()
+    job = pool.saved_job(replace(LONG, size=30 * MIB), checkpoint_every=600.0)
+    spare.start()
+    pool.run(5)
+    pool.cut([spare.node], [STORES[cut].name])
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).epoch == 2, 30)
+
+
+def test_saves_quicken_once_the_holders_that_slowed_them_are_replaced():
+    runner, *others = grid("north", 5, 1)
+    limited = [dataclasses.replace(each, daily_writes=200 * MIB) for each in others[:2]]
+    pool = Pool((dataclasses.replace(runner, labels=("r",)), *limited, *others[2:]))
+    for each in others[2:]:
+        pool.machines[each.name].kill()
+    job = pool.saved_job(labels=("r",))
+    pool.until(lambda: pool.status(job).reason_code == "saves_slowed")
+    for plain, slow in zip(others[2:], limited, strict=True):
+        pool.machines[plain.name].start()
+        pool.run(2)
+        pool.machines[slow.name].kill()
+    pool.run(20)
+    pool.until_saved(job, 10)
+    assert pool.status(job).reason == ""
+
+
+def test_saves_quicken_once_the_jobs_that_filled_their_link_have_gone():
+    runner = dataclasses.replace(grid("north", 1, 1)[0], slots=8)
+    pool = Pool((runner, *STORES), (CampusPlan("north", labs=(LabPlan("north-a", link=MIB),)),))
+    program = replace(LONG, size=8 * MIB, delta_size=8 * MIB)
+    job, *others = [pool.submit(program) for _ in range(8)]
+    pool.run(900)
+    pool.until_saved(job, 400)
+    cancel(pool, *others)
+    pool.until_saved(job, 80)
+
+
+def two_small_campuses(uplink, labs=2):
+    desktops = (*grid("north", labs, 6), *grid("south", labs, 6))
+    return Pool(desktops, (CampusPlan("north", uplink=uplink), CampusPlan("south", uplink=uplink)))
+
+
+@pytest.mark.parametrize("uplink", [MIB, 120 * MIB])
+@pytest.mark.parametrize("steps", [10, 1000])
+def test_a_campus_of_two_labs_fills_with_jobs_that_save_nothing(steps, uplink):
+    pool = two_small_campuses(uplink)
+    array = pool.submit(Program(steps=steps, safe_every=0), array=500)
+    pool.until(lambda: pool.status(array).counts.get("running", 0) >= 22, 150)
+
+
+def test_a_small_campus_still_holds_back_jobs_whose_first_copies_fill_its_uplink():
+    pool = two_small_campuses(MIB, labs=1)
+    array = pool.submit(replace(LONG, size=64 * MIB), array=500)
+    pool.run(150)
+    assert 2 <= pool.status(array).counts["running"] <= 4
