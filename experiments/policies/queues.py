@@ -1,6 +1,5 @@
 """Designs that lost in journal/one-queue.md and journal/power-offs.md. They need an uncompiled checkout."""
 
-
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.links.transfers import Shipping
 from tidepool.site.reconcile.spares import Spares

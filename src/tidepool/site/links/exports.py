@@ -107,7 +107,7 @@ class Exports:
         elif awaited := self._awaited(job, checkpoint):
             state.clock.reached(state.clock.now + 10 * self._state.tuning.retry_seconds)
             names = ", ".join(sorted(host.name for host in awaited))
-            trouble = f"It waits for one of these hosts to return, to be lent or to be upgraded: {names}."[:500]
+            trouble = f"It waits for one of these hosts to return, or to be lent or upgraded: {names}."[:500]
             if trouble != wanted.trouble and all(h.has_told_of(job.id) for h in awaited if h.in_touch):
                 self._say(job, Exported(trouble=trouble))
         else:
