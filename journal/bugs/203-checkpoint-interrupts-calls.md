@@ -1,13 +1,24 @@
 # 203: a checkpoint interrupts some system calls
 
-State: open.
+State: partly fixed.
 
-**Found by.** Independent testing of the runtime, with `io_uring_enter`, and reading the code. A test now shows it for `readv` with a
-timeout.
+**Found by.** Independent testing of the runtime, with `io_uring_enter`, and reading the code. A thread with no signal handler got EINTR.
+Tests then showed the same for `readv`, `recvmmsg`, `connect` and `preadv2` on sockets with timeouts.
 
-**Cause.** `freezer/calls.py` lists the calls that are mended, and lets any other fail with EINTR or return short.
+**Cause.** A hold wakes its thread, and the kernel never restarts a wait that has a timeout. `freezer/mending.py` restarted only the calls
+that a table listed, so each call that nobody had thought of failed.
 
-**To try.** Nothing has been tried. Restart whatever a hold ended with EINTR, and lose the instance for any transfer that was cut and cannot
-be mended, as on arm64.
+**Fix.** The default is turned round. Any call that a hold finds ended with EINTR is restarted unless a handler is about to run, whether or
+not it is listed. `close` is left out, since its descriptor is gone whatever it returns. On arm64 such a call loses the instance, and the
+four known ones are listed so that their threads are left asleep. That path was not run on arm64.
 
-**Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`.
+**Cost.** None in speed. A restarted wait begins its timeout anew, as the others did.
+
+**Still open.** `splice`, `vmsplice`, `sendmmsg`, and `recvmsg` with room for control messages, return a short count if a hold meets them
+halfway. By reading, so does `recvmmsg`, and an `io_uring_enter` that has submitted work returns before it is complete. Their rest cannot
+be made as plain reads and writes, and no mending was tried. Losing the instance was considered and rejected: most of them return short
+counts by nature, which look the same, so a job that splices all the time would never be saved.
+
+`cuts._length` and `mending._buffers` still decode the same arguments twice.
+
+**Test.** `tests/runtime/test_timed_waits.py`, with `sendmmsg` as an expected failure.

@@ -1,13 +1,22 @@
 # 221: a restart file that is renamed before it is closed is never saved
 
-State: open.
+State: partly fixed.
 
-**Found by.** Independent testing of the runtime. `status` calls the file open.
+**Found by.** Independent testing of the runtime. A program wrote a temporary file, synced it, renamed it and then closed it. It was never
+saved, and `status` called the file open.
 
-**Cause.** Only the closes of descriptors that were opened under a restart file's name are handed over. At the rename the file is still
-open, and its close is not seen. By reading, a `close` that fails with EINTR leaves it open too, and calls of 32-bit programs and `io_uring`
-are never seen.
+**Cause.** Only the closes of descriptors that were opened under a restart file's name are handed over. At the rename the file was still
+open, so the safe point was rightly declined, and the close was never seen.
 
-**To try.** Nothing has been tried. `redirections.follow_until_closed` already follows a thread to a close.
+**Fix.** When a rename gives a restart file's name to a file that the process can still write through such a descriptor, the host follows
+the thread to the close, as it does for a shell's `>`, and holds it there. A hard link to an open file had the same fault and takes the
+same path.
 
-**Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`.
+**Cost.** That thread stops at each system call between the rename and the close, up to 20,000 stops.
+
+**Still open.** Files of 32-bit programs and of `io_uring` are not noticed, so such a job is never saved, though its answer is right. The
+first needs a second table of calls, and seccomp cannot see the second. By reading, a `close` that a signal calls off before the host has
+taken it up leaves the file open. None of these was attempted.
+
+**Test.** The way "by renaming before it closes" in `tests/runtime/test_restart_files.py`. What is open is in
+`tests/runtime/test_unnoticed_restart_files.py`.

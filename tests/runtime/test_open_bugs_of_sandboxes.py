@@ -4,54 +4,15 @@ import asyncio
 import os
 import secrets
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from tests.runtime.test_restart_files import checkpoints, program
 from tidepool import process_tree
 from tidepool.host.runtime.host_disk import HostDisk
-from tidepool.host.runtime.interface import Launch, SafePoint
+from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.safe_points import Declined
 from tidepool.model.spec import JobSpec
-
-TIMED_READS = """
-import ctypes, errno, socket, struct, threading, time
-from tidepool import guest
-libc, (ours, theirs) = ctypes.CDLL(None, use_errno=True), socket.socketpair()
-ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 1000))
-vector, errors = (ctypes.c_size_t * 2)(ctypes.addressof(room := ctypes.create_string_buffer(8)), 8), set()
-def read():
-    while libc.readv(ours.fileno(), vector, 1): errors.add(errno.errorcode[ctypes.get_errno()])
-threading.Thread(target=read, daemon=True).start()
-for _ in range(30): time.sleep(0.02); guest.safe_point()
-print(*errors)
-"""
-
-
-@pytest.mark.skipif(os.uname().machine != "x86_64", reason="elsewhere such a safe point is declined")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 203: a checkpoint interrupts some calls")
-async def test_a_checkpoint_does_not_interrupt_a_read_with_a_timeout(start):
-    job = await start(["python3", "-c", TIMED_READS])
-    job.sandbox.set_wanted(True)
-    while isinstance(await job.sandbox.next_event(), SafePoint):
-        with suppress(Declined):
-            await job.sandbox.freeze()
-            await asyncio.sleep(0.02)
-            await job.sandbox.stayed_frozen()
-        await job.sandbox.resume()
-    assert job.stdout == "EAGAIN\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 221: a restart file renamed while open")
-async def test_a_restart_file_that_is_renamed_before_it_is_closed_is_saved(start):
-    save = "file = open('new', 'w'); file.write('1'); file.flush(); os.rename('new', 'state'); file.close()"
-    job = await start(program(save), restart_files=("state",))
-    saving = asyncio.create_task(checkpoints(job, 1))
-    await asyncio.wait([saving], timeout=5)
-    assert not saving.cancel()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116: arguments show in ps")

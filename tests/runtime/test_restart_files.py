@@ -28,6 +28,12 @@ for step in range(1, 10**6):
 WAYS = {
     "by closing": ("put('state.cpt', 0.01)", ["*.cpt"], ["state.cpt"]),
     "by renaming": ("put('tmp'); os.replace('tmp', 'state.cpt')", ["*.cpt"], ["state.cpt"]),
+    "by renaming before it closes": (
+        "file = open('tmp', 'w'); file.write('half '); file.flush(); os.replace('tmp', 'state.cpt'); "
+        "file.write(str(step)); file.close()",
+        ["*.cpt"],
+        ["state.cpt"],
+    ),
     "from /tmp": ("put('/tmp/t'); shutil.move('/tmp/t', 'state.cpt')", ["state.cpt"], ["state.cpt"]),
     "keeping the one before": (
         "put(f'step{step}.cpt'); step > 1 and os.rename('state.cpt', 'state_prev.cpt'); "

@@ -28,8 +28,8 @@ _NUMBERS = {  # on x86_64, and on arm64
     "epoll_wait": ((232, 281), (22,)),
     "poll": ((7, 271, 23, 270), (73, 72)),  # and select
     "sleep": ((35, 230), (101, 115)),
-    # semop, semtimedop, io_getevents, accept and accept4
-    "other wait": ((65, 220, 208, 43, 288), (193, 192, 4, 202, 242)),
+    # semop, semtimedop, io_getevents, accept, accept4, connect, recvmmsg and io_uring_enter
+    "other wait": ((65, 220, 208, 43, 288, 42, 299, 426), (193, 192, 4, 202, 242, 203, 243, 426)),
     "restarted": ((61, 247, 34, 130), (260, 95, 133)),  # the waits for a child or a handler
     "resumed": ((219,), (128,)),  # restart_syscall, which finishes a sleep or a poll that was interrupted
     "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
@@ -56,14 +56,19 @@ _NARROW_NUMBERS = {  # in a 32-bit program on each
     "epoll_wait": ((256, 319), (252, 346)),
     "poll": ((168, 309, 82, 142, 308, 413, 414), (168, 336, 142, 335, 413, 414)),
     "sleep": ((162, 267, 407), (162, 265, 407)),
-    "other wait": ((117, 420, 247, 364), (298, 312, 420, 245, 285, 366)),
+    "other wait": (
+        (117, 420, 247, 364, 362, 337, 417, 426),
+        (298, 312, 420, 245, 285, 366, 283, 365, 417, 426),
+    ),
     "restarted": ((7, 114, 284, 29, 179), (114, 280, 29, 179)),
     "resumed": ((0,), (0,)),
     "vfork": ((120, 190, 435), (120, 190, 435)),
 }
 _SOCKETCALL = 102  # through which a program for i386 may make these, each with its count of arguments
 _SOCKET_CALLS = {
+    3: ("other wait", 3),
     5: ("other wait", 3),
+    19: ("other wait", 5),
     18: ("other wait", 4),
     9: ("sendto", 4),
     11: ("sendto", 6),
@@ -78,7 +83,8 @@ NAMES, NARROW_NAMES = (
     {number: name for name, numbers in table.items() for number in numbers[0 if IS_X86_64 else 1]}
     for table in (_NUMBERS, _NARROW_NUMBERS)
 )
-WAITS = ("sigtimedwait", "epoll_wait", "epoll_pwait2", "other wait", "read", "recvfrom", "recvmsg")
+WAITS = ("sigtimedwait", "epoll_wait", "epoll_pwait2", "other wait", "read", "readv", "recvfrom", "recvmsg")
+UNLISTED = "unlisted"  # the name of any other call that a held thread has just made
 ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
 READS = ("read", "readv", "recvfrom", "recvmsg", "splice", "tee")  # of the descriptor that comes first
 POLLS = ("poll", "epoll_wait", "epoll_pwait2")
@@ -97,6 +103,11 @@ class Call(NamedTuple):
         if self.name in ("recvfrom", "recvmsg"):
             return self.flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL
         return self.name in _SENDS
+
+    @property
+    def fails_if_woken(self) -> bool:
+        """With EINTR, though no handler has run. The kernel itself restarts the other listed calls."""
+        return self.name in (*WAITS, "tee", UNLISTED) or self.is_transfer
 
     @property
     def is_mendable_write(self) -> bool:
@@ -128,12 +139,12 @@ def current(pid: int, thread: int) -> Call:
         return Call()
 
 
-def narrow(thread: int, number: int, arguments: tuple[int, ...]) -> Call:
+def narrow(thread: int, number: int, arguments: tuple[int, ...], otherwise: str = "") -> Call:
     """A 32-bit program's."""
     if IS_X86_64 and number == _SOCKETCALL and arguments[0] in _SOCKET_CALLS:
         name, count = _SOCKET_CALLS[arguments[0]]
         return Call(name, struct.unpack("6I", memory(thread, arguments[1], 4 * count).ljust(24, b"\0")))
-    return Call(NARROW_NAMES.get(number, ""), arguments)
+    return Call(NARROW_NAMES.get(number, otherwise), arguments)
 
 
 def words(thread: int, address: int, count: int) -> tuple[int, ...]:

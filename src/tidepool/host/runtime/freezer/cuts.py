@@ -26,17 +26,17 @@ def _ended_call(thread: int, registers: bytes) -> tuple[Call, int]:
     if len(registers) == _ARM.size:
         words = _ARM.unpack(registers)
         if calls.memory(thread, words[15] - 4, 4).endswith((_ARM_CALL, _THUMB_CALL)):
-            return calls.narrow(thread, words[7], words[:6]), _signed(words[0], 32)
+            return calls.narrow(thread, words[7], words[:6], calls.UNLISTED), _signed(words[0], 32)
     if len(registers) == _ARM64.size:
         words = _ARM64.unpack(registers)
         if calls.memory(thread, words[32] - 4, 4) == _ARM64_CALL:
-            return Call(calls.NAMES.get(words[8], ""), words[:6]), _signed(words[0], 64)
+            return Call(calls.NAMES.get(words[8], calls.UNLISTED), words[:6]), _signed(words[0], 64)
     return Call(), 0
 
 
 def has_ended_early(thread: int, call: Call, result: int) -> bool:
     if result <= 0:
-        return result == -errno.EINTR and (call.name in calls.WAITS or call.is_transfer)
+        return result == -errno.EINTR and call.fails_if_woken
     if call.name == "getrandom":
         return result < call.arguments[1]
     if call.name == "read":  # a device gives up only between pages

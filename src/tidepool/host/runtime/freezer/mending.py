@@ -13,6 +13,7 @@ _ARGUMENTS, _NARROW_ARGUMENTS = (14, 13, 12, 7, 9, 8), (5, 11, 12, 13, 14, 4)
 _CODE_SEGMENT, _NARROW_CODE = 17, 0x23
 _NARROW_CALL = b"\xcd\x80"  # the kernel makes a quicker way in look like this one too
 _SYSCALL_BYTES = 2
+_CLOSE, _NARROW_CLOSE = 3, 6
 _RESTART_IF_ASKED, _RESTART_UNLESS_HANDLED = -512, -514  # the kernel's own results, which no program sees
 _FOR_ONE_BUFFER = {"writev": "write", "pwritev2": "write", "sendmsg": "sendto", "recvmsg": "recvfrom"}
 _NUMBERS = {name: number for number, name in calls.NAMES.items()}
@@ -75,7 +76,7 @@ def mend(thread: int) -> Transfer | None:
     if not registers:
         return None
     call = ended_call(thread, registers)
-    if registers[_RESULT] == -errno.EINTR and (call.name in calls.WAITS or call.is_transfer):
+    if registers[_RESULT] == -errno.EINTR and call.fails_if_woken:
         registers[_RESULT] = _RESTART_UNLESS_HANDLED
         ptrace.set_registers(thread, registers)
     elif registers[_RESULT] > 0:
@@ -88,12 +89,16 @@ def mend(thread: int) -> Transfer | None:
 def ended_call(thread: int, registers: list[int]) -> Call:
     """It has no name if the kernel has wound it back already."""
     number, after = registers[_NUMBER], registers[_NEXT_INSTRUCTION]
-    if registers[_CODE_SEGMENT] != _NARROW_CODE:
-        name = calls.NAMES.get(number, "") if registers[_RETURN_ADDRESS] == after else ""
+    is_narrow = registers[_CODE_SEGMENT] == _NARROW_CODE
+    # The first is no call, and a descriptor is gone even if its close fails.
+    otherwise = "" if number < 0 or number == (_NARROW_CLOSE if is_narrow else _CLOSE) else calls.UNLISTED
+    if not is_narrow:
+        name = calls.NAMES.get(number, otherwise) if registers[_RETURN_ADDRESS] == after else ""
         return Call(name, tuple(registers[place] for place in _ARGUMENTS))
     with suppress(OSError):  # it has gone
         if calls.memory(thread, after - _SYSCALL_BYTES, _SYSCALL_BYTES) == _NARROW_CALL:
-            return calls.narrow(thread, number, tuple(registers[at] & 0xFFFFFFFF for at in _NARROW_ARGUMENTS))
+            arguments = tuple(registers[at] & 0xFFFFFFFF for at in _NARROW_ARGUMENTS)
+            return calls.narrow(thread, number, arguments, otherwise)
     return Call("", (0,) * 6)
 
 

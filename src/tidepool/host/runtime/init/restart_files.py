@@ -17,6 +17,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from queue import SimpleQueue
 
 from tidepool.host.runtime.init import seccomp
@@ -84,7 +85,7 @@ def _install(watchers: "list[seccomp.Watcher]") -> int:
 class Server:
     """Sends the agent packets of `KIND CALL THREAD DESCRIPTOR REPLACES PATH`, and awaits `CALL` in answer.
 
-    It is `began`, `finished`, `removed`, or `redirected` for a close that leaves the file open elsewhere.
+    It is `began`, `finished`, `removed`, or `redirected` if the file stays open where no close is seen.
     """
 
     def __init__(
@@ -217,13 +218,10 @@ class Server:
         return int(fcntl.ioctl(self._listener, _ADD_DESCRIPTOR, request))
 
     def _close(self, call: int, thread: int, number: int) -> bool:
-        links = b"/proc/%d/fd/" % thread
-        link = links + b"%d" % number
+        link = b"/proc/%d/fd/%d" % (thread, number)
         if not (self._matches(path := os.readlink(link)) and os.lstat(link).st_mode & stat.S_IWUSR):
             return False
-        aliases = [
-            int(each) for each in os.listdir(links) if int(each) != number and _leads(links + each, path)
-        ]
+        aliases = [each for each in _writing(thread, path) if each != number]
         file = os.stat(link)
         if 1 in aliases or (aliases and not file.st_size):
             kind, number = b"redirected", aliases[0]
@@ -276,7 +274,11 @@ class Server:
         """A call that has been carried out here."""
         self._unchanged.pop(path, None)
         self._held[call] = True
-        self._tell(kind, call, thread, -1, path)
+        still_open = _writing(thread, path) if kind == b"finished" else []
+        if unwatched := [number for number in still_open if not FIRST <= number <= LAST]:
+            self._tell(b"redirected", call, thread, unwatched[0], path)
+        else:
+            self._tell(kind, call, thread, -1, path)
         return True
 
     def _matches(self, path: bytes) -> bool:
@@ -318,6 +320,14 @@ def _path(thread: int, folder: int, address: int) -> bytes:
         )
     finally:
         os.close(handle)
+
+
+def _writing(thread: int, path: bytes) -> list[int]:
+    """Its descriptors that can write the file."""
+    links = b"/proc/%d/fd/" % thread
+    with suppress(OSError):  # it has gone, or hides itself
+        return [int(each) for each in os.listdir(links) if _leads(links + each, path)]
+    return []
 
 
 def _leads(link: bytes, path: bytes) -> bool:

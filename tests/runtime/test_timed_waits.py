@@ -1,0 +1,65 @@
+"""A wait that the kernel never restarts, as it has a timeout, does not fail because of a checkpoint."""
+
+import os
+from contextlib import suppress
+
+import pytest
+
+from tests.runtime.test_unmendable_calls import look_too_early
+from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.safe_points import Declined
+
+pytestmark = pytest.mark.skipif(os.uname().machine != "x86_64", reason="elsewhere no call is mended")
+
+# A thread makes one call that waits for ten minutes, and prints its result if it returns.
+PROGRAM = """
+import ctypes, os, socket, struct, sys, threading, time
+from tidepool import guest
+libc, (ours, theirs) = ctypes.CDLL(None, use_errno=True), socket.socketpair()
+def timed(end):
+    for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+        end.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", 600, 0))
+    return end.fileno()
+def words(*values): return (ctypes.c_size_t * len(values))(*values)
+vector = words(ctypes.addressof(room := ctypes.create_string_buffer(10**7)), len(room))
+message = words(0, 0, ctypes.addressof(vector), 1, 0, 0, 0, 0)
+def connect():
+    (server := socket.socket(socket.AF_UNIX)).bind("/tmp/s"); server.listen(0)
+    (first := socket.socket(socket.AF_UNIX)).connect("/tmp/s")
+    return libc.connect(timed(second := socket.socket(socket.AF_UNIX)), b"\\1\\0/tmp/s", 8)
+def io_uring():
+    if (ring := libc.syscall(425, 4, room)) < 0: time.sleep(600)
+    return libc.syscall(426, ring, 0, 1, 1, None, None)
+def call(): print(eval(sys.argv[1]), os.strerror(ctypes.get_errno()), flush=True)
+threading.Thread(target=call, daemon=True).start()
+for _ in range(3): time.sleep(0.1); guest.safe_point()
+time.sleep(0.1)
+os._exit(0)
+"""
+CALLS = {
+    "readv": "libc.readv(timed(ours), vector, 1)",
+    "recvmmsg": "libc.recvmmsg(timed(ours), message, 1, 0, None)",
+    "connect": "connect()",
+    "io_uring_enter": "io_uring()",
+    "one that no table lists": "libc.preadv2(timed(ours), vector, 1, ctypes.c_long(-1), 0)",
+}
+IS_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 203: some counts are short")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        *(pytest.param(call, id=name) for name, call in CALLS.items()),
+        pytest.param("libc.sendmmsg(ours.fileno(), message, 1, 0)", id="sendmmsg", marks=IS_SHORT),
+    ],
+)
+async def test_a_call_goes_on_waiting_after_its_thread_was_held(start, monkeypatch, call):
+    look_too_early(monkeypatch)
+    job = await start(["python3", "-c", PROGRAM, call])
+    job.sandbox.set_wanted(True)
+    frozen = 0
+    while isinstance(event := await job.sandbox.next_event(), SafePoint):
+        with suppress(Declined):
+            frozen += bool(await job.sandbox.freeze())
+        await job.sandbox.resume()
+    assert (event.is_success, frozen > 0, job.stdout, job.launch.stderr.read_text()) == (True, True, "", "")
