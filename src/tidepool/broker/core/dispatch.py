@@ -12,6 +12,7 @@ from tidepool.broker.core.family import REST, split_place
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.settings import Clock, Settings
+from tidepool.model.fleet import HostState
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.site_messages import Load
 from tidepool.policy.fair_share import FairQueue
@@ -66,6 +67,10 @@ class Dispatcher:
     @property
     def waiting_restores(self) -> int:
         return sum(intake.load.waiting_restores for intake in self.intakes.values())
+
+    def state_as_known(self, campus: CampusName, state: HostState) -> HostState:
+        """With no controller there, a host's last state is only a memory."""
+        return HostState.SILENT if state.in_touch and campus not in self.intakes else state
 
     def open(self, campus: CampusName) -> None:
         self.intakes[campus] = Intake()

@@ -227,7 +227,9 @@ class Exports:
             what = "no safe point, only its end" if record.saved else "nothing"
             return CheckpointView(job, reason=f"{job} has saved {what}.")
         if record.export:
-            return CheckpointView(job, checkpoint.number, pending=True, reason=record.export.trouble)
+            is_served = record.campus in self._outbox.routes
+            why = record.export.trouble if is_served else f"No site controller serves {record.campus}."
+            return CheckpointView(job, checkpoint.number, pending=True, reason=why)
         is_over = record.state in FINAL_STATES
         if origin and kept:
             until = self._clock.wall + (kept.until - self._hour) * HOUR_SECONDS

@@ -237,7 +237,16 @@ class Reports:
         return replace(line, state=state, reason=f"no site controller serves {line.campus}")
 
     def state_as_known(self, campus: CampusName, state: HostState) -> HostState:
-        return HostState.SILENT if state.in_touch and campus not in self._dispatcher.intakes else state
+        return self._dispatcher.state_as_known(campus, state)
+
+    def _drained_free_slots(self, plan: CampusPlan) -> int:
+        lines = self._directory.lines.values() if plan.drained else ()
+        ready = (line for line in lines if line.campus == plan.name and line.state is HostState.READY)
+        return sum(
+            max(0, line.room.slots)
+            for line in ready
+            if line.room and line.offer and self._directory.is_drained(line)
+        )
 
     def _campus(self, plan: CampusPlan) -> CampusView:
         hosts = self._directory.campuses.get(plan.name) or CampusHosts()
@@ -254,7 +263,7 @@ class Reports:
             generation=appointment.generation if appointment else 0,
             labs=tuple(sorted(hosts.labs)),
             hosts=dict(sorted(states.items())),
-            slots=hosts.slots if served else 0,
+            slots=hosts.slots - self._drained_free_slots(plan) if served else 0,
             busy_slots=hosts.slots - hosts.free_slots if served else 0,
             openings=intake.openings,
             jobs=len(self._jobs.on_campus[plan.name]),

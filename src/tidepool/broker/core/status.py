@@ -96,7 +96,7 @@ class Viewer:
             campus=record.campus,
             saved_checkpoint=saved.checkpoint.number if saved else 0,
             saved_at=saved.at if saved else None,
-            holders=() if record.is_settled else tuple(map(self._holder, record.holders)),
+            holders=() if record.state in FINAL_STATES else tuple(map(self._holder, record.holders)),
             output_bytes=record.output.stdout.length + record.output.stderr.length,
             output=record.output,
             results=record.results,
@@ -151,7 +151,9 @@ class Viewer:
 
     def _holder(self, name: HostName) -> HolderView:
         line = self._directory.lines[name]
-        return HolderView(name, line.lab, line.campus, line.state.in_touch)
+        return HolderView(
+            name, line.lab, line.campus, self._dispatcher.state_as_known(line.campus, line.state).in_touch
+        )
 
     def _reason(self, family: Family, record: JobRecord) -> tuple[str, str]:
         """The code and the words."""
@@ -164,6 +166,8 @@ class Viewer:
             why = (
                 f"no site controller serves {record.campus}, so it cannot be started or saved until one does"
             )
+            if record.state is JobState.STRANDED and record.holders:
+                why += f". Its checkpoint is on {', '.join(record.holders)}"
             return Reason.NO_CONTROLLER, why
         if record.runner is None and not record.reason:
             return Reason.PREPARING, f"{record.campus} is preparing a host for it"

@@ -113,6 +113,7 @@ function signIn(text) {
 
 function signOut(problem) {
   session.close();
+  history.replaceState(null, "", location.hash.split("?")[0] || location.pathname); // it may name another user
   document.title = "Tidepool";
   show(problem);
 }
@@ -127,4 +128,11 @@ element("client-file").addEventListener("change", async ({ target: { files } }) 
 element("pause").addEventListener("click", () => setPaused(!paused));
 element("sign-out").addEventListener("click", () => signOut());
 window.addEventListener("hashchange", followLink);
+// The browser may keep this document, and bring it back when somebody else is signed in.
+window.addEventListener("pagehide", () => {
+  restart();
+  element("view").replaceChildren();
+  document.title = "Tidepool";
+});
+window.addEventListener("pageshow", ({ persisted }) => persisted && show());
 show();

@@ -40,11 +40,13 @@ export function patchChildren(shown, wanted) {
 const keyOf = (node) => node.dataset?.key;
 
 // A log that is scrolled back stands still, since text that is added or dropped would move what is being read.
-const isBeingRead = (node) => node.classList?.contains("output") && node.scrollTop < -1;
+// But not once its `data-run` changes, since some of that text may then have been discarded.
+const isBeingRead = (node, wanted) =>
+  node.classList?.contains("output") && node.scrollTop < -1 && node.dataset.run === wanted.dataset?.run;
 
 // Gives the node that is now shown.
 function patch(shown, wanted) {
-  if (shown.isEqualNode(wanted) || isBeingRead(shown)) return shown;
+  if (shown.isEqualNode(wanted) || isBeingRead(shown, wanted)) return shown;
   if (shown.nodeName !== wanted.nodeName) {
     shown.replaceWith(wanted);
     return wanted;

@@ -49,9 +49,8 @@ function lost({ losses: { saving, redone, waiting } }) {
 }
 
 function facts(job) {
-  const { needs, saved_checkpoint: saved, exit_code: code } = job;
-  const holders = ["succeeded", "failed", "cancelled"].includes(job.state) ? [] : job.holders; // who then drop their copies
-  const remark = job.warning || job.reason;
+  const { needs, holders, saved_checkpoint: saved, exit_code: code } = job;
+  const remarks = [...new Set([job.reason, job.warning])].filter(Boolean);
   return html(
     "section",
     "card",
@@ -66,6 +65,6 @@ function facts(job) {
       job.losses && lost(job),
       figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
     ),
-    remark && html("p", "footnote", usersText(remark)),
+    remarks.map((remark) => html("p", "footnote", usersText(remark))),
   );
 }

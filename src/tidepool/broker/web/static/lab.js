@@ -6,6 +6,7 @@ import { mark } from "./marks.js";
 import { address, empty, heading, link, quiet, table } from "./parts.js";
 
 const PAGE = 200;
+const IN_TOUCH = ["ready", "reclaimed", "benched"];
 
 export async function labView({ get, subject: lab, query }) {
   const { hosts, next } = await get("hosts", { lab, after: query.after, limit: PAGE });
@@ -25,10 +26,19 @@ export async function labView({ get, subject: lab, query }) {
   ];
 }
 
-function hostRow({ name, state, reason, offer, room }, isDrained) {
-  const used = offer && room && ["ready", "reclaimed", "benched"].includes(state) ? offer.slots - room.slots : null;
+function troubles({ state, reason, address: dialled, damaged, damage, errors }) {
+  return [
+    reason || (IN_TOUCH.includes(state) && !dialled && "peers cannot dial it, so it holds no copies"),
+    damaged > 0 && `its disk has damaged ${damage}${damaged > 1 ? `, and ${damaged - 1} more` : ""}`,
+    errors > 0 && `its log has ${counted(errors, "unexpected error")}`,
+  ];
+}
+
+function hostRow(host, isDrained) {
+  const { name, state, offer, room } = host;
+  const used = offer && room && IN_TOUCH.includes(state) ? offer.slots - room.slots : null;
   const kind = state === "ready" ? (used ? "busy" : isDrained ? "drained" : "free") : state;
-  const note = [isDrained && kind !== "drained" && "drained", reason].filter(Boolean).join("; ");
+  const note = [isDrained && kind !== "drained" && "drained", ...troubles(host)].filter(Boolean).join("; ");
   const lent = offer && [
     offer.total.cores,
     size(offer.total.memory),

@@ -16,17 +16,21 @@ export async function outputCard({ get, query, memory }, path, job) {
   const tail = job.state === "running" ? await get(`${path}/tail`, { stream, offset: kept.end }) : null;
 
   const decoder = new TextDecoder();
-  const committed = decoder.decode(kept.bytes, { stream: true }); // a character may straddle the two
+  const isCut = kept.end > kept.bytes.length;
+  const committed = decoder.decode(isCut ? fromACharacter(kept.bytes) : kept.bytes, { stream: true }); // one may straddle the two
   const gap = tail && tail.offset > kept.end ? `\n[${size(tail.offset - kept.end)} left out]\n` : "";
-  const live = gap + decoder.decode(bytesOf(tail?.data ?? ""));
+  const written = bytesOf(tail?.data ?? "");
+  if (gap) decoder.decode();
+  const live = gap + decoder.decode(gap ? fromACharacter(written) : written, { stream: job.state === "running" });
+  const run = [kept.era ?? 0, job.epoch, job.state].join();
   const choices = STREAMS.map((name) => [name, address(path, { ...query, stream: name }), name === stream]);
-  const part = kept.end > kept.bytes.length ? `the last ${size(kept.bytes.length)} of ` : "";
+  const part = isCut ? `the last ${size(kept.bytes.length)} of ` : "";
   const text = html("pre", {}, html("span", {}, committed), live && html("span", "uncommitted", live));
   return card(
     "Output",
     [quiet(`${part}${size(kept.end)} committed`), tabs("Streams", choices)],
     committed || live
-      ? html("div", { class: "output", "data-key": stream, tabindex: 0, role: "region", "aria-label": stream }, text)
+      ? html("div", { class: "output", "data-key": stream, "data-run": run, tabindex: 0, role: "region", "aria-label": stream }, text)
       : empty(`Nothing on ${stream}.`),
     job.state === "running" && html("p", "footnote", NOTE),
   );
@@ -44,6 +48,13 @@ async function caughtUp(kept, get, path, stream, length) {
   const before = offset === kept.end ? kept.bytes : [];
   const bytes = Uint8Array.from([...before, ...added.subarray(-SHOWN_BYTES)].slice(-SHOWN_BYTES));
   return { bytes, end: offset + added.length, era };
+}
+
+// Skips what is left of a character that was cut.
+function fromACharacter(bytes) {
+  let start = 0;
+  while (start < 3 && (bytes[start] & 0xc0) === 0x80) start += 1;
+  return bytes.subarray(start);
 }
 
 const bytesOf = (base64) => Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));

@@ -20,6 +20,7 @@ export async function poolView({ get }) {
   const campuses = pool.campuses.map((campus) => campusCard(campus, labs.filter((l) => l.campus === campus.name)));
   return [
     html("h1", "unseen", "Pool"),
+    pool.warning && html("p", "card warn", pool.warning),
     figures(overview, hosts),
     html(
       "div",
