@@ -37,3 +37,4 @@ A change that takes several writes, and loses its leader between them, is finish
 and a new table in the ledger, which earlier releases ignore.
 
 **Tests.** `tests/api/test_late_requests.py` delivers a copy of every request again at the end, to a real broker. `tests/broker_core/test_core_callers.py` has new leaders and forgetting.
+The unnamed change is an expected failure in `tests/server/test_open_access_faults.py`.

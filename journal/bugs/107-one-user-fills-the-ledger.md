@@ -16,7 +16,9 @@ A user with over 1 MB is also held to a quarter of what is free. Cancelling and 
 one job of the volume is cancelled.
 
 **Not covered.** Only the leader's disk is measured. Histories are covered by the 100 bytes only on average, and a removed job's old revisions stay in etcd for a minute.
-That `remove` cannot be written under etcd's NOSPACE alarm was found by reading, and was not reproduced or changed: the budget keeps submissions far from that quota.
+
+**Still open.** Under etcd's NOSPACE alarm no removal can be written, as every write also puts its term's mark. The budget keeps submissions to a quarter of that quota, and upkeep compacts and
+clears the alarm, so it should no longer be reached. `tests/server/test_open_access_faults.py` raises the alarm by hand, as an expected failure.
 
 **Cost.** One more encoding of each spec. On a disk under 1.4 GB an array of a million is refused.
 

@@ -1,0 +1,12 @@
+# 511: resuming a large array stalled the leader, and `status` understates a large job's cost of saving
+
+State: partly fixed.
+
+Admitted in the journal.
+
+**Fixed.** `rerun --resume` of a cancelled array of 1,000,000 made up a record for every job, on the leader's loop, only to find that it had no checkpoint. It now looks only at jobs
+that have a record or an origin. The new array's list of tasks and its bitmap are still made in one pass, which by reading takes some tenths of a second for a million; the stall was not measured again.
+The test is `test_asking_to_resume_a_large_array_makes_no_record_of_jobs_that_never_ran` in `tests/broker_core/test_core_room.py`.
+
+**Open.** A large job loses 1.5 to 4 times the cost that `status` gives (docs/lost-time.md). `SaveCost` counts what the agent can see: the pause, the job's own writing, its restart and its waits for a core.
+Where the rest goes is not known, and no fix was attempted. It has no expected failure: it shows only in timings of large jobs on a quiet machine, so no test of it would fail every time.
