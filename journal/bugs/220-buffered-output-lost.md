@@ -1,11 +1,27 @@
 # 220: buffered output is lost under restart files
 
-State: open. No fix was tried.
+State: partly fixed.
 
-**Found by** the journal, and independent testing with programs from the field. With `python3 -I` or `-E`, a static program or a job's own `LD_PRELOAD`, a restore loses the lines that were in the program's buffer.
+**Found by** the journal, and independent testing with programs from the field. With `python3 -I` or `-E`, a static program or a job's own
+`LD_PRELOAD`, a restore lost the lines that were in the program's buffer, and the job succeeded.
 
-**Cause.** The host turns buffering off through the environment, which these ignore or replace.
+**Cause.** The host turned buffering off through the environment, which these ignore or replace, and then assumed that it had worked.
 
-**To try.** A terminal for stdout makes all three write by lines, but changes what many programs print.
+**Fix** (`safe_points/buffers.py`).
 
-**Test.** An expected failure in `tests/runtime/test_known_gaps.py`, for `python3 -I`.
+- The library of `stdbuf` is added to the job's `LD_PRELOAD`, where the job's value used to replace it. An empty value was the manual's
+  way to run AddressSanitizer, so that is now told not to check the order of libraries, and needs nothing from the user.
+- A command that is Python with `-I` or `-E` gets `-u`, which is what the variable would have done.
+- The host checks the frozen writer of the restart file. It finds glibc's `stdout` in the program's or the library's data by its magic
+  number, and declines the save if a whole line is unwritten. That covers static programs, scripts that replace `LD_PRELOAD`, and
+  `setvbuf`. It also declines a Python that a script has started with `-I` or `-E` and no `-u`. `status` names the remedy.
+
+A terminal for stdout would make all of these write by lines. It was rejected again, as it changes what many programs print.
+
+**Cost.** Those declined programs are not saved until they flush or get `-u`, even such a Python that already flushes: its buffer cannot be
+found from outside. Each capture reads the writer's C library data, or up to 16 MB of each of the program's own data mappings. Not timed.
+
+**Still open.** The buffers of other runtimes, such as Perl's, musl's or an unsynchronised `std::cout`, and those of processes other than
+the writer, are not seen. The manual asks such programs to flush.
+
+**Tests.** `tests/runtime/test_buffered_output.py`, with Perl as an expected failure.

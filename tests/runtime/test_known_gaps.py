@@ -48,15 +48,6 @@ async def test_a_job_that_has_finished_just_after_its_answer_is_not_started_agai
     assert await end_after_one_save(await start(f"{UNTIL_DUE}; {OFFER}; echo >result")) == SUCCESS
 
 
-@open_bug("220: the host cannot turn this buffering off")
-async def test_a_restart_files_checkpoint_has_what_was_printed_before_it(start):
-    job = await start(
-        ["python3", "-I", "-c", "print('line'); open('a.cpt', 'w').write('1')"], restart_files=("*.cpt",)
-    )
-    await job.reach_safe_point()
-    assert (await job.sandbox.freeze()).stdout == len("line\n")
-
-
 STEP = "sh -c '[ -e $0 ] || { touch $0; exit 85; }'"
 
 

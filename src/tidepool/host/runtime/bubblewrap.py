@@ -11,6 +11,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import looks, machine, own_files, stage
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.safe_points import buffers
 from tidepool.model.job_paths import (
     BACKGROUND_FOLDER,
     BACKGROUND_PATH,
@@ -45,7 +46,6 @@ _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
 )
-_STDBUF_LIBRARIES = ("/usr/lib/coreutils/libstdbuf.so", "/usr/libexec/coreutils/libstdbuf.so")
 
 
 def due_path(launch: Launch) -> Path:
@@ -62,8 +62,6 @@ def environment(launch: Launch) -> dict[str, str]:
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
-    if launch.spec.restart_files:
-        defaults |= _unbuffered()
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
     fixed = {
         "PWD": WORK,
@@ -79,13 +77,8 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_BACKGROUND_REPORT": f"{CONTROL}/{BACKGROUND_REPORTS}",
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
-    return defaults | machine.environment(launch.limits, launch.spec.env) | fixed
-
-
-def _unbuffered() -> dict[str, str]:
-    """A program that is saved without knowing it has not flushed its stdout. This does what `stdbuf` does."""
-    settings = {"PYTHONUNBUFFERED": "1", "GFORTRAN_UNBUFFERED_PRECONNECTED": "y", "_STDBUF_O": "L"}
-    return settings | {"LD_PRELOAD": next(filter(os.path.exists, _STDBUF_LIBRARIES), "")}
+    whole = defaults | machine.environment(launch.limits, launch.spec.env) | fixed
+    return buffers.unbuffered_environment(whole) if launch.spec.restart_files else whole
 
 
 def prepare(launch: Launch) -> None:
@@ -169,7 +162,7 @@ def _as_job_user(devices: tuple[Path, ...]) -> list[str]:
 def _order(launch: Launch) -> tuple[object, ...]:
     """The arguments of process 1's `main`."""
     return (
-        list(launch.spec.command),
+        (buffers.unbuffered_command if launch.spec.restart_files else list)(launch.spec.command),
         environment(launch),
         MAX_PROCESSES,
         launch.limits.memory,

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.safe_points import Declined, buffers
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.redirections import follow_until_closed
 from tidepool.host.runtime.safe_points.restart_sets import RestartSets
@@ -58,6 +58,7 @@ class RestartFiles:
         """Why a job that is frozen at a restart file must not be saved, if it must not."""
         with self._lock:
             closing, self._is_disturbed = set(self._held.values()), False
+            threads = list(self._held)
             if not closing:
                 return ""
             if missing := self._sets.missing_globs:
@@ -66,7 +67,7 @@ class RestartFiles:
                 return "It has written fewer restart files than last time."
         if path := next(self._open_files(closing), None):
             return f"Its restart file {path.decode(errors='replace')[-80:]!r} is still open for writing."
-        return ""
+        return next(filter(None, map(buffers.objection, threads)), "")
 
     def follow_up(self) -> Future[Path | None] | None:
         """Call it once the job is captured, before it goes on."""

@@ -1,0 +1,79 @@
+"""No checkpoint of restart files is taken without the lines that were printed before it."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tidepool.host.runtime.safe_points import Declined
+
+PYTHON = "print('line'); file = open('state', 'w'); file.write('1'); file.close()"
+C = r"""
+#include <stdio.h>
+int main(int count, char **words) {
+    puts("line");
+    if (count > 1) fflush(stdout);
+    FILE *file = fopen("state", "w");
+    fputs("1", file);
+    return fclose(file);
+}
+"""
+
+
+@pytest.fixture
+def freeze(start, tmp_path):
+    """What a capture at the first restart file would hold of stdout."""
+
+    async def freeze(command, flags=None, **options):
+        (work := tmp_path / "built").mkdir()
+        build = ["gcc", *(flags or ()), "-xc", "-", "-o", "save"]
+        if flags is not None and (
+            not shutil.which("gcc") or subprocess.run(build, input=C.encode(), cwd=work).returncode
+        ):
+            pytest.skip("needs gcc and its libraries")
+        job = await start(command, work=work, restart_files=("state",), **options)
+        await job.reach_safe_point()
+        positions = await job.sandbox.freeze()
+        return job.stdout[: positions.stdout]
+
+    return freeze
+
+
+@pytest.mark.parametrize("flags", ["-I", "-E", "-BsE", "-W ignore -I"])
+async def test_python_that_ignores_its_environment_is_unbuffered_too(freeze, flags):
+    assert await freeze(["python3", *flags.split(), "-c", PYTHON]) == "line\n"
+
+
+async def test_a_script_that_starts_such_a_python_is_told_to_add_the_flag(freeze):
+    with pytest.raises(Declined, match="Add -u"):
+        await freeze(f'python3 -I -c "{PYTHON}"; :')
+
+
+@pytest.mark.parametrize("words", ['-Iu -c "{}"', '-c "{}" -I'])
+async def test_and_is_saved_if_python_does_not_buffer(freeze, words):
+    assert await freeze(f"python3 {words.format(PYTHON)}; :") == "line\n"
+
+
+@pytest.mark.parametrize(("preload", "flags"), [("", []), ("libm.so.6", []), ("", ["-fsanitize=address"])])
+async def test_a_jobs_own_preload_leaves_c_line_buffered(freeze, preload, flags):
+    assert await freeze(["./save"], flags, env={"LD_PRELOAD": preload}) == "line\n"
+
+
+@pytest.mark.parametrize(("script", "flags"), [("./save", ["-static"]), ("LD_PRELOAD= ./save", [])])
+async def test_a_program_that_holds_lines_back_is_not_saved(freeze, script, flags):
+    with pytest.raises(Declined, match="unflushed lines"):
+        await freeze(script, flags)
+
+
+async def test_a_static_program_that_flushes_is_saved(freeze):
+    assert await freeze("./save flush", ["-static"]) == "line\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 220: another runtime's buffer is not seen")
+@pytest.mark.skipif(not shutil.which("perl"), reason="needs perl")
+async def test_nor_are_lines_lost_that_another_runtime_buffers(freeze):
+    try:
+        saved = await freeze(["perl", "-e", r'print "line\n"; open F, ">state"; print F 1; close F'])
+    except Declined:
+        return
+    assert saved == "line\n"
