@@ -32,6 +32,8 @@ from its last offer, or one failure of its own would leave every later start uns
 Believing no signalled start at all would close the last gap, a program that takes longer than that to leave and offers as it goes. We did not choose it, since
 every job with a signal would then repeat its last stretch, which may be hours of analysis with no safe point.
 
+We [later did](bugs/204-exit-0-in-answer-to-due.md), and tightened the rule below too.
+
 ## The same with `TIDEPOOL_DUE`
 
 `trainer | tee -a log`, without `pipefail`, succeeded at step 9 of 250: the trainer saw the file and exited with 85, and the pipeline's code was `tee`'s. A program

@@ -1,12 +1,31 @@
 # 204: exit 0 in answer to a request to save is believed
 
-State: open. No fix was tried.
+State: partly fixed.
 
-**Found by** [the journal](../checkpoint-signal.md) and independent testing of the runtime. A program that saves, offers, looks at `TIDEPOOL_DUE` once more and exits with 0 succeeds half done. So does one that looks without following links, and
-one that goes on offering for half an hour after its signal. A job that really ends just after its first answer is run again.
+**Found by** [the journal](../checkpoint-signal.md) and independent testing of the runtime. A program that saved, offered, looked at
+`TIDEPOOL_DUE` once more and exited with 0 succeeded half done. So did one that took half an hour to leave, after a look or a signal. A job
+that really ends just after its first answer is run again.
 
-**Cause.** `due_file.py` and `signaller.py` can only guess whether an exit was the answer. By reading, a signal that is lost across a wrapper's `exec` is never sent again. That was not tried, and has no test.
+**Cause.** `due_file.py` and `signaller.py` guessed whether an exit was the answer, and one later look or enough time counted in its favour.
+A signal was also sent only once, even if a wrapper took it and then called `exec`, so that job was never saved.
 
-**To try.** Believe an end only from a start that was never asked. Every job that looks would then repeat its last stretch.
+**Fix.**
 
-**Tests.** Four expected failures in `tests/runtime/test_known_gaps.py`.
+- Time proves nothing any more. No exit but 85 is believed from a start that was signalled, so that rule has no guess left.
+- After a look, a job is believed once it has answered a second request, or has looked at three separate moments. A program that breaks out
+  of nested loops looks in each, but within microseconds. **This part is still a heuristic,** only a stricter one.
+- The signal is sent again if the process has become another program without answering. `/proc/PID/auxv` tells, where a command line would
+  also change with the process's title.
+- The signal's delay now counts from the last capture, not the last offer. A long job whose offers are all declined would otherwise have
+  run many times over.
+
+**Cost.** A job that answers its signal with an offer always does its last stretch twice, where only short ones did. A job that ends
+within three looks of its first answer does too, where it was one look.
+
+**Still open.** A job that keeps looking on its way out is believed, and a sound one that ends right after its first answer goes back. The
+two do the same things as their opposites, call for call, so no host can get both right. Believing no start that has seen a request would
+end the wrong answer, but would stop and repeat every job that follows the manual, and so break the promise of progress for all of them.
+It was not built. An `lstat` of `/run/tidepool/due` itself is not seen either. One of the path in the variable is.
+
+**Tests.** In `tests/runtime/test_due_file.py`, the nested loops and the hours to leave. In `test_checkpoint_signal.py`, the time spent
+offering and the wrapper's `exec`. Three expected failures in `test_known_gaps.py`.

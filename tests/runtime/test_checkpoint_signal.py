@@ -1,6 +1,9 @@
 """The pool's own signal never ends a job, as a success or as a failure."""
 
 import asyncio
+import itertools
+import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -34,13 +37,6 @@ async def next_step(job):
         await asyncio.sleep(0.01)
 
 
-@pytest.fixture
-def quick_to_leave(monkeypatch):
-    """So that any second offer shows that a job outlives the signal."""
-    monkeypatch.setattr(signaller, "LEAVING_SECONDS", 0.0)
-
-
-@pytest.mark.usefixtures("quick_to_leave")
 @pytest.mark.parametrize(
     ("name", "answer"),
     [
@@ -58,9 +54,15 @@ async def test_a_trainer_that_saves_when_told_is_checkpointed_and_goes_on_to_its
         job.sandbox.set_due(False)
         await job.sandbox.resume()
     (job.work / "enough").touch()
-    assert await job.finish() == SUCCESS
+    outcome = await job.finish()
     *steps, last = job.stdout.split()
     assert (steps, last) == ([str(step + 1) for step in range(len(steps))], "done")
+    if outcome != SUCCESS:  # which only a start that was never signalled can be
+        again = await start(
+            job.launch.spec.command, job.work, signal_after=outcome.signal_after, checkpoint_signal=name
+        )
+        assert await again.finish() == SUCCESS
+    assert (outcome == SUCCESS) == ("85" in answer)
 
 
 @pytest.mark.parametrize(
@@ -109,12 +111,16 @@ async def test_offers_from_before_the_signal_do_not_show_that_a_job_outlives_it(
     assert (await job.finish()).cause is Cause.LOST
 
 
-async def test_the_signal_is_put_off_only_by_the_work_since_it_was_answered(start):
+@pytest.mark.parametrize("is_taken", [True, False])
+async def test_the_signal_is_put_off_only_by_the_work_since_the_last_capture(start, is_taken):
     job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); sys.exit(1)")
     await next_step(job)
-    job.sandbox._signaller._began_at -= 1000
+    job.sandbox._signaller._taken_at -= 1000
     job.sandbox.set_due(True)
-    assert 0 < (await job.finish()).signal_after < 1000
+    assert isinstance(await job.sandbox.next_event(), SafePoint)
+    assert not is_taken or await job.sandbox.freeze()
+    wait = (await job.finish()).signal_after
+    assert wait > 0 and (wait < 1000) == is_taken
 
 
 async def test_pythons_own_handler_of_sigint_fails_no_job_that_is_still_loading(start):
@@ -132,11 +138,32 @@ async def test_a_wrapper_that_takes_the_signal_late_is_not_run_again_on_its_fini
     assert outcome == SUCCESS or (outcome.cause is Cause.LOST and outcome.signal_after >= 4)
 
 
-@pytest.mark.usefixtures("quick_to_leave")
-async def test_a_job_that_has_outlived_the_signal_may_fail_by_itself(start):
-    job = await trainer(start, "SIGUSR1", "save(); guest.safe_point(); guest.safe_point(); sys.exit(3)")
+async def test_a_job_that_fails_by_itself_does_so_once_it_is_not_signalled(start):
+    script = (
+        "trap 'cat $TIDEPOOL_SAFE_POINT; touch told' USR1; until [ -e told ]; do sleep 0.01; done; exit 3"
+    )
+    job = await start(script, checkpoint_signal="SIGUSR1")
     job.sandbox.set_due(True)
-    assert await job.finish() == Outcome(Cause.EXITED, 3)
+    assert (await job.finish()).signal_after
+    again = await start(script, job.work, signal_after=1000, checkpoint_signal="SIGUSR1")
+    again.sandbox.set_due(True)
+    assert await again.finish() == Outcome(Cause.EXITED, 3)
+
+
+async def test_no_time_spent_offering_shows_that_a_job_outlives_the_signal(start, monkeypatch):
+    leave = "save(); guest.safe_point(); guest.safe_point(); guest.safe_point(); sys.exit(0)"
+    job, clock = await trainer(start, "SIGTERM", leave), itertools.count(time.monotonic(), 3600)
+    monkeypatch.setattr(signaller, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    job.sandbox.set_due(True)
+    assert (await job.finish()).cause is Cause.LOST
+
+
+async def test_a_signal_that_a_wrapper_took_before_its_exec_is_sent_again(start):
+    program = "trap 'cat $TIDEPOOL_SAFE_POINT' USR1; for _ in $(seq 600); do sleep 0.01; done"
+    wrapper = 'trap "told=1" USR1; until [ "$told" ]; do sleep 0.01; done; exec sh -c "$0"'
+    job = await start(["sh", "-c", wrapper, program], checkpoint_signal="SIGUSR1")
+    job.sandbox.set_due(True)
+    assert isinstance(await job.sandbox.next_event(), SafePoint)
 
 
 async def test_an_error_that_the_signal_brings_after_a_restart_in_place_is_no_failure(start):

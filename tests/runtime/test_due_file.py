@@ -1,11 +1,15 @@
 """The pool's own request for a checkpoint never ends a job, as a success or as a failure."""
 
 import asyncio
+import itertools
 import os
 import subprocess
+import time
+from types import SimpleNamespace
 
 import pytest
 
+from tidepool.host.runtime import due_file
 from tidepool.host.runtime.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
@@ -49,6 +53,26 @@ async def test_so_does_one_straight_after_its_first_answer(start):
     job = await start(f"{UNTIL_DUE}; {OFFER}")
     await save(job)
     assert (await job.finish()).signal_after
+
+
+async def test_so_does_one_that_leaves_nested_loops_and_looks_in_each(start):
+    job = await start(f"{UNTIL_DUE}; {OFFER}; for _ in 1 2; do [ -e $TIDEPOOL_DUE ]; done; exit 0")
+    await save(job)
+    assert (await job.finish()).signal_after
+
+
+async def test_so_does_one_that_takes_hours_to_leave(start, monkeypatch):
+    job, clock = await start(f"{UNTIL_DUE}; {OFFER}"), itertools.count(time.monotonic(), 3600)
+    monkeypatch.setattr(due_file, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    await save(job)
+    assert (await job.finish()).signal_after
+
+
+async def test_a_job_that_keeps_looking_after_its_only_answer_may_end(start):
+    loop = "for _ in $(seq 30); do [ -e $TIDEPOOL_DUE ]; sleep 0.05; done"
+    job = await start(f"{UNTIL_DUE}; {OFFER}; {loop}")
+    await save(job)
+    assert await job.finish() == SUCCESS
 
 
 async def test_so_does_that_of_a_later_step_which_leaves_instead_of_offering(start):

@@ -22,24 +22,15 @@ async def end_after_one_save(job):
     return await job.finish()
 
 
-@open_bug("204: a second look passes for going on")
-async def test_an_exit_in_answer_to_a_request_is_not_believed_after_a_second_look(start):
-    job = await start(f"{UNTIL_DUE}; {OFFER}; [ -e $TIDEPOOL_DUE ]; exit 0")
-    assert await end_after_one_save(job) != SUCCESS
+@open_bug("204: a job that keeps looking on its way out passes for one that goes on")
+async def test_an_exit_in_answer_to_a_request_is_not_believed_after_many_more_looks(start):
+    leave = "for _ in $(seq 20); do sleep 0.1; [ -e $TIDEPOOL_DUE ]; done; exit 0"
+    assert await end_after_one_save(await start(f"{UNTIL_DUE}; {OFFER}; {leave}")) != SUCCESS
 
 
 @open_bug("204: a look that follows no link is not seen")
 async def test_nor_after_a_look_at_the_link_itself(start):
     job = await start("until [ -L /run/tidepool/due ]; do sleep 0.01; done")
-    assert await end_after_one_save(job) != SUCCESS
-
-
-@open_bug("204: a signalled job is believed after half an hour")
-async def test_nor_after_it_has_offered_for_long_on_its_way_out(start, monkeypatch):
-    monkeypatch.setattr("tidepool.host.runtime.signaller.LEAVING_SECONDS", 0.05)
-    script = f"trap '{OFFER}; sleep 0.2; {OFFER}; exit 0' TERM; while :; do sleep 0.01; done"
-    job = await start(script, checkpoint_signal="SIGTERM")
-    job.sandbox.set_wanted(True)
     assert await end_after_one_save(job) != SUCCESS
 
 
@@ -60,6 +51,12 @@ STEP = "sh -c '[ -e $0 ] || { touch $0; exit 85; }'"
     ],
 )
 async def test_a_script_that_deals_with_exit_85_in_its_own_way_succeeds(start, script):
+    assert await (await start(script)).finish() == SUCCESS
+
+
+@open_bug("222: a new start that is over between two looks is not seen")
+async def test_a_script_that_starts_the_program_again_succeeds_however_brief_that_is(start):
+    script = f"for case in a b c d e; do until {STEP} $case; do sleep 0.5; done; done"
     assert await (await start(script)).finish() == SUCCESS
 
 

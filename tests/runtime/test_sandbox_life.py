@@ -221,11 +221,13 @@ async def test_exit_85_empties_the_sandbox_and_starts_again_in_place(start):
 
 
 async def test_a_job_sees_a_checkpoint_fall_due_and_pass(start):
-    job = await start(f"until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done; {OFFER}; [ ! -e $TIDEPOOL_DUE ]")
+    script = f"until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done; {OFFER}; [ -e $TIDEPOOL_DUE ] || echo passed"
+    job = await start(script)
     job.sandbox.set_due(True)
     assert await job.sandbox.next_event() == SafePoint()
     job.sandbox.set_due(False)
-    assert await job.finish() == SUCCESS
+    await job.finish()
+    assert job.stdout == "passed\n"
 
 
 async def test_the_checkpoint_signal_waits_for_a_handler(start):

@@ -1,5 +1,6 @@
 """Shows a job TIDEPOOL_DUE, and keeps an end that it brought from passing for the job's own."""
 
+import asyncio
 import time
 from contextlib import suppress
 from math import inf
@@ -7,6 +8,9 @@ from math import inf
 from tidepool.host.runtime import bubblewrap, looks, signaller
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
+
+LATER_LOOKS = 3  # at separate moments: a job that leaves nested loops looks again too, but all at once
+MOMENT_SECONDS, MOMENT_SHARE = 0.02, 0.02  # the second, of the time since its first answer
 
 
 class DueFile:
@@ -19,7 +23,10 @@ class DueFile:
         self._is_shown = self._was_shown = False  # the second, since its last safe point
         self._was_found = False  # before it was last shown or hidden
         self._answered_at = inf  # when it first offered after finding a checkpoint due
-        self._goes_on = False  # it has looked again since
+        self._request = self._first_answered = 0  # each showing has a number
+        self._later_looks = 0
+        self._goes_on = False  # it has shown that a request does not end it
+        self._counting: asyncio.TimerHandle | None = None
 
     def delay(self) -> float:
         """Until it may be asked."""
@@ -28,8 +35,10 @@ class DueFile:
     def show(self, is_due: bool) -> None:
         path = bubblewrap.due_path(self._launch)
         if is_due != self._is_shown:
-            self._was_found, self._goes_on = self._is_found(), self._has_gone_on()
+            self._note_later_look()
+            self._was_found = self._is_found()
             self._again.forget()
+            self._request += is_due
         self._is_shown = is_due
         self._was_shown |= is_due
         with suppress(OSError):  # it is so already, or the disk is full, which the watch reports
@@ -38,19 +47,27 @@ class DueFile:
     def offered(self, is_taken: bool) -> None:
         """Just before the job goes on from a safe point."""
         now = time.monotonic()
-        self._goes_on = self._has_gone_on()
-        if self._is_found():
-            self._answered_at = min(self._answered_at, now)
+        is_answer = self._is_found()
+        self._note_later_look()
+        if is_answer and self._answered_at == inf:
+            self._answered_at, self._first_answered = now, self._request
+            self._count_soon()
+        self._goes_on |= is_answer and self._request != self._first_answered
         if is_taken:
             self._taken_at = now
         self._found.forget()
         self._again.forget()
         self._was_shown, self._was_found = self._is_shown, False
 
+    def close(self) -> None:
+        """Once the command has ended."""
+        self._note_later_look()
+        if self._counting:
+            self._counting.cancel()
+
     def judge(self, outcome: Outcome) -> Outcome:
-        """As `Signaller.judge`. A job that offered is believed once it has looked again, as loops do."""
-        is_leaving = 0 <= time.monotonic() - self._answered_at < signaller.LEAVING_SECONDS
-        may_be_answer = self._is_found() or (is_leaving and not self._has_gone_on())
+        """As `Signaller.judge`. A job that offered is believed if it has kept looking, as loops do."""
+        may_be_answer = self._is_found() or (self._answered_at < inf and not self._goes_on)
         if outcome.cause is not Cause.EXITED or outcome == signaller.RESTART or not may_be_answer:
             return outcome
         wait = signaller.next_delay(self._launch, time.monotonic() - self._taken_at)
@@ -67,5 +84,18 @@ class DueFile:
             return True
         return self._was_shown and (not self._found.are_stamped or self._found.first() is not None)
 
-    def _has_gone_on(self) -> bool:
-        return self._goes_on or (self._answered_at < inf and self._again.first() is not None)
+    def _note_later_look(self) -> None:
+        if self._answered_at < inf and self._again.first() is not None:
+            self._was_found = self._is_found()
+            self._again.forget()
+            self._later_looks += 1
+            self._goes_on |= self._later_looks >= LATER_LOOKS
+
+    def _count_soon(self) -> None:
+        def count() -> None:
+            self._note_later_look()
+            if not self._goes_on:
+                self._count_soon()
+
+        gap = max(MOMENT_SECONDS, MOMENT_SHARE * (time.monotonic() - self._answered_at))
+        self._counting = asyncio.get_running_loop().call_later(gap, count)

@@ -131,6 +131,8 @@ class ProcessSandbox:
             self._go_on.set()
         elif point and self._gate and self._due_file and self._init():
             self._due_file.offered(is_taken=self._freezer is not None)
+            if self._signaller and self._freezer:
+                self._signaller.taken()
             self._gate.answer()
         self._thaw()
 
@@ -275,6 +277,7 @@ class ProcessSandbox:
                 outcome = await self._watch(self._run)
         finally:
             delay.cancel()
+            due_file.close()
             closing = [each.close for each in (self._gate, channels) if each]
             self._run = self._channels = self._gate = self._due_file = None
             await asyncio.to_thread(lambda: [close() for close in closing])
@@ -349,8 +352,9 @@ class ProcessSandbox:
             signaller.began()
             while True:
                 self._fell_due.clear()
-                if self._due and not self._signalled:
-                    await self._signal(run, signaller)
+                if self._due:
+                    if not self._signalled or signaller.is_lost():
+                        await self._signal(run, signaller)
                     await asyncio.sleep(ASKING_SECONDS)
                 else:
                     await self._fell_due.wait()

@@ -4,7 +4,7 @@ import ctypes
 import signal
 import time
 from contextlib import suppress
-from math import inf
+from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls
@@ -14,7 +14,6 @@ from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 RESTART = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
 BLOCKED_LOOKS = 8  # in a row: a shell blocks every signal for a moment as it forks, and would die of it
-LEAVING_SECONDS = 1800.0  # for which a job that stops on the signal may go on offering on its way out
 PATIENCE_FACTOR = 4
 _libc = ctypes.CDLL(None)
 
@@ -22,6 +21,13 @@ _libc = ctypes.CDLL(None)
 def next_delay(launch: Launch, ran: float) -> float:
     """Before a job that went back is asked to save again, so that it gets further each time."""
     return PATIENCE_FACTOR * max(ran, launch.signal_after, 0.25)
+
+
+def _program_of(pid: int) -> bytes:
+    """It has the addresses that `exec` chose. Empty if the process has gone."""
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/auxv").read_bytes()
+    return b""
 
 
 class Signaller:
@@ -32,15 +38,22 @@ class Signaller:
 
     def began(self) -> None:
         """At each start of the command."""
-        self._began_at = self._offered_at = time.monotonic()
-        self._sent_at: float | None = None
-        self._first_answered_at = inf
+        self._began_at = self._taken_at = time.monotonic()
+        self._was_sent = self._is_answered = False
+        self._sent_to = 0, b""  # the process, and what tells its program from the next
         self._blocked_looks = 0
 
     def offered(self) -> None:
-        self._offered_at = time.monotonic()
-        if self._sent_at is not None:
-            self._first_answered_at = min(self._first_answered_at, self._offered_at)
+        self._is_answered = self._was_sent
+
+    def taken(self) -> None:
+        """At a safe point that was captured."""
+        self._taken_at = time.monotonic()
+
+    def is_lost(self) -> bool:
+        """Whether a wrapper took the last signal, and became another program without having answered."""
+        main, program = self._sent_to
+        return not self._is_answered and _program_of(main) not in (program, b"")
 
     def is_awaited(self, main: int) -> bool:
         """Whether the process has a handler, or means to ask for the signal. It would otherwise die of it."""
@@ -55,7 +68,7 @@ class Signaller:
 
     def send(self, main: int) -> None:
         """To a frozen job. The first thread is named if it will do, as the kernel passes over a held one."""
-        self._sent_at = time.monotonic()
+        self._was_sent, self._is_answered, self._sent_to = True, False, (main, _program_of(main))
         first = process_tree.read_fields(f"/proc/{main}/status")
         if first and first["State"][0] != "Z" and not self._blocks(main, first):
             _libc.tgkill(main, main, self._number)
@@ -68,16 +81,11 @@ class Signaller:
         Nothing tells a job that saved and left from one that did not save, or had just finished. So it goes
         back to its saved checkpoint, and gets further the next time before it is signalled.
         """
-        if self._sent_at is None or outcome == RESTART or outcome.cause not in (Cause.EXITED, Cause.KILLED):
+        is_signals_code = outcome.cause is Cause.KILLED and outcome.exit_code == 128 + self._number
+        if not self._was_sent or outcome == RESTART or not (outcome.cause is Cause.EXITED or is_signals_code):
             return outcome
-        is_answered = self._offered_at > self._sent_at
-        goes_on = self._offered_at - self._first_answered_at > LEAVING_SECONDS  # so it outlives the signal
-        is_its_own = outcome.cause is Cause.KILLED or (goes_on and (is_answered or outcome.exit_code == 0))
-        if is_its_own and outcome.exit_code != 128 + self._number:
-            return outcome
-        ran = time.monotonic() - (self._offered_at if self._first_answered_at < inf else self._began_at)
-        wait = next_delay(self._launch, ran)
-        advice = "If it had not finished, have it" if is_answered else "Have it save, then offer and"
+        wait = next_delay(self._launch, time.monotonic() - self._taken_at)
+        advice = "If it had not finished, have it" if self._is_answered else "Have it save, then offer and"
         detail = (
             f"it ended with code {outcome.exit_code} after its checkpoint_signal, {self._number.name}, which "
             f"will now wait for {wait:.0f} s after each start. {advice} go on, or exit with 85."
