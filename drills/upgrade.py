@@ -1,6 +1,6 @@
 """Upgrades a real pool from one commit to another, node by node and under load, and checks every answer.
 
-    python -m drills.upgrade --old e820cf2 [--new HEAD] [--brokers 3]
+    python -m drills.upgrade --old e820cf2 [--new HEAD] [--brokers 3] [--hosts-first]
 
 Users keep the old client throughout. Long jobs run across the whole upgrade, and short ones keep arriving.
 """
@@ -72,7 +72,7 @@ class Drill:
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
         self._right: list[str] = []
 
-    def run(self, length: float) -> None:
+    def run(self, length: float, *, hosts_first: bool) -> None:
         with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
             jobs = [self._submit(f"long-{number}", length) for number in range(LONG_JOBS)]
             work = [users.submit(self._see_through, job, length) for job in jobs]
@@ -81,8 +81,11 @@ class Drill:
                 self._long = {job: {"saved_checkpoint": 0} for job in jobs}
                 self._await_saves()
                 self.new("backup", "take", self._nodes("broker")[0]["dir"], self._folder / "backup")
-                self._upgrade_servers()
-                self._upgrade_hosts()
+                if hosts_first:
+                    self._upgrade_hosts_first()
+                else:
+                    self._upgrade_servers()
+                    self._upgrade_hosts()
             except BaseException:
                 for job in jobs:  # or their followers would keep the drill waiting
                     self.old("cancel", job)
@@ -112,7 +115,17 @@ class Drill:
             if drains:
                 self.new("undrain", lab)
 
-    def _restart(self, nodes: list[dict[str, Any]]) -> None:
+    def _upgrade_hosts_first(self) -> None:
+        """A job may wait for a controller that can save it, but must never run on without saving."""
+        hosts = self._nodes("host")
+        for lab in sorted({host["lab"] for host in hosts}):
+            self._restart([host for host in hosts if host["lab"] == lab], may_wait=True)
+        for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
+            self.new("brokers", "--timeout", "5m")
+            self._restart([node], may_wait=True)
+        self._await_saves()
+
+    def _restart(self, nodes: list[dict[str, Any]], *, may_wait: bool = False) -> None:
         began, names = time.monotonic(), [node["name"] for node in nodes]
         running = [process for node in nodes if (process := Process.find(node["pid"]))]
         for process in running:
@@ -120,18 +133,26 @@ class Drill:
         if len(running) < len(nodes) or processes.wait_until_gone(running, 30):
             raise WrongAnswer(f"one of {names} had died, or would not stop")
         self.new("local", "start", self.pool, *names)
-        self._await_saves()
-        print(f"{', '.join(names)}: every long job had saved again after {time.monotonic() - began:.1f} s")
+        waiting = self._await_saves(may_wait=may_wait)
+        saved, took = len(self._long) - waiting, time.monotonic() - began
+        print(
+            f"{', '.join(names)}: after {took:.1f} s, {saved} long jobs had saved again and {waiting} waited"
+        )
         time.sleep(SETTLE_SECONDS)
 
-    def _await_saves(self) -> None:
-        deadline = time.monotonic() + PATIENCE_SECONDS
+    def _await_saves(self, *, may_wait: bool = False) -> int:
+        """Returns how many jobs wait for a host instead."""
+        deadline, waiting = time.monotonic() + PATIENCE_SECONDS, 0
         goals = {job: self._status(job)["saved_checkpoint"] + 1 for job in self._long}
         for job, goal in goals.items():
             while (view := self._status(job))["saved_checkpoint"] < goal:
+                if may_wait and view["state"] in ("queued", "restoring", "stranded"):
+                    waiting += 1
+                    break
                 if time.monotonic() > deadline:
                     raise WrongAnswer(f"job {job} saves no more: {view['state']}, {view['reason']}")
                 time.sleep(0.2)
+        return waiting
 
     def _status(self, job: str) -> dict[str, Any]:
         view: dict[str, Any] = self.old.json("status", job)
@@ -197,6 +218,7 @@ def main() -> None:
     parser.add_argument("--old", required=True, metavar="COMMIT")
     parser.add_argument("--new", default="HEAD", metavar="COMMIT")
     parser.add_argument("--brokers", type=int, choices=(1, 3), default=3)
+    parser.add_argument("--hosts-first", action="store_true", help="the reverse of the manual's order")
     parser.add_argument("--length", type=float, default=240, help="of a long job, in seconds")
     parser.add_argument("--folder", type=Path, help="a new one, for the pool and its logs")
     options = parser.parse_args()
@@ -205,7 +227,7 @@ def main() -> None:
     drill = Drill(folder.absolute(), options.old, options.new)
     drill.old("local", "up", drill.pool, "--campuses", 2, "--labs", 3, "--brokers", options.brokers)
     try:
-        drill.run(options.length)
+        drill.run(options.length, hosts_first=options.hosts_first)
     except WrongAnswer as error:
         sys.exit(f"FAILED: {error}. The logs are in {drill.pool}.")
     finally:

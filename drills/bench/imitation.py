@@ -140,6 +140,9 @@ class ImitatedHost:
         if isinstance(order, events.Order):
             self._tell(order)
 
+    def welcomed(self, *, can_save: bool) -> None:
+        self._tell(events.Welcomed(can_save))
+
     def stand_down(self) -> None:
         self._tell(events.Revoked())
 

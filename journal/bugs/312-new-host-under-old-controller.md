@@ -1,12 +1,25 @@
-# 312: a new host under a controller of 0.3.0 saves nothing
+# 312: a new host under a controller of 0.3.0 ran jobs and saved none
 
-State: open.
+State: partly fixed.
 
 **Found by.** The upgrade drill, whose failing order was then deleted.
 
-**Cause.** A runner lists its captures as `in_memory`, which that controller does not read. An agent whose package is upgraded under it may
-also load a newer native module than its Python; that was seen once.
+**Cause.** A runner lists its captures as `in_memory`, which that controller does not read.
 
-**To try.** Nothing has been tried. A controller's welcome could say that it reads them, and a host that is not told so would take no jobs.
+**Fix.** Such a controller's welcome has no `deputy_within`, which every later one sends. A host that gets one reports itself unfit, with the
+reason, refuses candidates, and gives up the instances that it has. It still keeps and serves copies. The next welcome of a newer controller undoes
+this. A new field would not have done: a controller of f0639de can save, and would not have sent it.
 
-**Test.** `tests/host/test_open_bugs_of_hosts.py`.
+**Given up.** Writing the capture to the runner's disk, as 0.3.0 did, would have kept jobs running. But a capture is only lent to the store, which
+can write drafts alone, and that path would have served one release.
+
+**The drill.** `--hosts-first` is back. It first demanded a save of every job after every step. Now a job must save or be waiting for a host, and all must
+save once the controllers are new.
+
+**Cost.** If every host is upgraded before its controller, no job runs until that is too. If an old deputy takes over a campus with new hosts, their
+jobs lose the work since their last save.
+
+**Still open.** An agent whose package is upgraded under it may load a newer native module than its Python. That was seen once, and not tried again. The
+manual stops the agent first.
+
+**Test.** `tests/host/test_old_controller.py`.

@@ -115,7 +115,7 @@ class Controller:
             async for message in channel:
                 if isinstance(message, Hello):
                     visitor = Visitor(channel, message)
-                    channel.send(self.first_message or Welcome(5, (self.address,), ()))
+                    channel.send(self.first_message or Welcome(5, (self.address,), (), deputy_within=60))
                     self.visitors.put_nowait(visitor)
                 elif not isinstance(message, Beat):
                     visitor.heard.put_nowait(message)

@@ -46,6 +46,9 @@ class Host:
         self.orders = asyncio.Queue()
         self.obey = self.orders.put_nowait
 
+    def welcomed(self, can_save):
+        pass
+
     def hello(self):
         return Hello("run", 1, Offer(1, Resources(), "x86_64"), VITALS, (), 0, None)
 

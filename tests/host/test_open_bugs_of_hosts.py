@@ -7,10 +7,9 @@ import pytest
 from tests.checkpoint.copy_helpers import MIB, attempt, new_store, push
 from tests.checkpoint.test_copy_rot import rot, saves
 from tests.files.test_bundles import contents_of, write
-from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
+from tests.host.test_host_agent import pool  # noqa: F401
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
-from tidepool.model.host_messages import Holding
 from tidepool.model.spec import JobSpec
 from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout
@@ -28,17 +27,6 @@ def test_a_holder_of_a_large_copy_vouches_for_nothing_that_rests_on_fresh_rot(tm
         push(runner, holder, next(made))
     rot(tmp_path / "holder", 100)
     assert attempt(runner, holder, next(made))[2] is not None
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 312: a new host under a controller of 0.3.0"
-)
-async def test_a_host_runs_no_job_that_its_controller_cannot_save(pool):
-    """This controller's welcome is that of 0.3.0, which looks for a capture only among `copies`."""
-    host = await pool.start("a", await pool.controller())
-    await host.run(QUEUED)
-    held = await host.says(Holding, lambda held: held.instance.proposal or held.instance.ending)
-    assert held.instance.ending or held.instance.proposal.checkpoint in held.copies
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: a flipped bit in a node's settings")

@@ -152,6 +152,9 @@ class Agent:
         else:
             self.tell(order)
 
+    def welcomed(self, *, can_save: bool) -> None:
+        self.tell(events.Welcomed(can_save))
+
     def stand_down(self) -> None:
         for worker in self._workers.values():
             log.warning("Job %s: stopping it, because this host was revoked", worker.place.job)

@@ -141,7 +141,12 @@ class Welcome(Message, frozen=True):
     # The controller that would take over, to keep an idle connection to.
     deputy: Address | None = field(default=None, name="standby")
     near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
-    deputy_within: float = DEPUTY_SPREAD_SECONDS  # over which the campus's hosts are to connect to it
+    deputy_within: float | None = None  # over which the campus's hosts are to connect to it
+
+    @property
+    def can_save(self) -> bool:
+        """A controller of 0.3.0, which sends no `deputy_within`, does not read `Holding.in_memory`."""
+        return self.deputy_within is not None
 
 
 class Summons(Message, frozen=True):

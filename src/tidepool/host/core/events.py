@@ -153,6 +153,10 @@ class Probed(Struct, frozen=True):
     problem: str  # why the sandbox cannot start, with the fix; empty if it can
 
 
+class Welcomed(Struct, frozen=True):
+    can_save: bool  # whether that controller can save what this host captures
+
+
 class Shutdown(Struct, frozen=True):
     pass
 
@@ -181,5 +185,15 @@ Progress: TypeAlias = (
 )
 JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | MemoryPinned | Persisted
 Event: TypeAlias = (
-    JobEvent | Damaged | Erred | Lending | DiskMeasured | Written | Probed | Shutdown | Revoked | Wake
+    JobEvent
+    | Damaged
+    | Erred
+    | Lending
+    | DiskMeasured
+    | Written
+    | Probed
+    | Welcomed
+    | Shutdown
+    | Revoked
+    | Wake
 )

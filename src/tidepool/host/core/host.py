@@ -42,6 +42,8 @@ from tidepool.model.job import Cause, Checkpoint, CommittedSave, JobRecord, Outc
 
 RECLAIMED = "its owner has reclaimed the host"
 
+OLD_CONTROLLER = "its controller is too old to save this host's jobs, and must be upgraded"
+
 
 class HostCore:
     """`handle` takes each event and returns what to do. Times are seconds on any monotonic clock.
@@ -73,7 +75,7 @@ class HostCore:
         self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
         self._sequence = self._tickets = self._damaged = self._errors = 0
-        self._not_lending = self._unfit = self._damage = ""
+        self._not_lending = self._unfit = self._unsaved = self._damage = ""
         for job, copy in copies:
             share = self._share(job)
             self._keep(share, copy, now)
@@ -126,7 +128,7 @@ class HostCore:
     @property
     def reason(self) -> str:
         """Why it takes no jobs, or nothing."""
-        return self._not_lending or self._wear.reason or self._unfit
+        return self._not_lending or self._wear.reason or self._unfit or self._unsaved
 
     def would_write(self, size: int) -> bool:
         """Whether its owner allows that for new work."""
@@ -174,6 +176,11 @@ class HostCore:
                 touched = self._with_instances()
                 for instance in self._capacity.instances.values():
                     instance.abandon(Outcome(Cause.LOST, detail="the host was revoked"), now)
+            case events.Welcomed():
+                self._unsaved = "" if event.can_save else OLD_CONTROLLER
+                touched = self._with_instances() if self._unsaved else []
+                for each in filter(None, (share.instance for share in touched)):
+                    each.abandon(Outcome(Cause.LOST, detail=OLD_CONTROLLER), now)
             case events.Written():
                 self._wear.count(event.last_day)
                 touched = list(self._shares.values()) if self._wear.reason else []
@@ -435,7 +442,7 @@ class HostCore:
         told = self._vitals
         return (
             is_worth_telling(room, told.room)
-            or told.fit == bool(self._unfit)
+            or told.fit == bool(self._unfit or self._unsaved)
             or told.reason != self.reason
             or told.damaged != self._damaged
             or told.errors != self._errors
@@ -451,7 +458,7 @@ class HostCore:
             self._sequence,
             room,
             lending,
-            not self._unfit,
+            not (self._unfit or self._unsaved),
             self.reason,
             self._wear.left,
             self._damaged,
