@@ -58,4 +58,4 @@ def test_with_one_bad_disk_it_never_founds_from_behind_the_last_sealed_write(dat
 
     plan = choose(**{name: disks[name] for name in sorted(heard)})
     if isinstance(plan, Found):
-        assert disks[plan.founder[0]].revision == last
+        assert disks[plan.source[0]].revision == last

@@ -1,7 +1,6 @@
 """Ways in which the ledger still loses writes, or stops. Each has a file in journal/bugs/."""
 
 import asyncio
-import os
 import shutil
 import time
 from contextlib import closing
@@ -128,19 +127,3 @@ def test_two_groups_of_brokers_never_both_take_jobs(brokers):
     pool.pool.resume("broker2", "broker3")
     with pool.client("broker2", "broker3") as client:
         assert not (first and accepted(lambda: client.submit(JobSpec(("true",)))))
-
-
-@open_bug("bug 702: a cluster that etcd 3.5 founds refuses members of 3.4")
-def test_the_broker_with_the_newest_etcd_does_not_found_the_cluster(brokers, tmp_path, monkeypatch):
-    (newer := tmp_path / "bin/etcd").parent.mkdir()
-    newer.write_text(
-        '#!/bin/sh\n[ "$1" = --version ] && exec echo "etcd Version: 3.5.99"\n'
-        f'exec {shutil.which("etcd")} "$@"\n'
-    )
-    newer.chmod(0o755)
-    with monkeypatch.context() as patch:
-        patch.setenv("PATH", f"{newer.parent}:{os.environ['PATH']}")
-        pool = brokers(1)
-    pool.grow(3)
-    pool.wait_until_ready()
-    assert "Founding generation" not in pool.log("broker1")

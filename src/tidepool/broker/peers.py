@@ -60,6 +60,7 @@ class Standing(Struct, frozen=True):
     rest: Rest | None = None  # set while it is stopped and knows what its disk holds
     without: tuple[str, ...] = ()  # brokers that an administrator has given up
     waiting: str = ""
+    too_old_for: int = 0  # a generation that must be founded again, since it refuses this broker's etcd
 
 
 class Report(Struct, frozen=True):
@@ -73,6 +74,7 @@ class Report(Struct, frozen=True):
     damage: int = 0  # times that it has found its ledger's files damaged, since it started
     reads_cold_files: bool = False
     disk_trouble: str = ""  # what keeps its vault from storing files
+    hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -274,10 +276,18 @@ class BrokerPeers:
         return report
 
     def _report(self) -> Report:
-        place = Format.WIRE.version, self._folder.address, self.roster
-        is_copy = bool(self._has_rival)
         return Report(
-            *place, self.leading, self.standing, self._run, is_copy, len(self.damage), True, self.disk_trouble
+            Format.WIRE.version,
+            self._folder.address,
+            self.roster,
+            self.leading,
+            self.standing,
+            self._run,
+            is_copy=bool(self._has_rival),
+            damage=len(self.damage),
+            reads_cold_files=True,
+            disk_trouble=self.disk_trouble,
+            hands_over=True,
         )
 
     def _adopt(self, heard: Roster) -> None:

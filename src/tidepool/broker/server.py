@@ -28,6 +28,7 @@ from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.lone import LoneLeader
 from tidepool.broker.origin import Origin
 from tidepool.broker.recovery import Notes
+from tidepool.broker.replication import handover
 from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
@@ -90,6 +91,7 @@ class Broker:
         self._peers = peers.BrokerPeers(folder, session)
         if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
             raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
+        self._handover = handover.Handover(self._peers, session)
         self._storage = Storage(folder.data, folder.name)
         self._storage.on_damage = self._peers.note_damage
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
@@ -122,6 +124,7 @@ class Broker:
         app.router.add_get(HEALTH_PATH, self._status)
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))
         app.router.add_post(peers.PATH, self._answer_peer)
+        app.router.add_get(handover.PATH, self._hand_over_ledger)
         return app
 
     @web.middleware
@@ -131,9 +134,16 @@ class Broker:
         return await self._forwarder.forward(request)
 
     async def _answer_peer(self, request: web.Request) -> web.Response:
+        self._refuse_retired(request)
+        return await self._peers.answer(request)
+
+    async def _hand_over_ledger(self, request: web.Request) -> web.Response:
+        self._refuse_retired(request)
+        return await self._handover.answer(request)
+
+    def _refuse_retired(self, request: web.Request) -> None:
         if require_member(request, Role.BROKER).name in self._retired:
             raise TidepoolError(Code.FORBIDDEN, peers.RETIRED)
-        return await self._peers.answer(request)
 
     async def _status(self, _: web.Request) -> web.Response:
         lagging, vault_warnings = await self._vault_health()
@@ -252,8 +262,9 @@ class Broker:
         credentials = await self._make_credentials()
         tls, source_ip = client_context(credentials), self._folder.source_ip
         async with client_session(tls, source_ip) as session:
+            throttle = Throttle(self._book_catch_up)
             keeper = Keeper(
-                self._folder, self._storage, self._peers, credentials, session, Throttle(self._book_catch_up)
+                self._folder, self._storage, self._peers, credentials, session, throttle, self._handover
             )
             self._departures.view = Cluster(Gateway(session, lambda: self._endpoints()[:1])).view
             ledger = EtcdLedger(

@@ -1,5 +1,6 @@
 """A thin client for etcd's JSON gateway: bytes are base64, integers are strings and zeros are omitted."""
 
+import re
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
@@ -163,14 +164,24 @@ class Gateway:
         reply = await self._post(self._turn, path, msgspec.json.encode(body), aiohttp.ClientTimeout(seconds))
         return msgspec.json.decode(reply, type=answer, strict=False)
 
+    async def cluster_version(self) -> tuple[int, ...]:
+        """Major and minor. Empty until the cluster has decided it."""
+        reply = await self._request("GET", self._turn, "version", None, aiohttp.ClientTimeout(2.0))
+        return tuple(map(int, re.findall(r"\d+", msgspec.json.decode(reply)["etcdcluster"])[:2]))
+
     async def _post(self, turn: int, path: str, content: bytes, deadline: aiohttp.ClientTimeout) -> bytes:
+        return await self._request("POST", turn, f"v3/{path}", content, deadline)
+
+    async def _request(
+        self, method: str, turn: int, path: str, content: bytes | None, deadline: aiohttp.ClientTimeout
+    ) -> bytes:
         endpoints = self.endpoints()
         if not endpoints:
             raise Unanswered("no member of the ledger is known")
         endpoint = endpoints[turn % len(endpoints)]
-        url = f"https://{endpoint}/v3/{path}"
+        url = f"https://{endpoint}/{path}"
         try:
-            async with self._session.post(url, data=content, timeout=deadline) as response:
+            async with self._session.request(method, url, data=content, timeout=deadline) as response:
                 reply = await response.read()
         except (aiohttp.ClientError, OSError) as error:
             raise Unanswered(f"etcd at {endpoint} did not answer ({type(error).__name__})") from None

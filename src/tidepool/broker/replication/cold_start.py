@@ -25,10 +25,11 @@ class Rest(Struct, frozen=True):
     id: str  # new each time that the member stops, so that two equal surveys show that nothing moved between
     disk: Disk | None  # None if it is empty or unreadable
     is_copy: bool = False  # its folder was copied, so it may well be old
+    etcd: tuple[int, ...] = ()  # its major and minor version; empty from a broker that hands over no ledger
 
 
 class Found(Struct, frozen=True):
-    founder: Address
+    source: Address  # of the records
     generation: int
     seats: dict[Address, str]
     rests_on_copies: bool = False  # too few of the disks are originals to be sure of the latest writes
@@ -55,9 +56,9 @@ def decide(
         sequence = (disk.sequence or 0) if all_have_sequences else 0
         return disk.generation, sequence, disk.revision, address in disk.seats, address
 
-    founder = max(disks, key=progress)
-    best = disks[founder]
-    seats = {seat: name for seat, name in best.seats.items() if name not in without or seat == founder}
+    source = max(disks, key=progress)
+    best = disks[source]
+    seats = {seat: name for seat, name in best.seats.items() if name not in without or seat == source}
     if absent := sorted(name for seat, name in seats.items() if seat not in rests and seat not in answering):
         return Wait(waiting_for(absent))
     if busy := sorted(name for seat, name in seats.items() if seat not in rests):
@@ -69,8 +70,14 @@ def decide(
             f"Put one back, or to go on from what is left run {_override(empty)}."
         )
     unsure = sum(seat not in disks or rests[seat].is_copy for seat in seats)
-    rests_on_copies = unsure >= min(2, len(seats) or 1) if best.opened else rests[founder].is_copy
-    return Found(founder, best.generation + 1, seats, rests_on_copies)
+    rests_on_copies = unsure >= min(2, len(seats) or 1) if best.opened else rests[source].is_copy
+    return Found(source, best.generation + 1, seats, rests_on_copies)
+
+
+def founder(plan: Found, rests: Mapping[Address, Rest]) -> Address:
+    """A cluster admits no etcd older than its founder's. Only seats count, as all see those alike."""
+    older = [seat for seat in plan.seats if () < rests[seat].etcd < rests[plan.source].etcd]
+    return min(older, key=lambda seat: (rests[seat].etcd, seat), default=plan.source)
 
 
 def waiting_for(absent: list[str]) -> str:

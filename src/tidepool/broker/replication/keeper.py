@@ -19,21 +19,23 @@ from tidepool.broker.ledger.cold import without_files
 from tidepool.broker.ledger.etcd import barrier
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
-from tidepool.broker.ledger.interface import LedgerDamaged
+from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.origin import Origin
 from tidepool.broker.peers import BrokerPeers, Report, Standing
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.audit import Audit
 from tidepool.broker.replication.cluster import Cluster, Member, View
-from tidepool.broker.replication.cold_start import Found, Rest, Wait, decide
+from tidepool.broker.replication.cold_start import Found, Rest, Wait, decide, founder
+from tidepool.broker.replication.handover import Handover
 from tidepool.broker.replication.process import (
     MemberStopped,
     client_endpoint,
+    etcd_version,
     listening,
     peer_url,
     running_etcd,
 )
-from tidepool.broker.replication.storage import Salvage, Storage
+from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.replication.upkeep import Upkeep
 from tidepool.broker.replication.watch import Watch
@@ -60,7 +62,9 @@ class Keeper:
         credentials: Credentials,
         session: aiohttp.ClientSession,
         throttle: Throttle,
+        handover: Handover,
     ) -> None:
+        self._handover = handover
         self._throttle = throttle
         self._folder = folder
         self._me = folder.address
@@ -70,7 +74,6 @@ class Keeper:
         self._session = session
         self._notes = Notes(folder)
         self._own = self._cluster([self._me])
-        self._salvage: Salvage | None = None
         self._origin = Origin(folder.data)
         self.alarm = asyncio.Event()  # set it when damage has been read from any member
         tls, endpoints = client_context(credentials), self._own.gateway.endpoints
@@ -120,8 +123,24 @@ class Keeper:
             self._peers.say("This broker has been revoked. Stop it.")
         elif any(member.learner and member.broker != self._me for member in view.members):
             self._peers.say("Waiting for another broker to catch up with the ledger: only one can at a time.")
+        elif () < (own := await _etcd_series()) < (needed := await cluster.gateway.cluster_version()):
+            await self._ask_to_found(cluster, view, own, needed)
         else:
             await self._join(cluster, view)
+
+    async def _ask_to_found(self, cluster: Cluster, view: View, *series: tuple[int, ...]) -> None:
+        """A cluster's version never falls, so it takes a cold start. The seat makes this the founder."""
+        self._storage.require_room_for_a_member((await cluster.status()).db_size)
+        own, needed = (".".join(map(str, each)) for each in series)
+        self._peers.say(f"This broker has etcd {own}, and waits for a ledger that does not need {needed}.")
+        reports = self._peers.reports
+        if all(each in reports and reports[each].hands_over for each in view.disk.seats if each != self._me):
+            if self._me not in view.disk.seats:
+                await cluster.take_seat(self._me, self._folder.name)
+            self._stand(Standing(too_old_for=view.disk.generation))
+        else:  # that cold start would wait for an absent broker, or choose the same founder
+            self._stand(Standing())
+        await asyncio.sleep(WAIT_SECONDS)
 
     async def _join(self, cluster: Cluster, view: View) -> NoReturn:
         Format.LEDGER.require(view.format or Format.LEDGER.version)
@@ -169,27 +188,35 @@ class Keeper:
     async def _try_cold_start(self) -> None:
         if not self._peers.standing.rest:
             names = {address: name for name, address in self._peers.brokers().items()}
-            self._salvage = await self._storage.salvage(names | {self._me: self._folder.name})
-            disk = self._salvage.disk if self._salvage else None
-            self._stand(Standing(rest=Rest(secrets.token_hex(8), disk, self._origin.is_copy())))
+            salvage = await self._storage.salvage(names | {self._me: self._folder.name})
+            self._handover.salvage, disk = salvage, salvage.disk if salvage else None
+            rest = Rest(secrets.token_hex(8), disk, self._origin.is_copy(), await _etcd_series())
+            self._stand(Standing(rest=rest))
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
         match decide(rests, reports.keys(), self._peers.given_up()):
             case Wait(reason):
                 self._peers.say(reason)
-            case Found(founder) as plan if founder == self._me:
+            case Found() as plan if founder(plan, rests) == self._me:
+                records = await self._records_of(plan.source, rests[plan.source])
                 # Each answer of a survey is from a different moment. Two equal surveys share one.
                 again = await self._peers.survey()
                 if self._rests(again) == rests and not any(each.standing.running for each in again.values()):
-                    await self._found(plan)
+                    await self._found(plan, records)
 
-    async def _found(self, plan: Found) -> NoReturn:
-        assert self._salvage is not None
-        doubt = after_cold_start(without_files(self._salvage.records), copied=plan.rests_on_copies)
-        records = with_checksum((dict(self._salvage.records) | doubt).items())
+    async def _records_of(self, source: Address, rest: Rest) -> list[Record]:
+        if source != self._me:
+            return await self._handover.fetch(source, rest.id)
+        assert self._handover.salvage is not None
+        return self._handover.salvage.records
+
+    async def _found(self, plan: Found, records: list[Record]) -> NoReturn:
+        doubt = after_cold_start(without_files(records), copied=plan.rests_on_copies)
+        records = with_checksum((dict(records) | doubt).items())
         self._storage.require_room_for_a_member(sum(len(value) for _, value in records))
-        log.info("Founding generation %d of the ledger from this broker's disk", plan.generation)
+        whose = "this broker's disk" if plan.source == self._me else f"the disk at {plan.source}"
+        log.info("Founding generation %d of the ledger from %s", plan.generation, whose)
         self._stand(Standing(running=True, generation=plan.generation))
         settings = {
             "INITIAL_CLUSTER_STATE": "new",
@@ -204,7 +231,7 @@ class Keeper:
             await self._vote()
 
     async def _vote(self) -> NoReturn:
-        self._salvage = None
+        self._handover.salvage = None
         self._peers.amend(voting=True, waiting="")
         log.info("Voting in generation %d of the ledger", self._peers.standing.generation)
         while True:
@@ -252,6 +279,10 @@ class Keeper:
         self._peers.standing = replace(
             standing, without=self._notes.without(), waiting=self._peers.standing.waiting
         )
+
+
+async def _etcd_series() -> tuple[int, ...]:
+    return (await asyncio.to_thread(etcd_version))[:2]
 
 
 def _member_name(broker: Address) -> str:
