@@ -83,10 +83,11 @@ def test_a_refused_submissions_inputs_give_way_to_new_ones():
     assert not pool.core.storage.has_inputs("ada", bundle)
 
 
-def test_removing_a_job_spares_an_upload_that_another_submission_is_about_to_name():
+@pytest.mark.parametrize("tries", [1, 2])
+def test_removing_a_job_spares_an_upload_that_another_submission_is_about_to_name(tries):
     pool = with_quota()
     bundle = upload(pool, "a", MB)
-    for _ in range(2):  # the other submission, and then a repeat of it
+    for _ in range(tries):
         other = pool.submit(key="other", inputs=upload(pool, "a", MB))
     for job in (other, None):
         job = job or pool.submit(inputs=bundle)
