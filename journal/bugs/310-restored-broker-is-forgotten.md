@@ -1,6 +1,6 @@
 # 310: controllers never found a restored broker that had been replaced
 
-State: partly fixed.
+State: fixed.
 
 **Found by** independent testing of the operator's tools. The second part came from a reading of the code.
 
@@ -10,8 +10,8 @@ State: partly fixed.
 
 **Fix.** It also keeps the last 32 former addresses, and dials them while it has no leader.
 
-**Still open.** A restore retires only the brokers that its backup knows. If brokers that joined later are left running, against step 1 of the manual, the restored one adopts their roster and goes over to their cluster. No fix was tried. Rosters would need to carry the ledger's era.
+**The second part.** A restore retired only the brokers that its backup knew. If brokers that joined later were left running, against step 1 of the manual, the restored one adopted their roster and went over to their cluster. Now a restore writes its time into `pool.json`, which brokers that join afterwards inherit. Reports carry it, and brokers that differ in it refuse each other. The ones left running stay a pool of their own until they are stopped.
 
-**Cost.** A controller without a leader dials some dead addresses.
+**Cost.** A controller without a leader dials some dead addresses. `pool.json` and brokers' reports have a new field.
 
-**Tests.** `tests/site/test_known_brokers.py`, and an expected failure in `tests/server/test_ledger_open_bugs.py`.
+**Tests.** `tests/site/test_known_brokers.py`, and `tests/server/test_brokers_from_before_a_restore.py`.

@@ -1,6 +1,5 @@
 """Ways in which the ledger still loses writes, or stops. Each has a file in journal/bugs/."""
 
-import asyncio
 import shutil
 import time
 from contextlib import closing
@@ -9,12 +8,8 @@ import pytest
 
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_trust import restart_a_running_pool
-from tidepool.broker.backup.folder import BackupFolder
-from tidepool.broker.backup.restore import restore_backup
-from tidepool.broker.backup.take import take_backup
 from tidepool.broker.ledger.interface import read_all
 from tidepool.broker.ledger.sqlite import SqliteLedger
-from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import start_without
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
@@ -29,23 +24,6 @@ def accepted(submit):
         return submit()
     except TidepoolError:
         return None
-
-
-@open_bug("bug 310: a restored broker believes one that joined after the backup")
-def test_a_restored_broker_adopts_no_roster_from_brokers_that_joined_after_its_backup(brokers, tmp_path):
-    pool = brokers(1)
-    (backup := BackupFolder(tmp_path / "backup")).prepare()
-    asyncio.run(take_backup(pool.folder("broker1"), backup))
-    pool.grow(3)
-    pool.wait_until_ready()
-    pool.pool.kill("broker1")
-    (path := pool.folder("broker1").path).rename(tmp_path / "old")
-    asyncio.run(restore_backup(backup, path))
-    pool.pool.start("broker1")
-    until = time.monotonic() + 90
-    while time.monotonic() < until:
-        assert not read_roster(pool.folder("broker1")).replicated
-        time.sleep(0.05)
 
 
 @open_bug("bug 311: nothing is admitted until most desktops return")

@@ -75,6 +75,7 @@ class Report(Struct, frozen=True):
     reads_cold_files: bool = False
     disk_trouble: str = ""  # what keeps its vault from storing files
     hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
+    restored_at: float = 0.0  # of its `PoolKeys`
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -89,7 +90,8 @@ def read_roster(folder: Folder) -> Roster:
 
 
 class BrokerPeers:
-    def __init__(self, folder: Folder, session: aiohttp.ClientSession) -> None:
+    def __init__(self, folder: Folder, session: aiohttp.ClientSession, restored_at: float = 0.0) -> None:
+        self._restored_at = restored_at
         self.roster = read_roster(folder)
         self.standing = Standing()
         self.leading = False
@@ -230,7 +232,7 @@ class BrokerPeers:
 
     async def answer(self, request: web.Request) -> web.Response:
         name = require_member(request, Role.BROKER).name
-        caller = _decode(await request.read())
+        caller = self._of_this_pool(_decode(await request.read()))
         address = checked_address(caller.address)
         self._adopt(caller.roster)
         if caller.is_copy or self.roster.brokers.get(name, address) != address:
@@ -239,6 +241,14 @@ class BrokerPeers:
         else:
             self._callers.add(address)
         return json_response(self._report())
+
+    def _of_this_pool(self, report: Report) -> Report:
+        """Brokers from before and after a restore share their keys, and must share nothing else."""
+        if report.restored_at < self._restored_at:
+            raise TidepoolError(Code.FORBIDDEN, RETIRED)
+        if report.restored_at > self._restored_at:
+            raise TidepoolError(Code.FORBIDDEN, f"{self._folder.name} is from before the pool was restored.")
+        return report
 
     def _note_copy(self, name: str, place: str) -> None:
         if (name, place) not in self._copies:
@@ -256,7 +266,7 @@ class BrokerPeers:
             ) as response:
                 if not response.ok:
                     raise TidepoolError(Code.UNAVAILABLE, (await response.text())[:300])
-                report = _decode(await response.read())
+                report = self._of_this_pool(_decode(await response.read()))
             self._adopt(report.roster)
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
             self._callers.discard(address)
@@ -288,6 +298,7 @@ class BrokerPeers:
             reads_cold_files=True,
             disk_trouble=self.disk_trouble,
             hands_over=True,
+            restored_at=self._restored_at,
         )
 
     def _adopt(self, heard: Roster) -> None:

@@ -88,7 +88,7 @@ class Broker:
         self._folder = folder
         self._retired = folder.pool_keys().retired
         self._signer = Signer(folder.pool_keys().secret)
-        self._peers = peers.BrokerPeers(folder, session)
+        self._peers = peers.BrokerPeers(folder, session, folder.pool_keys().restored_at)
         if (folder.brokers or self._peers.roster.replicated) and not has_etcd():
             raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
         self._handover = handover.Handover(self._peers, session)

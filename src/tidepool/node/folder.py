@@ -47,6 +47,7 @@ class PoolKeys(msgspec.Struct, frozen=True):
     authority: str
     authority_key: str
     retired: tuple[str, ...] = ()  # brokers from before a restore, whose ledgers must never be heard of
+    restored_at: float = 0.0  # tells those that joined after the backup from those that joined since
 
     @property
     def admin_token(self) -> str:

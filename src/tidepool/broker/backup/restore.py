@@ -6,6 +6,7 @@ brokers are retired, because a cold start would prefer their disks to it. The po
 
 import asyncio
 import secrets
+import time
 from collections.abc import Sequence
 from contextlib import aclosing
 from pathlib import Path
@@ -77,7 +78,8 @@ async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Pat
         summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
-    keys = replace(backup.pool_keys, retired=tuple(broker.name for broker in others))
+    retired = tuple(broker.name for broker in others)
+    keys = replace(backup.pool_keys, retired=retired, restored_at=time.time())
     enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
     complete(path, read_toml(layout.settings, NodeFile), keys.authority, enrolled)
     return summary
