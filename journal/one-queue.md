@@ -13,7 +13,7 @@ them three times as quick and leaves the queues alone. Those hours hold two clas
 | Design | Waiting for a slot, points | Displaced at 18:00: median; p99 | Runs as |
 |---|--:|--:|---|
 | The checkpoint server | 2.19 | 32; 65 min | `--policy server_deltas` |
-| Send a waiting job's copy ahead to another campus (*staging*) | 2.53 | 31; 76 | `experiments.policies staging` |
+| Send a waiting job's copy ahead to another campus (*staging*) | 2.53 | 31; 76 | Now beside the exchange: [418](bugs/418-displaced-jobs-wait-for-their-copies.md) |
 | Staging, and exchange | 2.13 | 29; 64 | |
 | **Exchange, and restores that queue for an uplink with their slot booked** | **1.81** | **20; 53** | |
 

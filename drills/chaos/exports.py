@@ -46,6 +46,8 @@ class Exports:
     async def _upload(self, order: Export) -> Origin:
         agent = self._agent
         await sleep(0.01)
+        if not agent.core.would_write(0):
+            raise TidepoolError(Code.OVER_QUOTA, "It may not write now.")
         if agent.disk.is_full:
             raise TidepoolError(Code.OVER_QUOTA, "The disk is full.")
         state = agent.read((order.job, order.checkpoint))

@@ -72,3 +72,11 @@ def test_a_small_campus_still_holds_back_jobs_whose_first_copies_fill_its_uplink
     array = pool.submit(replace(LONG, size=64 * MIB), array=500)
     pool.run(150)
     assert 2 <= pool.status(array).counts["running"] <= 4
+
+
+def test_saves_go_on_while_the_two_holders_cannot_reach_each_other():
+    pool = Pool((*grid("north", 1, 1), *STORES))
+    job = pool.saved_job()
+    pool.cut([STORES[0].name], [STORES[1].name])
+    for _ in range(3):
+        pool.until_saved(job, 30)

@@ -66,9 +66,13 @@ class _Link:
                 self._commit_loop.apply(partial(_disconnect, self._id))
 
     async def _listen(self) -> None:
+        self._channel.on_life(self._heard)
         async for message in self._channel:
-            self._beats_unheard = 0
+            self._heard()
             self._commit_loop.apply(partial(self._take, message))
+
+    def _heard(self) -> None:
+        self._beats_unheard = 0
 
     def _take(self, message: FromSite, core: BrokerCore) -> None:
         match message:

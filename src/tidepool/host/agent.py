@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine
 from math import inf
 from pathlib import Path
 from typing import Any, assert_never
+from weakref import WeakValueDictionary
 
 import aiohttp
 from aiohttp import web
@@ -32,6 +33,8 @@ from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
+    STOCKING,
+    Abort,
     AskTail,
     Export,
     Hello,
@@ -46,7 +49,7 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
 )
-from tidepool.model.ids import Address, Ticket
+from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
 
 log = logging.getLogger(__name__)
@@ -93,12 +96,14 @@ class Agent:
             work / "exports", self.adapter, vault, self.spawn, self.link.send, core.would_write
         )
         self._workers: dict[Ticket, Worker] = {}
+        self._stocking: WeakValueDictionary[JobId, asyncio.Task[None]] = WeakValueDictionary()
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
         self._over = False
         self.spawn(self._clock.keep_ticking())
         self.spawn(self.adapter.memory.keep_watch())
+        self.spawn(vault.line.keep_watch(lambda is_cut_off: self.tell(events.CutOff(is_cut_off))))
         mishaps.on_count = lambda count: self.tell(events.Erred(count))
         mishaps.on_count(mishaps.count)
 
@@ -144,7 +149,10 @@ class Agent:
                 if worker.place.job == order.job:
                     worker.place.results_pacer.rate = order.rate
         elif isinstance(order, Prepare) and order.stock_seconds:
-            self.spawn(self._stock(order))
+            self._stocking[order.job] = self.spawn(self._stock(order))
+        elif isinstance(order, Abort) and order.id == STOCKING:
+            if stocking := self._stocking.get(order.job):
+                stocking.cancel()
         elif isinstance(order, Export):
             self._exports.obey(order)
         elif isinstance(order, AskTail):

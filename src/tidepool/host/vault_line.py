@@ -28,6 +28,7 @@ LONGEST_PING_GAP_SECONDS = 8.0
 LAST_PING_SECONDS = 10.0
 WAKING_SECONDS = 4.0  # brokers that were silent together wake together, and the first to answer is no better
 SMALL_REQUESTS_A_CONNECTION = 8
+OVERDUE_SECONDS = 10.0  # after a request has waited this long, the host asks whether it is cut off
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
 T = TypeVar("T")
@@ -51,6 +52,7 @@ class VaultLine:
         self._favourite: Address | None = None
         self._is_doubted = False
         self._pings: set[asyncio.Task[Any]] = set()
+        self._overdue = asyncio.Event()
         self._small_done = asyncio.Event()
         self._small_wanted = self._small_sent = 0
 
@@ -58,7 +60,23 @@ class VaultLine:
         """The broker may have gone with the host's controller, so the next request pings it at once."""
         self._is_doubted = self._favourite is not None
 
+    async def keep_watch(self, on_cut_off: Callable[[bool], None]) -> None:
+        """Only the controller can tell whether the brokers are away, or just out of this host's reach."""
+        while await self._overdue.wait():
+            is_cut_off = await self._first_to_answer(self._brokers(), LAST_PING_SECONDS) is None
+            on_cut_off(is_cut_off)
+            if not is_cut_off:
+                self._overdue.clear()
+            await asyncio.sleep(PING_SECONDS)
+
     async def request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        alarm = asyncio.get_running_loop().call_later(OVERDUE_SECONDS, self._overdue.set)
+        try:
+            return await self._request(method, path, body)
+        finally:
+            alarm.cancel()
+
+    async def _request(self, method: str, path: str, body: bytes | None) -> bytes:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
         while True:
             await self._throttle.up.admit(len(body or b""))
@@ -105,7 +123,7 @@ class VaultLine:
         return self._favourite
 
     async def _return_to(self, address: Address) -> None:
-        if await self._answers(address):
+        if await self._answers(address, PING_SECONDS):
             self._favourite = address
 
     def _in_background(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -121,10 +139,15 @@ class VaultLine:
             self._favourite = await self._first_to_answer_besides(address) or address
 
     async def _first_to_answer_besides(self, address: Address) -> Address | None:
-        async def ask(other: Address) -> Address | None:
-            return other if await self._answers(other) else None
+        return await self._first_to_answer(
+            [each for each in self._brokers() if each != address], PING_SECONDS
+        )
 
-        pings = [self._in_background(ask(other)) for other in self._brokers() if other != address]
+    async def _first_to_answer(self, brokers: Sequence[Address], seconds: float) -> Address | None:
+        async def ask(other: Address) -> Address | None:
+            return other if await self._answers(other, seconds) else None
+
+        pings = [self._in_background(ask(other)) for other in brokers]
         for answer in asyncio.as_completed(pings):
             if other := await answer:
                 return other
@@ -164,9 +187,9 @@ class VaultLine:
             if (uptime := _answer_of(own)) is not None and uptime < waited:
                 return address  # it lost power, and the request with it
 
-    async def _answers(self, address: Address) -> bool:
+    async def _answers(self, address: Address, seconds: float) -> bool:
         asking = self._in_background(self._uptime(address))
-        await asyncio.wait([asking], timeout=PING_SECONDS)
+        await asyncio.wait([asking], timeout=seconds)
         return _answer_of(asking) is not None
 
     async def _uptime(self, address: Address) -> float | None:

@@ -11,9 +11,9 @@ Whatever ends a channel, its iteration simply stops and `reason` says why. Nothi
 import asyncio
 import functools
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -26,7 +26,8 @@ from tidepool.net.http import CONNECT_SECONDS
 from tidepool.net.identity import Identity, identity_in
 
 SMALL_FRAME_BYTES = 8 << 20  # the most that is taken from a host
-LARGE_FRAME_BYTES = 256 << 20  # from a broker or controller: an `Assign` holds the whole directory
+LARGE_FRAME_BYTES = 256 << 20  # from a controller
+ANY_FRAME_BYTES = 0  # from a broker: an `Assign` holds the whole directory, and all of a campus's jobs
 WIRE_HEADER = "Tidepool-Wire"
 
 _BATCH_BYTES = 256 << 10  # small enough to decode without holding up the reader's loop
@@ -38,6 +39,28 @@ _OUR_VERSION = {WIRE_HEADER: str(Format.WIRE.version)}
 
 In = TypeVar("In")
 Out = TypeVar("Out")
+
+
+class _Overheard(asyncio.Protocol):
+    def __init__(self, protocol: asyncio.BaseProtocol, heard: Callable[[], None]) -> None:
+        self._protocol = cast(asyncio.Protocol, protocol)
+        self._heard = heard
+
+    def data_received(self, data: bytes) -> None:
+        self._heard()
+        self._protocol.data_received(data)
+
+    def eof_received(self) -> bool | None:
+        return self._protocol.eof_received()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._protocol.connection_lost(error)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
 
 
 class Channel(Generic[In, Out]):
@@ -63,6 +86,8 @@ class Channel(Generic[In, Out]):
         self._max_queued_bytes = max_queued_bytes
         self._queue: deque[bytes] = deque()
         self._queued_bytes = 0
+        self._largest = 0  # of the messages since the queue was last empty
+        self._write_seconds: float | None = _WRITE_SECONDS
         self._wake_writer = asyncio.Event()
 
     @property
@@ -75,15 +100,22 @@ class Channel(Generic[In, Out]):
         assert isinstance(self._socket, web.WebSocketResponse)
         return self._socket
 
+    def on_life(self, heard: Callable[[], None]) -> None:
+        """For a caller that judges the peer's silence itself. A frame may take long, so any byte counts."""
+        if not self._transport.is_closing():
+            self._transport.set_protocol(_Overheard(self._transport.get_protocol(), heard))
+        self._write_seconds = None
+
     def send(self, message: Out) -> None:
         """Never blocks or raises. What is sent in one turn of the loop leaves together, in order."""
         if self.closed:
             return
         encoded = msgspec.msgpack.encode(message)
+        self._largest = max(len(encoded), self._largest if self._queue else 0)
         self._queue.append(encoded)
         self._queued_bytes += len(encoded)
         self._wake_writer.set()
-        if self._queued_bytes > self._max_queued_bytes:
+        if self._queued_bytes - self._largest > self._max_queued_bytes:
             self.abort("the peer is not reading")
 
     def close(self, reason: str = "closed") -> None:
@@ -139,7 +171,7 @@ class Channel(Generic[In, Out]):
                 elif self._queued_bytes + self._transport.get_write_buffer_size() < _NEVER_WAITS_BYTES:
                     await self._socket.send_bytes(self._next_frame())
                 else:
-                    async with asyncio.timeout(_WRITE_SECONDS):
+                    async with asyncio.timeout(self._write_seconds):
                         await self._socket.send_bytes(self._next_frame())
             farewell = self.reason.encode("ascii", "replace")[:_CLOSE_REASON_BYTES]
             async with asyncio.timeout(_CLOSE_SECONDS):

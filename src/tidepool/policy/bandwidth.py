@@ -31,6 +31,7 @@ class Priority(IntEnum):
 
 
 MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
+OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
 Rank: TypeAlias = tuple[Band, float, int]
@@ -49,6 +50,7 @@ class Flow:
         "is_fixed",
         "is_fresh",
         "is_half_done",
+        "is_outdated",
         "is_small",
         "links",
         "on_change",
@@ -60,6 +62,7 @@ class Flow:
         "since",
         "size",
         "told",
+        "top",
     )
 
     def __init__(
@@ -78,6 +81,8 @@ class Flow:
         self.on_change: Callable[[], None] | None = on_change  # of its rate; None once it is closed
         self.ceiling = inf  # set by something other than these links
         self.is_fixed = False  # its host takes no second rate
+        self.is_outdated = False  # it is fixed, and budgets have changed: its owner should begin it again
+        self.top = inf  # the thinnest budget when it was last served
         self.is_fresh = False  # until `overstay`; if it is brief, only a restore pre-empts it
         self.is_half_done = False  # its save can no longer be captured afresh, and only grows older
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
@@ -155,6 +160,9 @@ class LinkScheduler:
         """Budgets have changed."""
         for link, flows in self._moving.items():
             kept = min(1.0, link.budget / max(1, link.granted))
+            for flow in [flow for flow in flows if flow.is_fixed]:
+                if kept < 1 or min(each.budget for each in flow.links) > OUTGROWN * flow.top:
+                    flow.is_outdated = True
             for flow in [flow for flow in flows if not flow.is_fixed]:
                 self._set_rate(flow, max(1, int(flow.rate * kept)))
                 self._examine(flow)
@@ -249,6 +257,7 @@ class LinkScheduler:
                 self._set_rate(victim, victim.rate - rate)
                 self._wait_at(victim, link)
                 self._preemptions[flow] = preemptions + 1
+        flow.top = min(link.budget for link in flow.links)
         self._set_rate(flow, flow.rate + gain)
         self._wait_at(flow, None if flow.is_fixed else bottleneck)
 

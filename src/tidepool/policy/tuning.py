@@ -99,6 +99,8 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     revisit_seconds: float = 60.0  # every job is reconciled this often, whatever events came
     answer_seconds: float = 1.5  # for a host to begin preparing, doubled for each that has not
     longest_answer_seconds: float = 12.0
+    prepare_seconds: float = 600.0  # to be ready, beyond its bytes' time; doubled for each that was not
+    slowest_disk: float = 10e6  # bytes a second
     hand_back_seconds: float = 1.0  # a new job that finds no slot returns to the broker's queue
     usual_trial_seconds: float = 45.0
     longest_trial_seconds: float = 600.0
@@ -141,6 +143,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     cut_off_silences: int = 3  # in that window, besides the one that leaves the campus out of touch
     cut_off_share: float = 0.1  # of each lab's hosts: with no more in touch, the campus is cut off
     cut_off_seconds: float = 300.0  # how long such a campus keeps its jobs
+
+    def trial_seconds(self, unsaved_seconds: float) -> float:
+        """A trial saves and shows nothing, and a host that was silent for a minute seldom wakes soon."""
+        return min(max(self.usual_trial_seconds, unsaved_seconds / 10), self.longest_trial_seconds)
 
     def cpu_share(self, spare_cores: int | None) -> float:
         return 0.0 if spare_cores is None else self.cpu_shares[min(spare_cores, 2)]

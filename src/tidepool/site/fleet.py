@@ -84,6 +84,7 @@ class Host:
         self.in_touch = False
         self.since = 0.0  # when it last came into touch or went out of it
         self.dead = False  # its agent is known to have ended, and its instances with it
+        self.cut_off_since = inf  # from the brokers, though in touch with its controller
         self.drained = False
         self.reason = ""
         self.run = ""

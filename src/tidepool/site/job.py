@@ -51,6 +51,7 @@ class Candidate:
     origin: Checkpoint | None
     asked_at: float | None = None  # when it was told to prepare
     ticket: Ticket | None = None
+    due_at: float = inf  # when it should be ready
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -65,6 +66,7 @@ class Run:
         self.candidate: Candidate | None = None
         self.berth: Host | None = None  # has a slot booked, while the job is saved for a move
         self.unanswered = 0  # candidates in a row whose host did not answer in time
+        self.overdue = 0  # candidates that were not ready in time
         self.started_at: float | None = None  # of the runner, on our clock
         self.heard_at = -inf  # when the runner was last known to exist
         self._is_heard = False

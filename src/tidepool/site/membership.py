@@ -13,6 +13,7 @@ from tidepool.site.state import CampusState
 CANNOT_BE_DIALLED = (
     "Peers cannot dial it, so it runs jobs but holds no copies. Open its port in the firewall."
 )
+REACHES_NO_BROKER = "It cannot reach any broker. Check the route and the firewall between them."
 
 
 class Membership:
@@ -133,6 +134,8 @@ class Membership:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:
             self._set_state(host, HostState.RECLAIMED, vitals.reason)
+        elif vitals.is_cut_off:
+            self._set_state(host, HostState.BENCHED, REACHES_NO_BROKER)
         elif benched := self._state.health.quarantine_reason(host):
             self._set_state(host, HostState.BENCHED, benched)
         else:
@@ -148,6 +151,7 @@ class Membership:
             self._count(host, new.in_touch)
         if new.is_lent != host.state.is_lent:
             self._pacer.lending_changed(host, new.is_lent, was_stopped=reason == SHUTTING_DOWN)
+        host.cut_off_since = min(host.cut_off_since, state.clock.now) if reason == REACHES_NO_BROKER else inf
         host.state, host.reason = new, reason
         state.host_changed(host)
 

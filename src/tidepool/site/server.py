@@ -29,7 +29,7 @@ from tidepool.model.site_messages import (
     Witness,
 )
 from tidepool.net.addresses import checked_address, join_address
-from tidepool.net.channel import SMALL_FRAME_BYTES, Channel, accept, connect
+from tidepool.net.channel import ANY_FRAME_BYTES, SMALL_FRAME_BYTES, Channel, accept, connect
 from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.knock import knock
@@ -246,7 +246,13 @@ class Controller:
         began = time.monotonic()
         try:
             async with connect(
-                self._session, address, "/site", tls_name(Role.BROKER), ToSite, timeout=DIAL_SECONDS
+                self._session,
+                address,
+                "/site",
+                tls_name(Role.BROKER),
+                ToSite,
+                max_frame_bytes=ANY_FRAME_BYTES,
+                timeout=DIAL_SECONDS,
             ) as channel:
                 if self._searching.is_set():
                     self._searching.clear()
@@ -264,13 +270,19 @@ class Controller:
     async def _follow(self, channel: Channel[ToSite, Any], address: Address) -> None:
         self._leader, self._leader_address, self._beats_unheard = channel, address, 0
         self._searching.clear()
+
+        def heard() -> None:
+            if not channel.closed:
+                self._beats_unheard = 0
+                self._searching.clear()
+
+        channel.on_life(heard)
         withdrawals = self._stamp_file.withdrawals
         channel.send(replace(self._core.greet_broker(), withdrawals=withdrawals, run=self._run))
         log.info("Connected to broker %s", channel.peer.name)
         try:
             while batch := await channel.receive_batch():
-                self._beats_unheard = 0
-                self._searching.clear()
+                heard()
                 for message in batch:
                     if not isinstance(message, Beat):
                         self._core.from_broker(message, time.monotonic())

@@ -128,6 +128,12 @@ class Damaged(Struct, frozen=True):
     what: str
 
 
+class CutOff(Struct, frozen=True):
+    """Whether it needs the vault, and no broker answers."""
+
+    is_so: bool
+
+
 class Erred(Struct, frozen=True):
     """For the administrator: how many unexpected errors this run has kept to the jobs that met them."""
 
@@ -187,6 +193,7 @@ JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | MemoryPin
 Event: TypeAlias = (
     JobEvent
     | Damaged
+    | CutOff
     | Erred
     | Lending
     | DiskMeasured

@@ -75,6 +75,7 @@ class HostCore:
         self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
         self._sequence = self._tickets = self._damaged = self._errors = 0
+        self._is_cut_off = False
         self._not_lending = self._unfit = self._unsaved = self._damage = ""
         for job, copy in copies:
             share = self._share(job)
@@ -187,6 +188,8 @@ class HostCore:
             case events.Damaged():
                 touched = []
                 self._damaged, self._damage = self._damaged + 1, event.what
+            case events.CutOff():
+                touched, self._is_cut_off = [], event.is_so
             case events.Erred():
                 touched, self._errors = [], event.count
             case events.DiskMeasured():
@@ -446,6 +449,7 @@ class HostCore:
             or told.reason != self.reason
             or told.damaged != self._damaged
             or told.errors != self._errors
+            or told.is_cut_off != self._is_cut_off
             or self._wear.is_news(told.written)
             or abs(self._capacity.unused_memory - told.unused_memory)
             > told.unused_memory // 4 + SMALL_DRAFTS_BYTES
@@ -466,6 +470,7 @@ class HostCore:
             self._wear.written,
             self._capacity.unused_memory,
             self._errors,
+            self._is_cut_off,
         )
 
     def _holding(self, share: Share, now: float) -> Holding:

@@ -27,6 +27,7 @@ class _Upload:
 @dataclass
 class _Effort:
     asked: int
+    since: float
     upload: _Upload | None = None
     ended: ExportEnded | None = None  # until the ledger has it
     failures: int = 0
@@ -64,7 +65,8 @@ class Exports:
             self._stop(effort)
 
     def _advance(self, job: Job, wanted: WantedExport, checkpoint: Checkpoint) -> None:
-        state, effort = self._state, self._efforts.setdefault(job, _Effort(wanted.asked))
+        state = self._state
+        effort = self._efforts.setdefault(job, _Effort(wanted.asked, state.clock.now))
         if effort.asked != wanted.asked:
             effort.asked, effort.failures, effort.rest_until = wanted.asked, 0, -inf
             if not (effort.ended and effort.ended.origin):
@@ -102,7 +104,10 @@ class Exports:
             state.watch(job, host)
         elif state.detector.is_in_grace():
             return
-        elif state.lacks_exporter(job) and any(host.takes_more for host in state.fleet.hosts.values()):
+        elif state.lacks_exporter(job) and (
+            any(host.state.is_lent for host in job.save.holders)
+            or not state.clock.reached(effort.since + state.tuning.recheck_seconds)
+        ):
             state.clock.again_in(state.tuning.retry_seconds)  # a copy goes to a host that is lent
         elif awaited := self._awaited(job, checkpoint):
             state.clock.reached(state.clock.now + 10 * self._state.tuning.retry_seconds)

@@ -69,6 +69,10 @@ class Inputs:
         nearby = (sharer.peer,) if sharer else ()
         return Prepare(job.id, job.record, job.spec, nearby, rate, from_vault=job not in self._relied_on)
 
+    def is_outdated(self, job: Job) -> bool:
+        """Whether they come at a rate that new budgets have overtaken."""
+        return job in self._flows and self._flows[job].is_outdated
+
     def done(self, job: Job, arrived_on: Host | None) -> None:
         """The job's inputs have arrived on that host, or are no longer wanted."""
         relied_on = self._relied_on.pop(job, [])

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import partial
 
-from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs, Stocked
+from tidepool.model.host_messages import STOCKING, UNGRANTED_RATE, Abort, Prepare, ShareInputs, Stocked
 from tidepool.model.spec import Bundle
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import path
@@ -42,6 +42,10 @@ class Prefetch:
                 self._begin(job, runner)
         elif not (delivery.runner.in_touch and delivery.holder.in_touch):
             self.forget(job)
+        elif delivery.flow.is_outdated:
+            self._state.order(delivery.holder, Abort(job.id, STOCKING))
+            self.forget(job)
+            self._rest_until[job] = self._state.clock.now + self._state.tuning.retry_seconds
         elif delivery.give_up_at is None:
             self._order_if_granted(job, delivery)
         elif self._state.clock.now < delivery.give_up_at:

@@ -98,7 +98,11 @@ class RemoteBookings:
 
     def dismiss_lapsed(self) -> None:
         now = self._state.clock.now
-        for key in [key for key, booking in self._bookings.items() if booking.lapses_at < now]:
+        for key in [
+            key
+            for key, booking in self._bookings.items()
+            if booking.lapses_at < now or booking.flow.is_outdated
+        ]:
             self._stop(key)
         for host, transfer in [key for key, until in self._unclaimed.items() if until < now]:
             del self._unclaimed[host, transfer]

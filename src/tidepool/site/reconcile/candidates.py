@@ -1,11 +1,12 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
 from collections.abc import Callable
+from math import inf
 
 from msgspec.structs import replace
 
 from tidepool.model.fleet import least_room
-from tidepool.model.host_messages import Discard, InstanceReport, Phase
+from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
@@ -71,6 +72,8 @@ class Candidates:
         host, instance = candidate.host, job.instance_on(candidate.host)
         if not host.in_touch or host.drained or candidate.origin != job.record.checkpoint:
             self.abandon(job)
+        elif state.detector.has_lacked_brokers(host, 0.0) or self._inputs.is_outdated(job):
+            self.abandon(job)  # what the host has fetched stays in its cache
         elif candidate.asked_at is None:
             self._fetch_then_prepare(job, candidate, holders)
         elif instance and instance.origin == candidate.origin and not instance.epoch:
@@ -82,6 +85,10 @@ class Candidates:
             elif instance.phase is Phase.READY:
                 self._inputs.done(job, host)
                 return host, instance
+            elif state.clock.reached(candidate.due_at):
+                run.overdue += 1
+                state.health.back_off(job, host, state.tuning.longest_backoff_seconds)
+                self.abandon(job)
         elif candidate.ticket or state.clock.reached(candidate.asked_at + self._answer_seconds(job)):
             run.unanswered += candidate.ticket is None
             self._pass_over(job, host)
@@ -180,7 +187,7 @@ class Candidates:
             ):
                 self._pass_over(job, host)
         elif order := self._inputs.prepare(job, host):
-            candidate.asked_at = now
+            candidate.asked_at, candidate.due_at = now, now + self._prepare_seconds(job, order)
             state.invite(job)
             state.order(host, order)
             state.clock.again_in(self._answer_seconds(job))
@@ -188,6 +195,12 @@ class Candidates:
     def _pass_over(self, job: Job, host: Host) -> None:
         self._state.health.back_off(job, host, self._state.tuning.retry_seconds)
         self.abandon(job)
+
+    def _prepare_seconds(self, job: Job, order: Prepare) -> float:
+        """Each try gets longer, so that a slow one still ends."""
+        tuning, fetched = self._state.tuning, sum(bundle.size for bundle in job.spec.bundles())
+        seconds = 2 * fetched / (order.input_rate or inf) + (fetched + job.size) / tuning.slowest_disk
+        return doubled(tuning.prepare_seconds + seconds, job.run.overdue + 1, inf)
 
     def _answer_seconds(self, job: Job) -> float:
         """No restore waits on a silent host. But if host after host is late, we ourselves may be behind."""

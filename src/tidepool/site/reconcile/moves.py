@@ -17,6 +17,7 @@ class Move(NamedTuple):
     patience: float  # how long its copy may take to reach another campus
     open_past: float = -inf  # a lab that closes by then is no better
     campus: CampusName | None = None  # if only that one will do
+    is_forced: bool = False  # it sets out from what is saved, as after a loss
 
     def no_better(self, host: Host) -> bool:
         return host.lab.closes <= self.open_past or self.campus not in (None, host.lab.campus)
@@ -38,6 +39,19 @@ def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
     if clock.reached(leave_at(job, runner, state)) and clock.reached(run.stay_until):
         return Move(f"moved before {lab.name} closed", since, (lab.closes - clock.now) / 2, lab.closes)
     return None
+
+
+def move_from_cut_off(job: Job, runner: Host, has_ended: bool, state: CampusState) -> Move | None:
+    """Such a host sends no output or results. It is awaited as long as one that is silent."""
+    if runner.cut_off_since == inf or not (has_ended or job.record.saved):
+        return None  # with nothing saved it would lose all its work, and it needs no broker yet
+    patience = state.tuning.trial_seconds(runner.cut_off_since - job.save.safe_at)
+    if not state.detector.has_lacked_brokers(runner, patience):
+        return None
+    since = state.clock.now if job.run.move_after is None else job.run.move_after
+    is_forced = has_ended or state.detector.has_lacked_brokers(runner, 2 * patience)
+    why = "its host could not reach any broker"
+    return Move(why, since, state.tuning.drain_patience_seconds, is_forced=is_forced)
 
 
 def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:

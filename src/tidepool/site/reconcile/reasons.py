@@ -23,6 +23,8 @@ _AT_RISK = "Its latest work is not saved and is at risk"
 
 def why_unsaved(job: Job, runner: Host, trouble: str, awaited: Link | None, state: CampusState) -> Why:
     """For a running job. Nothing, if its saves go as asked."""
+    if runner.cut_off_since < inf and not state.detector.is_in_grace():
+        trouble = "It cannot reach any broker."
     if trouble:
         return (
             Reason.CAPTURE_FAILED,

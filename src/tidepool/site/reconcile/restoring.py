@@ -72,10 +72,11 @@ class Restoring:
             self.enter(job, RunPhase.WAITING)
             self._wait(job)
 
-    def move(self, job: Job, checkpoint: Checkpoint, runner: Host, move: Move) -> bool:
+    def move(self, job: Job, runner: Host, move: Move) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
-        holders = self._state.holders(job, checkpoint)
-        if not holders:
+        saved = job.record.checkpoint
+        holders = self._state.holders(job, saved) if saved else []
+        if saved and not holders:
             return False
         if not (job.run.candidate or self._candidates.begin(job, holders, move.patience, move.no_better)):
             return False
@@ -159,9 +160,8 @@ class Restoring:
             state.note(job, JobState.RESTORING, *reasons.on_trial(lost, host))
 
     def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
-        state, tuning, unsaved = self._state, self._state.tuning, lost.since - job.save.safe_at
-        # A trial saves and shows nothing, and a host that has been silent for a minute seldom wakes soon.
-        patience = min(max(tuning.usual_trial_seconds, unsaved / 10), tuning.longest_trial_seconds)
+        state, unsaved = self._state, lost.since - job.save.safe_at
+        patience = state.tuning.trial_seconds(unsaved)
         return (
             state.clock.reached(min(counted_from + min(unsaved, patience), lost.since + 2 * patience))
             and not state.detector.is_in_grace()

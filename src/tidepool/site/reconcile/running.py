@@ -7,7 +7,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
-from tidepool.site.reconcile.moves import Move, give_up_at, last_save_due, wanted_move
+from tidepool.site.reconcile.moves import Move, give_up_at, last_save_due, move_from_cut_off, wanted_move
 from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
@@ -52,7 +52,9 @@ class Running:
         is_at_work = bool(instance.epoch) and not has_ended
         if has_ended or job.save.capture:
             job.run.leaves_for = None
-        if has_ended:
+        move = wanted_move(job, runner, state) if saved and is_at_work else None
+        move = move_from_cut_off(job, runner, has_ended, state) or move
+        if has_ended and not move:
             self._restoring.enter(job, RunPhase.FINISHING)
         else:
             self._restoring.enter(job, RunPhase.RUNNING if job.run.move_after is None else RunPhase.MOVING)
@@ -61,8 +63,12 @@ class Running:
         if job.record.trial:
             state.change(job, Note(shown, "", void_trial=True))
             return
-        move = wanted_move(job, runner, state) if saved and is_at_work else None
-        move = self._restoring.find_slot(job, move)
+        if (move := self._restoring.find_slot(job, move)) is None:
+            self._candidates.abandon(job)
+        elif move.is_forced:
+            job.run.move_after = move.saved_after
+            if self._restoring.move(job, runner, move):
+                return
         if job.run.candidate or job.run.leaves_for:
             pass  # a save would undo the move, and wait for the links that it booked
         elif is_at_work and job.run.move_after is None and self._replicas.puts_off_saves(job):
@@ -105,7 +111,7 @@ class Running:
         if move and saved and job.save.safe_at >= move.saved_after:
             if state.clock.reached(give_up_at(job, runner, move, state)):
                 run.late_moves += 1
-            elif self._restoring.move(job, saved.checkpoint, runner, move):
+            elif self._restoring.move(job, runner, move):
                 return
             run.move_after = run.leaves_for = None
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)

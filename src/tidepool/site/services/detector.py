@@ -92,6 +92,10 @@ class FailureDetector:
     def is_cut_off(self) -> bool:
         return not self._clock.reached(self._cut_off_until)
 
+    def has_lacked_brokers(self, host: Host, seconds: float) -> bool:
+        """For so long, while this controller had one."""
+        return self._clock.reached(max(host.cut_off_since, self._grace_until) + seconds)
+
     def is_regathering(self) -> bool:
         """The campus's first host is back, and some of its labs may have none yet."""
         return self._clock.now < self._back_at + self._tuning.grace_seconds / 2

@@ -1,0 +1,34 @@
+import asyncio
+
+import aiohttp
+
+from tidepool.broker.tasks import first_of, until
+from tidepool.host import vault_line
+from tidepool.host.lending.throttle import Throttle
+from tidepool.net import ping
+
+
+async def test_a_host_says_while_its_request_waits_that_no_broker_answers(monkeypatch):
+    monkeypatch.setattr(vault_line, "OVERDUE_SECONDS", 0.01)
+    monkeypatch.setattr(vault_line, "PING_SECONDS", 0.01)
+    said, is_reachable = [], False
+    loop = asyncio.get_running_loop()
+
+    class HangsUp(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.abort()
+
+    broker = await loop.create_server(lambda: ping.Answerer(0) if is_reachable else HangsUp(), "127.0.0.1", 0)
+    address = f"127.0.0.1:{broker.sockets[0].getsockname()[1]}"
+
+    async def watch():
+        nonlocal is_reachable
+        await until(lambda: said)
+        is_reachable = True
+        await until(lambda: not said[-1])
+
+    async with aiohttp.ClientSession() as session, asyncio.timeout(30):
+        line = vault_line.VaultLine(session, lambda: [address], tuple, 60.0, Throttle())
+        await first_of(line.request("GET", "/vault/x"), line.keep_watch(said.append), watch())
+    broker.close()
+    assert said[0] and not said[-1]
