@@ -18,4 +18,4 @@ State: fixed.
 
 **Cost.** One more listing of each folder in a scrub.
 
-**Test.** `test_damage_is_owed_until_it_is_mended` in `tests/vault/test_vault_levels.py`.
+**Test.** `test_damage_is_owed_until_it_is_mended` in `tests/vault/test_vault_levels.py`. It first failed now and then: if the host happened to choose the damaged broker, that one still had the others' addresses from the leader, and mended itself. The test now forces that choice, and cuts off those addresses too.

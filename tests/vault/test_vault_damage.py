@@ -23,7 +23,7 @@ FIRST, SECOND = Namespace.of_job("ada", "1"), Namespace.of_job("ada", "2")
 
 
 async def print_lines(vaults):
-    job, host, receipts = vaults.run_job(), vaults.host(), []
+    job, host, receipts = vaults.run_job(), vaults.host(via=["b1"]), []
     for line in LINES:
         receipts += await vaults.print(host, job, line, receipts[-1].after if receipts else None)
     await vaults.settle()

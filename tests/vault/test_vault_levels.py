@@ -75,7 +75,7 @@ async def test_no_write_counts_on_a_broker_that_is_leaving(two):
 @pytest.mark.parametrize("finder", ["scrub", "peer"])
 async def test_damage_is_owed_until_it_is_mended(three, either_way, finder):
     job = three.run_job()
-    [receipt] = await three.print(three.host(), job, b"precious")
+    [receipt] = await three.print(three.host(via=["b1"]), job, b"precious")
     await three.settle()
     await three.catch_up()
     digest, replicas = receipt.after.digest, three.running["b1"].replicas
@@ -83,6 +83,7 @@ async def test_damage_is_owed_until_it_is_mended(three, either_way, finder):
     rot(three.blobs("b1")[digest])
     addresses = three.members.copy()
     three.members.update(b2="127.0.0.1:0", b3="127.0.0.1:0")
+    replicas.peers.named_by_leader = {}  # by which it would still reach them
     if finder == "scrub":
         await scrub(replicas, cycle=NO_REST)
     else:
