@@ -1,6 +1,6 @@
 # 312: a new host under a controller of 0.3.0 ran jobs and saved none
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** The upgrade drill, whose failing order was then deleted.
 
@@ -19,7 +19,8 @@ save once the controllers are new.
 **Cost.** If every host is upgraded before its controller, no job runs until that is too. If an old deputy takes over a campus with new hosts, their
 jobs lose the work since their last save.
 
-**Still open.** An agent whose package is upgraded under it may load a newer native module than its Python. That was seen once, and not tried again. The
-manual stops the agent first.
+**The native module.** An agent loaded it at its first capture, so one whose package was upgraded meanwhile ran newer C under older Python. It now loads it as
+it starts. The programs that run inside a sandbox are still read for each job, so the manual's order stays: stop the agent, then install.
 
-**Test.** `tests/host/test_old_controller.py`.
+**Tests.** `tests/host/test_old_controller.py` and `tests/host/test_upgrade_under_an_agent.py`. The drill passed hosts first from 0.3.0: all five long jobs waited
+once the last lab was new, and resumed under the new controllers.

@@ -17,10 +17,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from math import inf
 from pathlib import Path
+from subprocess import CalledProcessError
 
 from aiohttp import web
 from msgspec.structs import replace
 
+from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree, trash_of
 from tidepool.host import bulk, memory_folders
@@ -62,6 +64,8 @@ async def run(folder: Folder) -> None:
     in_cgroups = cgroups.claim()
     log.info("Jobs' limits are %s", "kept by cgroups" if in_cgroups else "sampled")
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
+    with suppress(OSError, CalledProcessError):  # a capture will say, and copies are served without it
+        await in_thread(native.calls)  # now, before an upgrade can replace it under this Python
     offer, work = folder.host.offer, folder.data / "work"
     disk = HostDisk(work, offer.slots if folder.host.overcommit_disk else 0)
     runtime = Runtimes(folder.host.vms, disk)
