@@ -12,6 +12,7 @@ _PIDFD_SEND_SIGNAL = 424
 _PIDFD_OPEN = 434
 _PIDFD_GETFD = 438
 _MFD_CLOEXEC = 1
+_CAPABILITY_VERSION = 0x20080522
 
 _KCMP, _KCMP_VM = {"x86_64": 312, "aarch64": 272}, 1
 
@@ -43,6 +44,17 @@ def sync_file_system(directory: "os.PathLike[str]") -> None:
         _call("syncfs", descriptor)
     finally:
         os.close(descriptor)
+
+
+def drop_capabilities(mask: int) -> None:
+    """For good, from this thread and all that it starts."""
+    import ctypes
+
+    header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
+    _call("capget", ctypes.addressof(header), ctypes.addressof(sets))
+    for place in range(6):  # the low halves of three sets, and then the high ones
+        sets[place] &= ~(mask >> 32 * (place // 3))
+    _call("capset", ctypes.addressof(header), ctypes.addressof(sets))
 
 
 def current_cpu() -> int:

@@ -7,6 +7,7 @@ import struct
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine, -1)
 _CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _ATTACH = 0, 1, 2, 3, 5, 17
 _HASH, _RAW_TRACEPOINT = 1, 17
+_WRITE_ONLY = 16
 _LICENCE = b"Apache-2.0"  # so the helpers that read the kernel's memory are not for us
 FRAME = 10  # the register that points past the stack
 EQUAL, ABOVE, UNEQUAL, BELOW = 0x10, 0x20, 0x50, 0xA0
@@ -17,8 +18,9 @@ _libc = ctypes.CDLL(None, use_errno=True)
 class Table:
     """From one 64-bit number to another."""
 
-    def __init__(self, size: int) -> None:
-        self.descriptor = _call(_CREATE, struct.pack("4I", _HASH, 8, 8, size))
+    def __init__(self, size: int, is_secret: bool = False) -> None:
+        """Only the programs can read a secret one."""
+        self.descriptor = _call(_CREATE, struct.pack("5I", _HASH, 8, 8, size, _WRITE_ONLY * is_secret))
 
     def get(self, key: int) -> int:
         """0 if it is missing."""

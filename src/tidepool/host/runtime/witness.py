@@ -1,7 +1,7 @@
 """Has the kernel note each signal that a stranger sends to any process of a job, and each of its crashes.
 
 The note is made before the signal can be taken, and nothing stands between the job and the kernel. It needs
-an agent that runs as root, on Linux 5.7 or newer. Without it only process 1 is a witness.
+root and Linux 5.7, or the service's start and Linux 5.19. Without it only process 1 is a witness.
 """
 
 import logging
@@ -10,11 +10,13 @@ import signal
 import threading
 from functools import cache
 
+from tidepool import linux
 from tidepool.host.runtime import bpf
 from tidepool.host.runtime.bpf import ABOVE, BELOW, EQUAL, FIND, PUT, REMOVE, UNEQUAL, Program, Table
 
 log = logging.getLogger(__name__)
 
+LENT_CAPABILITIES = 1 << 38 | 1 << 39  # CAP_PERFMON and CAP_BPF, as in the service's unit
 MAX_THREADS = 1 << 15  # of all jobs
 MAX_NOTES = 1 << 10
 _HARMLESS = (
@@ -33,7 +35,7 @@ class _Kernel:
     """A sandbox goes by the inode of its pid namespace, and a thread by its address in the kernel."""
 
     def __init__(self) -> None:
-        self.notes, self._threads = Table(MAX_NOTES), Table(MAX_THREADS)
+        self.notes, self._threads = Table(MAX_NOTES), Table(MAX_THREADS, is_secret=True)
         self._namespace = os.stat("/proc/self/ns/pid")
         self._lock = threading.Lock()
         self._at_death().attach("sched_process_free")
@@ -132,10 +134,28 @@ def _find_sandbox(code: Program, table: Table, key: int) -> None:
     code.store(_SANDBOX, 8)
 
 
+def load_and_give_up_rights() -> None:
+    """For an agent that is not root, before it has a thread or a child, or has read anything."""
+    if os.geteuid():
+        _load(os.getpid())
+        linux.drop_capabilities(LENT_CAPABILITIES)
+
+
+@cache
+def _load(agent: int) -> _Kernel | OSError:
+    try:
+        return _Kernel()
+    except OSError as error:
+        return error
+
+
 @cache
 def _kernel(agent: int) -> _Kernel | None:
     try:
-        return _Kernel()
+        if isinstance(kernel := _load(agent), OSError):
+            raise kernel
+        kernel.notes.get(_ENROLLING)  # before Linux 5.19, that too may need the rights
+        return kernel
     except OSError as error:
         log.info("A signal for a single one of a job's processes will go unseen, without BPF: %s", error)
         return None
