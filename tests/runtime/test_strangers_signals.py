@@ -102,7 +102,7 @@ async def test_without_that_witness_a_slow_shutdown_is_still_seen(start, unprivi
     assert is_taken_from_it(await job.finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 201: unseen unless the agent is root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 201: unseen by an ordinary user's agent")
 async def test_without_that_witness_an_inner_process_is_not_killed_unseen(start, unprivileged):
     job = await start(["sh", "-c", 'python3 -c "$0"; true', WORKER.replace("200", "1")])
     assert is_taken_from_it(await end_by(job, to_the_youngest(9)))
@@ -113,7 +113,7 @@ async def test_brief_commands_beside_restart_files_are_not_taken_for_a_hidden_ex
     assert await (await start(["bash", "-c", BRIEF_COMMANDS], restart_files=("*.cpt",))).finish() == SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 218: in doubt unless the agent is root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 218: an ordinary user's agent is in doubt")
 async def test_without_that_witness_they_are_not_either(start, unprivileged):
     source = (
         "signal(SIGALRM, lambda *_: None); setitimer(ITIMER_REAL, 5e-5, 5e-5)\n"
