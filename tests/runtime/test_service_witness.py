@@ -42,7 +42,8 @@ async def run_job():
     outcome = await ending
     await sandbox.kill()
     held = process_tree.read_fields("/proc/self/status")
-    print(outcome.cause, outcome.exit_code, sum(int(held[f"Cap{each}"], 16) for each in ("Prm", "Inh", "Amb")))
+    rights = sum(int(held[f"Cap{each}"], 16) for each in ("Prm", "Inh", "Amb"))
+    print(outcome.cause, outcome.exit_code, rights)
 
 _, script, number = sys.argv
 folder.Folder.load, running.run_node = lambda *_: None, lambda *_: asyncio.run(run_job())
@@ -69,7 +70,8 @@ def as_the_service(script, number=""):
 
 @pytest.mark.parametrize("number", [9, 15])
 def test_a_signal_for_a_worker_is_seen_by_an_agent_that_has_no_rights_left(number):
-    worker = "import os, signal, time; signal.signal(15, lambda *_: os._exit(0)); open('ready', 'w'); time.sleep(99)"
+    worker = "import os, signal, time; signal.signal(15, lambda *_: os._exit(0)); "
+    worker += "open('ready', 'w'); time.sleep(99)"
     assert as_the_service(f'python3 -c "{worker}"; true', str(number)) == ["killed", str(128 + number), "0"]
 
 
