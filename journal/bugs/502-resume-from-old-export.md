@@ -15,6 +15,6 @@ checkpoints have arrived, or with a successful rerun.
 **Wrong turns.** Requiring the very latest starves a job that saves every second. Going by the export's age alone cannot tell a fetch from
 the first half of a rerun. Keys alone would have failed released clients, whose request for the export has none.
 
-**Cost.** A change of leader in mid-attempt forgets it, so the rerun may be refused and need repeating.
+**Cost.** A change of leader in mid-attempt forgets it, so the rerun may be refused: see [807](807-resume-refused-after-failover.md).
 
 **Test.** The last two tests of `tests/broker_core/test_core_exports.py`.

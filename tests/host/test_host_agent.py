@@ -86,7 +86,7 @@ class Visitor:
     async def says(self, kind, wanted=lambda message: True):
         async with asyncio.timeout(60):  # uvloop swallows the exception that pytest's own timeout raises
             while not (isinstance(message := await self.heard.get(), kind) and wanted(message)):
-                pass
+                print(self.peer.name, "said", message)  # shown if the test fails
         return message
 
     async def reaches(self, phase):

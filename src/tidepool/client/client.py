@@ -47,6 +47,7 @@ from tidepool.model.views import (
     UserView,
 )
 
+RESUME_TRIES = 3
 POLL_SECONDS = 2.0  # short, because a paused broker looks just like one with no news
 
 Listing = TypeVar("Listing", bound=JobsQuery)
@@ -397,12 +398,16 @@ class Client:
         With `resume`, start from the latest saved checkpoints instead, and with any limit that is given.
         """
         key = _new_key() if key is None else key
-        if resume:
-            exported(self._call, job, to_resume=True)
-        try:
-            return self._call(routes.RERUN, RerunRequest(key, resume, time_limit, memory, disk), job).id
-        except TidepoolError as error:
-            raise _with_key(error, key) from None
+        for tries_left in reversed(range(RESUME_TRIES)):
+            views = exported(self._call, job, to_resume=True) if resume else []
+            try:
+                return self._call(routes.RERUN, RerunRequest(key, resume, time_limit, memory, disk), job).id
+            except TidepoolError as error:
+                # A new leader does not know when this began, and wants what a running job has saved since.
+                is_behind = error.code is Code.CONFLICT and views and not any(each.pending for each in views)
+                if not (is_behind and tries_left):
+                    raise _with_key(error, key) from None
+        raise AssertionError("the last try raises")
 
     def hosts(self, *, campus: CampusName | None = None) -> Iterator[HostInfo]:
         query = HostsQuery(campus)
