@@ -186,3 +186,26 @@ def test_an_unnamed_change_is_dropped_if_its_caller_left_while_the_broker_was_pa
                 assert [each.name for each in admin.admin.users()] == ["admin", "other"]
         finally:
             broker.kill()
+
+
+def test_an_abandoned_repeat_of_a_submission_does_not_follow_its_jobs_removal(ada, delays):
+    ada.cancel(job := ada.submit(SPEC, key="nightly"))
+    delays.copies.clear()
+    delays.give_up_on(ada.config, lambda client: client.submit(SPEC, key="nightly"))
+    ada.remove(job)
+    delays.deliver(lambda: equal(list(ada.jobs()), []))
+
+
+def test_the_child_of_a_fork_leaves_its_parents_connection_alone(ada):
+    def port():
+        ada.me()
+        return ada._transport._idle[-1].sock.getsockname()[1]
+
+    parents = port()
+    if not (child := os.fork()):
+        status = 1
+        try:
+            status = int(port() == parents)
+        finally:
+            os._exit(status)
+    assert (os.waitpid(child, 0)[1], port()) == (0, parents)

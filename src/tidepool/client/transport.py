@@ -6,6 +6,7 @@ gets past a paused broker quickly, and grow with each miss, which lets a slow on
 
 import http.client
 import math
+import os
 import random
 import socket
 import ssl
@@ -64,6 +65,7 @@ class _Connection(http.client.HTTPConnection):
         super().__init__(address)
         self.address = address
         self.sock = line
+        self.process = os.getpid()
         self._unsent = bytearray()
 
     def send(self, data: Any) -> None:
@@ -228,7 +230,9 @@ class Transport:
 
     def _take_idle(self) -> _Connection | None:
         try:
-            return self._idle.pop()
+            while (connection := self._idle.pop()).process != os.getpid():
+                connection.close()  # a fork's parent has it, and closing a copy sends nothing
+            return connection
         except IndexError:
             return None
 

@@ -7,7 +7,7 @@ from typing import TypeAlias, TypeVar
 import msgspec
 from blake3 import blake3
 
-from tidepool.broker.api.subjects import subjects_of
+from tidepool.broker.api.subjects import subject_of_key, subjects_of
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.callers import ChangeId, ForgottenError, NeedsPositionError
 from tidepool.broker.departures import Departures
@@ -17,7 +17,7 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import UserName
 from tidepool.model.job import Stamp
 from tidepool.model.problem import Problem
-from tidepool.model.routes import FORGOTTEN, POSITION_HEADER, A, Q, Route
+from tidepool.model.routes import FORGOTTEN, POSITION_HEADER, REMOVE, A, Q, Route
 from tidepool.net.calls import Reach
 
 T = TypeVar("T")
@@ -49,6 +49,8 @@ class Call:
         def carry_out(core: BrokerCore) -> tuple[A | TidepoolError, str]:
             user = self._user(core)
             subjects = subjects_of(route.path, user, self.subject, request)
+            if route is REMOVE and (key := core.control.key_of(user, self.subject)):  # which it may free
+                subjects.append(subject_of_key(user, key))
             if self.change_id is None:
                 answer = use(core, user)
                 core.callers.note_change(subjects)

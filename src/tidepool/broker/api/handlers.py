@@ -3,6 +3,8 @@
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeAlias
 
+from msgspec.structs import replace
+
 from tidepool.broker.api.call import Call
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.departures import brokers_in
@@ -113,14 +115,29 @@ def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
     return view
 
 
-def _submit_batch(core: BrokerCore, user: UserName, _subject: str, request: BatchRequest) -> BatchAnswer:
+def _submit_batch(core: BrokerCore, user: UserName, request: BatchRequest) -> BatchAnswer:
     outcomes: list[JobId | Problem] = []
     for submission in request.submissions:
         try:
             outcomes.append(core.admission.submit(user, submission).id)
         except TidepoolError as error:
+            if error.code is Code.UNAVAILABLE:  # which is no answer, so the batch must be repeated
+                raise
             outcomes.append(Problem(error.code, error.message))
     return BatchAnswer(tuple(outcomes))
+
+
+async def _batch(call: Call, request: BatchRequest) -> BatchAnswer:
+    """It may take several writes. Keys let a repeat find the jobs of those that a lost leader had made."""
+    if change := call.change_id:
+        keyed = (
+            replace(each, key=f"{change.caller}/{change.number}/{index}") if each.key is None else each
+            for index, each in enumerate(request.submissions)
+        )
+        request = BatchRequest(tuple(keyed))
+    return await call.change(
+        routes.SUBMIT_BATCH, request, lambda core, user: _submit_batch(core, user, request)
+    )
 
 
 def _set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
@@ -190,7 +207,7 @@ _serve(routes.STATUS, _status)
 _serve(routes.OUTPUT, _output)
 _serve(routes.TAIL, _tail)
 _step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
-_step(routes.SUBMIT_BATCH, _submit_batch)
+_serve(routes.SUBMIT_BATCH, _batch)
 _step(routes.ABANDON_UPLOADS, _abandon_uploads)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))

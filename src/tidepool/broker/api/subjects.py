@@ -7,6 +7,10 @@ from tidepool.model.routes import BatchRequest, JoinTokenRequest, TokenRequest
 from tidepool.model.views import Request, RerunRequest, SubmitRequest, UserRequest
 
 
+def subject_of_key(user: UserName, key: str) -> Subject:
+    return f"{user}/key", hash_token(key)
+
+
 def subjects_of(path: str, user: UserName, named: str, request: Request) -> list[Subject]:
     """`path` is the route's, and `named` is the job or the name in it."""
     kind = path.split("/")[2]
@@ -15,7 +19,7 @@ def subjects_of(path: str, user: UserName, named: str, request: Request) -> list
         jobs = [(f"{user}/job/{array}", task or WHOLE)] if named else []
         parts = request.submissions if isinstance(request, BatchRequest) else (request,)
         keys = (each.key for each in parts if isinstance(each, SubmitRequest | RerunRequest))
-        return [*jobs, *((f"{user}/key", hash_token(key)) for key in keys if key is not None)]
+        return [*jobs, *(subject_of_key(user, key) for key in keys if key is not None)]
     if isinstance(request, UserRequest):
         named = request.name
     elif kind == "join-tokens" and isinstance(request, JoinTokenRequest | TokenRequest):

@@ -4,6 +4,8 @@ A change to a whole array may take many batches. Its first write says what is un
 starts from any of them finishes it.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from tidepool.broker.core import cancellations, transitions
@@ -56,13 +58,22 @@ class Control:
             for each in ([record] if record else family.records.values())
             if isinstance(each, JobRecord) and each.state not in FINAL_STATES
         ]
-        affected = self._apply(family, record, Sweep(JobState.CANCELLED))
-        names = cancellations.names_of(user, job, stopped, affected.jobs) if affected.jobs else ()
-        for number, name in enumerate(names):
-            if number:
-                self._outbox.boundary()
-            self._outbox.withdraw(Withdrawn.JOB, name)
-        return affected
+
+        def log(count: int) -> None:
+            for number, name in enumerate(cancellations.names_of(user, job, stopped, count)):
+                if number:
+                    self._outbox.boundary()
+                self._outbox.withdraw(Withdrawn.JOB, name)
+
+        return self._apply(family, record, Sweep(JobState.CANCELLED), log)
+
+    def key_of(self, user: UserName, job: JobId) -> str | None:
+        """The key that removing that job would free."""
+        try:
+            family, record = self._jobs.owned(user, job)
+        except TidepoolError:
+            return None
+        return None if record and len(family.tasks) - family.removed > 1 else family.submission.key
 
     def cancel_again(self, name: str) -> None:
         """From the withdrawal of one that the ledger has lost, with the output that was committed by then."""
@@ -150,9 +161,18 @@ class Control:
         limits.check_needs(needs, time_limit)
         require_offered(family.demand(needs), self._directory)
 
-    def _apply(self, family: Family, record: JobRecord | None, sweep: Sweep) -> Affected:
+    def _apply(
+        self,
+        family: Family,
+        record: JobRecord | None,
+        sweep: Sweep,
+        on_begun: Callable[[int], None] = lambda count: None,
+    ) -> Affected:
+        """`on_begun` adds to its first write, since another leader may make the rest."""
         if record:
-            return Affected(record.id, self._change(family, record, sweep))
+            if count := self._change(family, record, sweep):
+                on_begun(count)
+            return Affected(record.id, count)
         count = sum(jobs for state, jobs in family.counts.items() if _applies(sweep, state))
         if count:
             submission = replace(family.submission, sweep=sweep)
@@ -162,6 +182,7 @@ class Control:
                 submission = replace(submission, rest=sweep.state, limits=kept)
             self._outbox.boundary()
             self._jobs.amend(family, submission)
+            on_begun(count)
             self._sweep_records(family, sweep)
         return Affected(str(family.number), count)
 

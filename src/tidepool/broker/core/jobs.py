@@ -337,7 +337,7 @@ class Jobs:
                 self.on_campus[campus][record.id] = family
             else:
                 del self.on_campus[campus][record.id]
-            if record.state is not JobState.HELD and record.state not in FINAL_STATES:
+            if record.state not in (JobState.HELD, JobState.STRANDED, *FINAL_STATES):
                 self._queue.count_slots(record.user, change)
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change)
