@@ -71,6 +71,7 @@ async def test_what_a_job_does_after_such_a_signal_is_not_saved(start):
 
 async def test_a_signal_for_one_job_is_nothing_to_another(start):
     other, job = await start(python("offer()")), await start(python(TAKERS["a new handler"]))
+    job.sandbox.set_wanted(True)  # before its only offer
     await other.reach_safe_point()
     await end_by(job, to_the_youngest(15))
     assert await other.finish() == SUCCESS

@@ -57,7 +57,10 @@ class _Kernel:
         return code
 
     def _at_birth(self) -> Program:
+        """The kernel does not report every death, so the child's address may still be listed as another's."""
         code = Program()
+        _take_task(code, 1)
+        code.use(self._threads, REMOVE, _TASK)
         _take_task(code, 0)
         _find_sandbox(code, self._threads, _TASK)
         _take_task(code, 1)
