@@ -54,3 +54,5 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md) | A simulated week; 4,000 real agents |
 | | [simulated-costs](simulated-costs.md), [simulated-0.3.0](simulated-0.3.0.md) | What the simulator charges for a save, and what that found; its results without those charges |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |
+
+[bugs/](bugs/) has one file for each bug: how it showed, its cause, the fix with its cost, and what failed on the way.

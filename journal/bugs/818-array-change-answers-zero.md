@@ -1,0 +1,13 @@
+# 818: `hold` of a large array can answer that no job changed
+
+State: open.
+
+**Found by.** Independent checking of clients' records, with the leader killed during a hold of 4,000 jobs. All were held, and the answer
+was 0.
+
+**Cause.** The change spans several writes, and its caller's answer is only in the last. The next leader finishes it, and takes the repeat
+for a new change. By reading, a `cancel` that is split so is not repeated after a restore.
+
+**To try.** Nothing has been tried.
+
+**Test.** None yet.
