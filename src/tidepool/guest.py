@@ -4,6 +4,8 @@ They work in any process or thread of a job, whatever it has inherited. This fil
 sandbox, so it imports only the standard library.
 """
 
+from __future__ import annotations
+
 import _thread
 import os
 import socket
@@ -17,9 +19,9 @@ from types import CodeType, FrameType
 _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
 _OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
-_offers_made: "dict[int, int]" = {}  # by the kernel's id of the thread, which a fork changes
+_offers_made: dict[int, int] = {}  # by the kernel's id of the thread, which a fork changes
 _MOST_DESCRIBED = 128  # threads, in one offer
-_savers: "set[int]" = set()
+_savers: set[int] = set()
 _THREAD_POOLS = ("threading", "concurrent.futures.thread", "multiprocessing.pool", "queue", __name__)
 _READ_ONLY = (b"/usr/", b"/lib", b"/etc/", b"/data/", b"/software/")
 _FOLDER = "/tmp/.tidepool-background"
@@ -120,7 +122,7 @@ def _flush(is_thorough: bool = True) -> None:
 
 
 @lru_cache(1)
-def _streams_on_output() -> "Iterable[object]":
+def _streams_on_output() -> Iterable[object]:
     """A stream that the program has opened on its stdout is out of reach during a redirection."""
     import gc
     import io
@@ -148,7 +150,7 @@ def _c_flusher() -> Callable[[], object]:
     return lambda: libc.fflush(stdout)
 
 
-def _other_threads() -> "list[str]":
+def _other_threads() -> list[str]:
     """For the host: `~ID` of each that is in a function that we are in, `ID=BYTES` of each between tasks."""
     threading = sys.modules.get("threading")
     if not threading or threading.active_count() < 2:
@@ -168,13 +170,13 @@ def _other_threads() -> "list[str]":
     return words
 
 
-def _stack(frame: "FrameType | None") -> "Iterator[FrameType]":
+def _stack(frame: FrameType | None) -> Iterator[FrameType]:
     while frame:
         yield frame
         frame = frame.f_back
 
 
-def _own_frames(top: FrameType) -> "list[FrameType]":
+def _own_frames(top: FrameType) -> list[FrameType]:
     return [frame for frame in _stack(top) if frame.f_globals.get("__name__") not in _THREAD_POOLS]
 
 

@@ -343,8 +343,6 @@ def test_a_link_to_a_loop_or_a_private_file_is_refused(tmp_path, links, complain
         ("latest/../other", ["latest", "other", "run"]),
         ("latest", ["latest", "other", "run", "run/model", "run/notes"]),
         ("given", ["given"]),
-        ("best", []),
-        ("absent", []),
         ("/usr/bin", []),
         ("../secret", []),
     ],

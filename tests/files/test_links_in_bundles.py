@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from tests.files.test_bundles import link_up, write
+from tests.files.test_bundles import link_up, paths_in, write
 from tidepool.files.pack import pack_inputs
 from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
@@ -55,3 +55,10 @@ def test_a_link_among_results_works_where_they_are_fetched(tmp_path, patterns, t
     packed = pack_results(job, patterns, index).packed
     unpack(packed.bundle, packed.blob, tmp_path / "here")
     assert (tmp_path / "here/out/link").read_bytes() == b"5"
+
+
+@pytest.mark.parametrize("target", ["absent", "best", "/work/run/pruned"])
+def test_a_declared_link_that_leads_nowhere_is_missing(tmp_path, target):
+    link_up(write(tmp_path, {"run/model": b"2"}), {"best": target})
+    packed, missing = pack_results(tmp_path, ["best"])
+    assert (paths_in(packed), missing) == (["best", "run", "run/model"], ("best",))

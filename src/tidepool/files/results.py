@@ -20,7 +20,7 @@ _ANY_DEPTH = b"**"
 
 class Results(NamedTuple):
     packed: Packed
-    missing: tuple[str, ...]  # the patterns that matched nothing, or only links to scratch
+    missing: tuple[str, ...]  # the patterns that matched nothing, or only links that will lead nowhere
 
 
 def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
@@ -33,8 +33,8 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
         matches = {pattern: _matching(pattern, everything) for pattern in patterns}
         chosen = {path for paths in matches.values() for path in paths if path}
         links = Links(cursor, everything, WORK.encode())
-        behind, to_scratch = _behind_links(links, everything, chosen)
-        missing = tuple(pattern for pattern, paths in matches.items() if to_scratch.issuperset(paths))
+        behind, dangling = _behind_links(links, everything, chosen)
+        missing = tuple(pattern for pattern, paths in matches.items() if dangling.issuperset(paths))
         if missing or not patterns:
             before = _by_path(inputs)
             chosen.update(
@@ -56,12 +56,12 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
 def _behind_links(
     links: Links, everything: Mapping[bytes, Found], chosen: set[bytes]
 ) -> tuple[set[bytes], set[bytes]]:
-    """All that the chosen links lead to in the directory, and those links that lead to scratch instead."""
+    """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
     waiting = sorted(path for path in chosen if is_link(everything[path]))
     children = defaultdict(list)
     for path in everything if waiting else ():
         children[parent_of(path)].append(path)
-    passed, reached, to_scratch = set(), set(), set()
+    passed, reached, dangling = set(), set(), set()
     for path in waiting:
         if path in reached:
             continue
@@ -72,9 +72,9 @@ def _behind_links(
             passed.update(way.passed)
             if way.inside is not None:
                 waiting.append(way.inside)
-            elif way.leaves_for(*SCRATCH):
-                to_scratch.add(path)
-    return (passed | reached) - {b""}, to_scratch
+            elif way.leaves_for(*SCRATCH) or not way.outside:
+                dangling.add(path)
+    return (passed | reached) - {b""}, dangling
 
 
 def _by_path(inputs: Iterable[Entry]) -> dict[bytes, Entry]:
