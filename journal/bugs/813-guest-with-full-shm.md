@@ -9,4 +9,4 @@ no deadline.
 
 **To try.** Nothing has been tried.
 
-**Test.** None yet.
+**Test.** `tests/vm/test_vm_full_guests.py`, which needs a guest image.

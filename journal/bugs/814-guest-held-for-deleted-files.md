@@ -8,4 +8,4 @@ State: open.
 
 **To try.** Nothing has been tried. Trim and look again before holding.
 
-**Test.** None yet.
+**Test.** `tests/vm/test_vm_full_guests.py`, which needs a guest image.

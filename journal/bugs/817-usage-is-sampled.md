@@ -8,4 +8,4 @@ State: open.
 
 **To try.** Nothing has been tried.
 
-**Test.** None yet.
+**Test.** `tests/broker_core/test_core_short_usage.py`.

@@ -10,4 +10,4 @@ for a new change. By reading, a `cancel` that is split so is not repeated after 
 
 **To try.** Nothing has been tried.
 
-**Test.** None yet.
+**Test.** `tests/broker_core/test_core_split_changes.py`.

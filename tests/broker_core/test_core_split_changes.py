@@ -65,3 +65,17 @@ def test_a_cancellation_that_the_next_leader_finishes_is_logged(monkeypatch):
     leader.die_after_one_write()
     logged = leader.core._outbox.withdrawals.values()
     assert [cancellations.parse(each.name)[:2] for each in logged] == [("ada", array)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 818: the repeat of a split hold answers 0")
+async def test_a_hold_that_the_next_leader_finishes_still_says_how_many_jobs_it_held(monkeypatch):
+    leader = Leader()
+    array = leader.submit(array=10)
+    leader.open("north", 10)
+    monkeypatch.setattr(outbox, "CUT_AT_WRITES", 5)
+    change = ChangeId("caller", 1, leader.core.callers.position)
+    call = Call(leader, None, "token", False, None, array, None, change_id=change)
+    if (await HANDLERS[routes.HOLD](call, routes.Nothing())).jobs != 10:
+        pytest.fail("the first answer is wrong")
+    leader.die_after_one_write()
+    assert (await HANDLERS[routes.HOLD](call, routes.Nothing())).jobs == 10
