@@ -73,9 +73,14 @@ async def test_a_hold_that_the_next_leader_finishes_still_says_how_many_jobs_it_
     array = leader.submit(array=10)
     leader.open("north", 10)
     monkeypatch.setattr(outbox, "CUT_AT_WRITES", 5)
-    change = ChangeId("caller", 1, leader.core.callers.position)
-    call = Call(leader, None, "token", False, None, array, None, change_id=change)
-    if (await HANDLERS[routes.HOLD](call, routes.Nothing())).jobs != 10:
+
+    async def hold():
+        leader.flush()
+        change = ChangeId("caller", 1, leader.core.callers.position)
+        call = Call(leader, None, "token", False, None, array, None, change_id=change)
+        return (await HANDLERS[routes.HOLD](call, routes.Nothing())).jobs
+
+    if await hold() != 10:
         pytest.fail("the first answer is wrong")
     leader.die_after_one_write()
-    assert (await HANDLERS[routes.HOLD](call, routes.Nothing())).jobs == 10
+    assert await hold() == 10
