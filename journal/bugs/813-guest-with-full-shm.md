@@ -9,4 +9,4 @@ no deadline.
 
 **To try.** Nothing has been tried.
 
-**Test.** `tests/vm/test_vm_full_guests.py`, which needs a guest image.
+**Test.** None yet. One was written with a guest of 256 MB, and that guest was stopped rightly. The bug was seen with 300 and 512 MB.

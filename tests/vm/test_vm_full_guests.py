@@ -1,6 +1,4 @@
-"""Guests that fill their memory or churn their disk. Each case boots one, as in test_vm_endings.py."""
-
-import asyncio
+"""A guest that churns its disk. It boots one, as in test_vm_endings.py."""
 
 import pytest
 
@@ -8,13 +6,6 @@ from tests.vm.test_vm_endings import MIB, finish, prepare, pytestmark  # noqa: F
 from tidepool.model.job import Cause, Outcome
 
 # ruff: noqa: F811
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 813: a guest with a full /dev/shm")
-async def test_a_guest_that_fills_its_shared_memory_is_stopped(prepare):
-    ending = asyncio.create_task(finish(await prepare("head -c 2G /dev/zero >/dev/shm/all")))
-    await asyncio.wait([ending], timeout=150)
-    assert not ending.cancel()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 814: a guest's deleted files")
