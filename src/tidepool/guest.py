@@ -1,7 +1,7 @@
 """A Python job's side of checkpointing. Outside a sandbox these do nothing, so the job runs anywhere.
 
 They work in any process or thread of a job, whatever it has inherited. This file is copied into every
-sandbox, so it imports only the standard library.
+sandbox, so it imports only the standard library, and keeps to Python 3.7.
 """
 
 from __future__ import annotations
@@ -20,6 +20,7 @@ _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
 _OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
 _offers_made: dict[int, int] = {}  # by the kernel's id of the thread, which a fork changes
+_KNOWS_THREADS = hasattr(_thread, "get_native_id")  # before Python 3.8 the host finds them itself
 _MOST_DESCRIBED = 128  # threads, in one offer
 _savers: set[int] = set()
 _THREAD_POOLS = ("threading", "concurrent.futures.thread", "multiprocessing.pool", "queue", __name__)
@@ -57,7 +58,8 @@ def safe_point() -> None:
 
     Flushes stdout and stderr. Close or flush your own files first.
     """
-    made = _offers_made.get(thread := _thread.get_native_id(), 0)
+    thread = _thread.get_native_id() if _KNOWS_THREADS else hash((os.getpid(), _thread.get_ident()))
+    made = _offers_made.get(thread, 0)
     is_passing = made >= _OFFERS_TO_BE_KNOWN and os.access(_PASSING, os.F_OK)
     if not (is_passing or os.access(_OFFERS, os.F_OK)):
         return
@@ -65,11 +67,12 @@ def safe_point() -> None:
     if is_passing:
         return
     _offers_made[thread] = made + 1
-    words = _other_threads()[:_MOST_DESCRIBED] + ["background"] * (not made and _has_background_call())
+    words = [str(thread), *_other_threads()[:_MOST_DESCRIBED]] if _KNOWS_THREADS else []
+    words += ["background"] * (not made and _has_background_call())
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(None)  # whatever default the program has set
         connection.connect(_OFFERS)
-        connection.sendall(" ".join(["x", str(thread), *words]).encode())
+        connection.sendall(" ".join(["x", *words]).encode())
         connection.recv(1)
 
 
@@ -91,7 +94,8 @@ def save_in_background(write: Callable[[Path], object], *, despite_threads: bool
         how = offer.read(len(b"fork\n"))
     if not how:
         return False
-    if not despite_threads and (busy := busy or _busy_threads()):
+    busy = [] if despite_threads else busy or _busy_threads()
+    if busy:
         with open(f"{_CONTROL}/background-report", "w") as report:
             print(
                 f"the thread {busy[0]!r} was at work. Bring it to rest, or pass despite_threads=True",
@@ -155,13 +159,13 @@ def _other_threads() -> list[str]:
     threading = sys.modules.get("threading")
     if not threading or threading.active_count() < 2:
         return []
-    others = {
-        each.ident: each.native_id for each in threading.enumerate() if each.ident != _thread.get_ident()
-    }
+    others = {each.ident: each.native_id for each in threading.enumerate()}
+    others.pop(_thread.get_ident(), None)
     written = {number: _written_by(number) for number in others.values() if number in _offers_made}
     ours, words = {frame.f_code for frame in _own_frames(sys._getframe())}, []
     for ident, top in sys._current_frames().items():  # after the counts, which so are of no later task
-        if number := others.get(ident):
+        number = others.get(ident)
+        if number:
             codes = {frame.f_code for frame in _own_frames(top)}
             if codes & ours:
                 words.append(f"~{number}")
@@ -224,7 +228,8 @@ def _fork(write: Callable[[Path], object]) -> bool:
     """Twice, so that the program's own `wait` never meets the child."""
     random = sys.modules.get("random")
     generator = random.getstate() if random else None  # which Python seeds afresh in a child
-    if child := os.fork():
+    child = os.fork()
+    if child:
         with suppress(ChildProcessError):  # the program ignores SIGCHLD
             os.waitpid(child, 0)
         return True
@@ -276,7 +281,8 @@ def _require_closed() -> None:
 
     for is_collected in (False, True):  # collecting copies the job's pages, so only if need be
         paths = (os.path.realpath(link) for link in Path("/proc/self/fd").iterdir())
-        if not (left := [path for path in paths if path.startswith(f"{_FOLDER}/")]):
+        left = [path for path in paths if path.startswith(f"{_FOLDER}/")]
+        if not left:
             return
         if is_collected:
             raise OSError(f"it left {os.path.relpath(left[0], _FOLDER)!r} open")

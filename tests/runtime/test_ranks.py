@@ -51,9 +51,6 @@ async def test_no_checkpoint_has_a_message_that_was_sent_and_not_received(start)
     assert all(len(counts) == 1 for counts in seen)
 
 
-LEAK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 811: a leaked end of a pipe")
-
-
-@pytest.mark.parametrize("leaks", ["0", pytest.param("1", marks=LEAK)])
+@pytest.mark.parametrize("leaks", ["0", "1"])
 async def test_a_rank_that_never_reads_anothers_stdout_is_no_filter(start, leaks):
     assert await captures(await start(["python3", "-c", LEAKED, leaks]), bool)

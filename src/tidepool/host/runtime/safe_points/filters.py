@@ -26,7 +26,10 @@ def downstream(job: Job, offerers: set[int], twins: set[int], kin: set[int]) -> 
     readers: dict[Channel, dict[int, list[int]]] = {}
     for process in job.values():
         for number, channel in process.reading().items():
-            if number not in (1, 2):  # a socket or FIFO that is open both ways
+            is_leaked = number and process.pid in offerers | twins and _is_read_above(job, process, channel)
+            if (
+                number not in (1, 2) and not is_leaked
+            ):  # the first are a socket or FIFO that is open both ways
                 readers.setdefault(channel, {}).setdefault(process.pid, []).append(number)
     (inputs, feeders), ancestors = upstream(job, offerers), job.ancestors(offerers)
     found: dict[int, set[Channel]] = {}
@@ -48,6 +51,12 @@ def downstream(job: Job, offerers: set[int], twins: set[int], kin: set[int]) -> 
                 others = {channel for number, channel in process.reading().items() if number}
                 found[process.pid] = others - inputs
     return found
+
+
+def _is_read_above(job: Job, worker: Process, channel: Channel) -> bool:
+    """MPICH leaves one rank's stdout open in the next. The ancestor is judged as its reader."""
+    above = (job[pid].reading().values() for pid in job.ancestors([worker.pid]))
+    return channel.kind == "pipe" and any(channel in channels for channels in above)
 
 
 def _is_stdout(writer: Process, number: int) -> bool:

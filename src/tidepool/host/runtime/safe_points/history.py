@@ -142,7 +142,8 @@ def is_in_background(pid: int) -> bool:
 
 def _described(pid: int, threads: Threads, description: bytes) -> int:
     """Its words are `x`, the thread, `~ID` for each that is alike, and `ID=BYTES` for each between tasks."""
-    if not (words := description.decode(errors="replace").split()[1:]):
+    words = description.decode(errors="replace").split()[1:]
+    if not (words and words[0].isdecimal()):
         return 0
     ids = {each["NSpid"].split()[-1]: int(each["Pid"]) for each in process_tree.thread_statuses(pid)}
     threads.are_described = True
