@@ -1,0 +1,1 @@
+"""Jobs composed at random from ordinary parts, each compared with its run outside the pool."""

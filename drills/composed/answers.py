@@ -1,0 +1,53 @@
+"""What a composed job has left, outside the pool and in it."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from drills.composed.recipes import Recipe
+from tidepool.client import Client, Stream
+
+PROGRAM = Path(__file__).parents[1] / "jobs" / "stepper.py"
+_ONLY_INSIDE = (".cpt", ".set")
+
+Answer = dict[str, list[bytes]]
+
+
+def outside(recipe: Recipe, folder: Path) -> Answer:
+    (work := folder / "work").mkdir(parents=True)
+    shutil.copy(PROGRAM, work)
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    script = f"trap 'jobs -p | xargs -r kill' EXIT\n{recipe.script.replace('exec python3', 'python3')}"
+    with open(folder / "stdout", "ab") as stdout, open(folder / "stderr", "ab") as stderr:
+        subprocess.run(
+            ["bash", "-c", script], cwd=work, env={"PATH": path}, stdout=stdout, stderr=stderr, check=True
+        )
+    return _read(recipe, work, (folder / "stdout").read_bytes(), (folder / "stderr").read_bytes())
+
+
+def inside(recipe: Recipe, client: Client, job: str, folder: Path) -> Answer:
+    client.fetch(job, folder)
+    return _read(recipe, folder, *(b"".join(client.logs(job, each)) for each in Stream))
+
+
+def difference(expected: Answer, got: Answer) -> str:
+    for name in sorted(expected.keys() | got.keys()):
+        if name not in expected or name not in got:
+            return f"{name} is {'missing' if name in expected else 'extra'}"
+        if expected[name] != got[name]:
+            return f"{name} differs: {len(got[name])} lines for {len(expected[name])}"
+    return ""
+
+
+def _read(recipe: Recipe, work: Path, stdout: bytes, stderr: bytes) -> Answer:
+    found = {"stdout": stdout, "stderr": stderr}
+    for path in work.rglob("*"):
+        if path.suffix not in (*_ONLY_INSIDE, ".py") and (path.is_symlink() or path.is_file()):
+            content = os.fsencode(path.readlink()) if path.is_symlink() else path.read_bytes()
+            found[str(path.relative_to(work))] = content
+    lines = {name: content.splitlines(keepends=True) for name, content in found.items()}
+    if recipe.has_workers:  # a stable sort, which keeps each worker's own order
+        return {name: sorted(each, key=lambda line: line.split()[:1]) for name, each in lines.items()}
+    return lines
