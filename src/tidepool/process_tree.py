@@ -7,8 +7,10 @@ import os
 import signal
 import time
 from contextlib import suppress
+from math import inf
 
 STOP_SECONDS = 30.0
+UNWAKEABLE_SECONDS = 0.5  # a thread that sleeps through SIGSTOP will stop before it runs any of its own code
 _STILL_STATES = "TtZX"  # stopped, stopped by a tracer, or dead
 _USER_WORKER, _IO_WORKER = 0x4000, 0x10  # a task's flags; io_uring's workers write files, and do stop
 
@@ -66,8 +68,9 @@ def stop_tree(root: int, timeout: float = STOP_SECONDS) -> Stillness:
     deadline = time.monotonic() + timeout
     pause = 0.0001
     previous = None
+    signalled_at: dict[int, float] = {}
     while time.monotonic() < deadline:
-        current = _stop_pass(root)
+        current = _stop_pass(root, signalled_at)
         if current is None:
             time.sleep(pause)
             pause = min(pause * 1.5, 0.02)
@@ -82,14 +85,16 @@ def send_signal(pid: int, number: int) -> None:
         os.kill(pid, number)
 
 
-def _stop_pass(root: int) -> Stillness | None:
+def _stop_pass(root: int, signalled_at: dict[int, float]) -> Stillness | None:
     """Stops a child only after its parent, which inside vfork could never stop if the child went first."""
     found: Stillness = {}
     settled = True
     reached = [root]
     for pid in reached:
-        still = _still_threads(pid)
+        has_had_time = time.monotonic() - signalled_at.get(pid, inf) > UNWAKEABLE_SECONDS
+        still = _still_threads(pid, _STILL_STATES + "D" * has_had_time)
         if still is None:
+            signalled_at.setdefault(pid, time.monotonic())
             send_signal(pid, signal.SIGSTOP)
             settled = False
         else:
@@ -98,10 +103,10 @@ def _stop_pass(root: int) -> Stillness | None:
     return found if settled else None
 
 
-def _still_threads(pid: int) -> Stillness | None:
+def _still_threads(pid: int, states: str) -> Stillness | None:
     found: Stillness = {}
     for status in thread_statuses(pid):
-        if status["State"][0] in _STILL_STATES:
+        if status["State"][0] in states:
             found[int(status["Pid"])] = switches(status)
         elif not is_kernels_worker(status):
             return None

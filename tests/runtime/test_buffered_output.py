@@ -69,11 +69,17 @@ async def test_a_static_program_that_flushes_is_saved(freeze):
     assert await freeze("./save flush", ["-static"]) == "line\n"
 
 
+@pytest.mark.skipif(not shutil.which("perl"), reason="needs perl")
+async def test_perl_is_unbuffered_and_keeps_its_own_options(freeze):
+    program = r'print sum(1, 2), "\n"; open F, ">state"; print F 1; close F'
+    assert await freeze(["perl", "-e", program], env={"PERL5OPT": "-MList::Util=sum"}) == "3\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 220: another runtime's buffer is not seen")
 @pytest.mark.skipif(not shutil.which("perl"), reason="needs perl")
 async def test_nor_are_lines_lost_that_another_runtime_buffers(freeze):
     try:
-        saved = await freeze(["perl", "-e", r'print "line\n"; open F, ">state"; print F 1; close F'])
+        saved = await freeze(["perl", "-e", r'$|=0; print "line\n"; open F, ">state"; print F 1; close F'])
     except Declined:
         return
     assert saved == "line\n"

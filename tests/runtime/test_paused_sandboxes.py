@@ -3,10 +3,13 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 
 import pytest
 
 from tidepool import process_tree
+from tidepool.host.runtime import witness
 from tidepool.host.runtime.freezer.waking import wake
 from tidepool.model.job import Cause, Outcome
 
@@ -17,6 +20,7 @@ threading.Thread(target=call, daemon=True).start()
 time.sleep(0.2); print("ready", flush=True)
 while not os.path.exists("go"): time.sleep(0.01)
 """
+IMPORTS = "from tidepool.process_tree import stop_tree; from tidepool.host.runtime.freezer.waking import wake"
 CUT = {
     "a long write": "os.write(os.pipe()[1], bytes(10**6))",
     "a wait for a signal": "signal.sigtimedwait([signal.SIGUSR1], 600)",
@@ -59,9 +63,36 @@ async def test_any_other_stop_of_the_sandbox_loses_the_instance(start):
     assert (await ending(job)).cause is Cause.LOST
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 202: a stop of an inner process alone")
-async def test_a_stop_of_one_process_loses_the_instance(start):
+def from_outside(code):
+    """The tests' own process is the agent."""
+    subprocess.run([sys.executable, "-c", f"import os, signal; {IMPORTS}; {code}"], check=True)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 202: an agent without the witness")
+
+
+@pytest.mark.parametrize("is_witnessed", [True, pytest.param(False, marks=UNSEEN)])
+async def test_a_stop_of_one_process_loses_the_instance(start, monkeypatch, is_witnessed):
+    if not is_witnessed:
+        monkeypatch.setattr(witness, "_kernel", lambda agent: None)
+    elif not witness.is_available():
+        pytest.skip("needs BPF")
     job, pids = await stopped(start, CUT["a long write"])
-    process_tree.stop_tree(pids[1])
-    os.kill(pids[1], signal.SIGCONT)
+    from_outside(f"stop_tree({pids[1]}); os.kill({pids[1]}, signal.SIGCONT)")
     assert (await ending(job)).cause is Cause.LOST
+
+
+async def test_a_strangers_harmless_pause_of_the_whole_sandbox_is_not_held_against_it(start):
+    job, pids = await stopped(start, UNHARMED["a sleep"])
+    from_outside(f"stop_tree({pids[0]}); wake({pids})")
+    assert await ending(job) == Outcome(Cause.EXITED, 0)
+
+
+async def test_a_job_can_be_paused_while_it_is_held_at_its_restart_file(start):
+    job = await start(["python3", "-c", "open('state', 'w').write('1')"], restart_files=("state",))
+    await job.reach_safe_point()
+    pids = process_tree.tree(job.sandbox._init())
+    process_tree.stop_tree(pids[0], timeout=10)
+    wake(pids)
+    await job.sandbox.resume()
+    assert await job.finish() == Outcome(Cause.EXITED, 0)

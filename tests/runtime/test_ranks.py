@@ -8,15 +8,21 @@ import pytest
 from tidepool.host.runtime.safe_points import Declined
 
 IN_FLIGHT = """
-import multiprocessing, os, time
+import multiprocessing, os, sys, time
 from tidepool import guest
+offer = guest.safe_point if "guest" in sys.argv else lambda: open(os.environ["TIDEPOOL_SAFE_POINT"]).read()
 sent, received = multiprocessing.RawValue("i"), multiprocessing.RawValue("i")
-mine, name, pause = (sent, "sent", 0.01) if os.fork() else (received, "received", 0.1)
-while True:
-    time.sleep(pause)
-    mine.value += mine is sent or received.value < sent.value
-    with open(name, "w") as state: state.write(str(mine.value))
-    guest.safe_point()
+def rank(mine, name, pause):
+    if mine is sent and "extra" in sys.argv: offer()
+    while True:
+        time.sleep(pause)
+        while mine is received and received.value == sent.value: time.sleep(0.001)
+        mine.value += 1
+        with open(name, "w") as state: state.write(str(mine.value))
+        offer()
+if not os.fork(): rank(sent, "sent", 0.01)
+if not os.fork(): rank(received, "received", 0.03)
+os.execv("/bin/sleep", [sys.argv[1], "600"])
 """
 LEAKED = """
 import os, subprocess, sys
@@ -44,11 +50,18 @@ async def captures(job, look):
     return seen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 810: messages in flight")
-async def test_no_checkpoint_has_a_message_that_was_sent_and_not_received(start):
-    job = await start(["python3", "-c", IN_FLIGHT])
+NO_RANKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 810: workers that are not ranks")
+
+
+@pytest.mark.parametrize("how", ["mpirun guest", "mpirun path", pytest.param("sleep guest", marks=NO_RANKS)])
+async def test_no_checkpoint_has_a_message_that_was_sent_and_not_received(start, how):
+    job = await start(["python3", "-c", IN_FLIGHT, *how.split()])
     seen = await captures(job, lambda: {file.read_text() for file in job.work.iterdir()})
-    assert all(len(counts) == 1 for counts in seen)
+    assert seen and all(len(counts) == 1 for counts in seen)
+
+
+async def test_ranks_that_count_their_offers_differently_are_still_saved(start):
+    assert await captures(await start(["python3", "-c", IN_FLIGHT, "mpirun", "guest", "extra"]), bool)
 
 
 @pytest.mark.parametrize("leaks", ["0", "1"])

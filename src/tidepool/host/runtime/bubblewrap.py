@@ -134,6 +134,7 @@ class Command(ExitStack):
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
             options += ["--perms", "755" if path.endswith("/tee") else "644", how, self._pass(content), path]
+        options += ["--dir", "/sys/class/net"]  # or UCX, under MPI, complains on the job's stdout
         options += [
             "--remount-ro",
             "/dev",

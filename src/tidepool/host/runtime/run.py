@@ -25,6 +25,7 @@ START_SECONDS = 120.0
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _PROCESS_MRELEASE = 448
 _libc = ctypes.CDLL(None)
+_PAUSED = Outcome(Cause.LOST, detail="the host paused it, which may have cut a system call short")
 _IN_DOUBT = Outcome(
     Cause.LOST,
     detail="a signal may have hidden an exit with 85. If no program saves that way, set TIDEPOOL_OWN_85=1",
@@ -84,6 +85,8 @@ class Run:
             return Outcome(
                 Cause.KILLED, 128 + number, f"one of its processes was sent {_name(number)} from outside"
             )
+        if self._witness.has_seen_a_stop():
+            return _PAUSED
         return _IN_DOUBT if self._is_in_doubt and self._witness.has_seen_a_crash() else None
 
     def kill(self) -> None:
@@ -184,7 +187,7 @@ class Run:
             return NO_ROOM
         code = self._process.returncode
         if report == f"signalled {signal.SIGCONT:d}":
-            return Outcome(Cause.LOST, detail="the host paused it, which may have cut a system call short")
+            return _PAUSED
         if kind == "signalled" or code in (-signal.SIGTERM, -signal.SIGHUP):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
         if kind == "ended" and (disturbance := self.disturbance()):

@@ -19,13 +19,11 @@ log = logging.getLogger(__name__)
 LENT_CAPABILITIES = 1 << 38 | 1 << 39  # CAP_PERFMON and CAP_BPF, as in the service's unit
 MAX_THREADS = 1 << 15  # of all jobs
 MAX_NOTES = 1 << 10
-_HARMLESS = (
-    *(signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU, signal.SIGCONT),
-    *(signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH),
-)
+_HARMLESS = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH)
+_STOPS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
 _CRASHES = (signal.SIGILL, signal.SIGTRAP, signal.SIGSEGV)
 _ENROL = signal.SIGURG  # from the agent, which so shows the kernel which thread is a new process 1
-_ENROLLING, _CRASHED = 0, 1 << 30  # a key, and what is added to a sandbox's
+_ENROLLING, _CRASHED, _STOPPED = 0, 1 << 30, 1 << 29  # a key, and what is added to a sandbox's
 _NO_INFO, _FROM_KERNEL = 0, 1  # in place of a signal's details
 _STACK_BYTES = 1 << 15
 _TASK, _SANDBOX, _NUMBER, _PIDS = 1, 2, 3, 4  # slots
@@ -36,6 +34,7 @@ class _Kernel:
 
     def __init__(self) -> None:
         self.notes, self._threads = Table(MAX_NOTES), Table(MAX_THREADS, is_secret=True)
+        self._firsts = Table(MAX_NOTES, is_secret=True)  # each sandbox's process 1
         self._namespace = os.stat("/proc/self/ns/pid")
         self._lock = threading.Lock()
         self._at_death().attach("sched_process_free")
@@ -50,17 +49,21 @@ class _Kernel:
             finally:
                 self.notes.remove(_ENROLLING)
 
+    def _unlist(self, code: Program) -> None:
+        for table in (self._threads, self._firsts):
+            code.use(table, REMOVE, _TASK)
+
     def _at_death(self) -> Program:
         code = Program()
         _take_task(code, 0)
-        code.use(self._threads, REMOVE, _TASK)
+        self._unlist(code)
         return code
 
     def _at_birth(self) -> Program:
         """The kernel does not report every death, so the child's address may still be listed as another's."""
         code = Program()
         _take_task(code, 1)
-        code.use(self._threads, REMOVE, _TASK)
+        self._unlist(code)
         _take_task(code, 0)
         _find_sandbox(code, self._threads, _TASK)
         _take_task(code, 1)
@@ -82,7 +85,8 @@ class _Kernel:
         code.set(1, _ENROLLING)
         code.store(_SANDBOX, 1)
         _find_sandbox(code, self.notes, _SANDBOX)
-        code.use(self._threads, PUT, _TASK, _SANDBOX)
+        for table in (self._threads, self._firsts):
+            code.use(table, PUT, _TASK, _SANDBOX)
         code.jump("end")
 
         code.label("not ours")
@@ -92,6 +96,14 @@ class _Kernel:
         code.jump_if(0, EQUAL, 0, "its own")
         for number in _HARMLESS:
             code.jump_if(7, EQUAL, number, "end")
+        code.jump_if(7, EQUAL, signal.SIGCONT, "continued")
+        for number in _STOPS:
+            code.jump_if(7, EQUAL, number, "a stop")
+        code.jump("who sent it")
+        code.label("a stop")
+        code.add(8, _STOPPED)
+        code.store(_SANDBOX, 8)
+        code.label("who sent it")
         code.load(1, 6, 8)
         code.jump_if(1, EQUAL, _NO_INFO, "note")
         code.jump_if(1, EQUAL, _FROM_KERNEL, "the kernel's")
@@ -103,6 +115,13 @@ class _Kernel:
 
         code.label("the kernel's")  # for want of memory, or else as a terminal or a timer of the job's asks
         code.jump_if(7, EQUAL, signal.SIGKILL, "note")
+        code.jump("end")
+
+        code.label("continued")  # if that is process 1, it judges the pause itself
+        _find_sandbox(code, self._firsts, _TASK)
+        code.add(8, _STOPPED)
+        code.store(_SANDBOX, 8)
+        code.use(self.notes, REMOVE, _SANDBOX)
         code.jump("end")
 
         code.label("its own")
@@ -173,7 +192,7 @@ class Witness:
 
     def __init__(self) -> None:
         self._kernel: _Kernel | None = None
-        self._sandbox = self._signal = self._crash = 0
+        self._sandbox = self._signal = self._crash = self._stop = 0
 
     def begin(self, init: int) -> bool:
         """Before process 1 has any thread or child. False if this host has no such witness."""
@@ -195,7 +214,14 @@ class Witness:
             self._crash = self._crash or self._kernel.notes.get(self._sandbox + _CRASHED)
         return bool(self._crash)
 
+    def has_seen_a_stop(self) -> bool:
+        """From outside, and not one of a pause that process 1 has been woken from."""
+        if self._kernel:
+            self._stop = self._stop or self._kernel.notes.get(self._sandbox + _STOPPED)
+        return bool(self._stop)
+
     def close(self) -> None:
+        self.has_seen_a_stop()
         self.strangers_signal()
         self.has_seen_a_crash()
         if kernel := self._kernel:
@@ -203,5 +229,5 @@ class Witness:
             self._forget(kernel)
 
     def _forget(self, kernel: _Kernel) -> None:
-        for key in (self._sandbox, self._sandbox + _CRASHED):
+        for key in (self._sandbox, self._sandbox + _CRASHED, self._sandbox + _STOPPED):
             kernel.notes.remove(key)

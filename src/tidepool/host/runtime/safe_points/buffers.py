@@ -15,6 +15,7 @@ from tidepool.host.runtime.freezer import calls
 
 LARGEST_READ = 16 << 20
 _STDBUF_LIBRARIES = ("/usr/lib/coreutils/libstdbuf.so", "/usr/libexec/coreutils/libstdbuf.so")
+_PERL_FLUSHES = "-M5;$|=1"  # which it reads as `use 5; $|=1;`
 _PYTHON = re.compile(r"python[\d.]*")
 _STREAM = struct.Struct(
     "<32xQQ64xi"
@@ -30,6 +31,7 @@ def unbuffered_environment(given: Mapping[str, str]) -> dict[str, str]:
         "ASAN_OPTIONS": "verify_asan_link_order=0",  # or it refuses to run behind any preloaded library
     }
     joined = {name: ":".join(filter(None, (given.get(name), ours))) for name, ours in additions.items()}
+    joined["PERL5OPT"] = f"{given.get('PERL5OPT', '')} {_PERL_FLUSHES}".strip()
     return defaults | dict(given) | joined
 
 

@@ -15,6 +15,7 @@ from tidepool.host.runtime.safe_points.restart_files import RestartFiles
 from tidepool.host.runtime.safe_points.settling import Settling
 
 READ_SECONDS = 1.0  # for a worker that has opened TIDEPOOL_BACKGROUND to begin its read
+_APART = "Its ranks are at different offers, so a message may be on its way between them."
 _OVERDRAWN = "It has read answers from TIDEPOOL_FD that it had not asked for. Read one byte for each offer."
 
 
@@ -55,7 +56,7 @@ class Gate:
             forkers = offers.forkers()
             means_to = not forkers and not offers.history.background_callers.isdisjoint(offers.waiting())
             reason = reason or self._background.objection(offers.savers(but_forkers=True), means_to)
-            reason = reason or _objection_to_sharing(forkers)
+            reason = reason or _objection_to_sharing(forkers) or (_APART if offers.are_ranks_apart() else "")
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:

@@ -11,6 +11,7 @@ from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.filters import SHELLS
 from tidepool.host.runtime.safe_points.processes import Traffic
+from tidepool.host.runtime.safe_points.ranks import Ranks, rank_of
 
 MAX_REMEMBERED = 4096
 TOOLS = ("head", "dd", "cat")  # through which a script reads
@@ -48,6 +49,8 @@ class Offerers:
         self.beside: dict[int, set[int]] = {}  # for each that an offer spoke for, its children then
         self.threads: dict[int, Threads] = {}
         self.background_callers: set[int] = set()  # whose programs have a call of `save_in_background`
+        self.ranks = Ranks(self.counts, self.first_at)
+        self.has_ranks = False  # whose every offer must be counted
         self._workers: set[int] = set()  # without their tools
         self._holding: list[Threads] = []
         self._parents: dict[int, int] = {}
@@ -56,6 +59,8 @@ class Offerers:
         """Unless it is held, it may have gone on, and its marks stay as they were."""
         if len(self._parents) > MAX_REMEMBERED:
             self._keep({each for each in self._parents if os.path.exists(f"/proc/{each}")})
+        if pid not in self.themselves and not self.has_ranks:
+            self.has_ranks = bool(rank_of(pid))
         self.themselves.add(pid)
         self._workers.add(speaks_for(pid))
         if is_held:
@@ -92,15 +97,23 @@ class Offerers:
             threads.held = threads.held | {thread}
             self._holding.append(threads)
 
+    def sent_on(self, pids: set[int]) -> None:
+        self.ranks.sent_on(pids)
+        for pid in pids & self.threads.keys():
+            self.threads[pid].held = set()
+
     def answered(self) -> None:
+        self.ranks.answered()
         while self._holding:
             self._holding.pop().held = set()
 
     def are_several(self) -> bool:
-        """Whether more than one living process or thread makes offers."""
+        """Whether more than one living process or thread makes offers, or may."""
         self._workers = {pid for pid in self._workers if os.path.exists(f"/proc/{pid}")}
         threaded = (self.threads[pid] for pid in self._workers & self.threads.keys())
-        return len(self._workers) > 1 or any(len(threads.offered) > 1 for threads in threaded)
+        return (
+            self.has_ranks or len(self._workers) > 1 or any(len(threads.offered) > 1 for threads in threaded)
+        )
 
     def may_hide_threads(self) -> bool:
         """Whether an offer that passes unseen might be another thread's."""

@@ -55,6 +55,7 @@ class Offers:
         self._unanswered: dict[socket.socket, int] = {}
         self._senders: dict[socket.socket, set[int]] = {}  # of the unanswered bytes
         self._writers: dict[int, str] = {}  # of the FIFOs whose readers wait, with each one's path
+        self._waiting_at: dict[int, set[int]] = {}  # the readers of each of those
         self._others: list[tuple[int, Callable[[], object]]] = []
         self._paths: dict[str, OfferPath] = {}
         self._connections: dict[int, socket.socket] = {}
@@ -127,6 +128,10 @@ class Offers:
             sharers = robbed | self._awaiting_answers(sharers)
         return sharers | others | (processes.holders_of(fifos, self._pids()) if fifos else set())
 
+    def are_ranks_apart(self) -> bool:
+        with self._lock:
+            return bool(self._ranks_behind())
+
     def is_quiet(self) -> bool:
         """Whether a stopped job has no offer on its way, unanswered, or with an answer still to be read."""
         with self._lock:
@@ -159,13 +164,28 @@ class Offers:
     def _answer(self) -> None:
         self.history.answered()
         for connection, count in self._unanswered.items():
-            with suppress(OSError):  # the job does not read its answers
-                connection.send(b"\n" * count)
+            _send_answers(connection, count)
         for writer, name in self._writers.items():
             self._paths[name].release(writer)
         for _, release in self._others:
             release()
         self._unanswered, self._senders, self._writers, self._others = {}, {}, {}, []
+        self._waiting_at = {}
+
+    def _ranks_behind(self) -> set[int]:
+        plain = (self._waiting_at[writer] for writer, name in self._writers.items() if name == OFFER_PATH)
+        held = set[int]().union(*plain, *self._senders.values())
+        return self.history.ranks.behind(held) if self.history.has_ranks else set()
+
+    def _send_ranks_on(self) -> None:
+        """Not one that shares its answer with the foremost."""
+        behind = self._ranks_behind()
+        for connection in [each for each, pids in self._senders.items() if pids <= behind]:
+            self.history.sent_on(self._senders.pop(connection))
+            _send_answers(connection, self._unanswered.pop(connection))
+        for writer in [each for each, pids in self._waiting_at.items() if pids <= behind]:
+            self.history.sent_on(self._waiting_at.pop(writer))
+            self._paths[self._writers.pop(writer)].release(writer)
 
     def _review(self) -> None:
         is_passing = not (
@@ -219,6 +239,8 @@ class Offers:
             self._review()
         elif not was_holding:
             self._on_offer()
+        else:
+            self._send_ranks_on()
 
     def _serve(self) -> None:
         swept_at = time.monotonic()
@@ -310,7 +332,7 @@ class Offers:
             if name == BACKGROUND_PATH:
                 self._savers = self._savers.intersection(self._pids()) | set(map(speaks_for, readers))
                 self.savers_inside |= {processes.pid_inside(pid) for pid in self._savers}
-            self._writers[writer], self._readers = name, readers
+            self._writers[writer], self._waiting_at[writer], self._readers = name, readers, readers
             self._hold_or_answer(was_holding)
         return self._rest_if_busy()
 
@@ -318,6 +340,11 @@ class Offers:
         if time.thread_time() - getattr(self._rested_at, "seconds", 0.0) > BURST_CPU_SECONDS:
             time.sleep(REST_SECONDS)
             self._rested_at.seconds = time.thread_time()
+
+
+def _send_answers(connection: socket.socket, count: int) -> None:
+    with suppress(OSError):  # the job does not read its answers
+        connection.send(b"\n" * count)
 
 
 def _listen(listener: socket.socket, path: Path) -> None:

@@ -98,7 +98,9 @@ class Settling:
             earlier, now = stillness, time.monotonic()
             if obstacle and any(obstacle.distance) and (nearest is None or obstacle.distance < nearest):
                 nearest, progress_at = obstacle.distance, now
+            progress_at = max(progress_at, history.ranks.awaited_until())
             if now - progress_at > patience:
+                history.ranks.give_up()
                 if is_patient:
                     self._patience = min(2 * patience, LONGEST_PATIENCE_SECONDS)
                     self._impatient_until = now + (now - began) / WAITING_SHARE

@@ -1,0 +1,64 @@
+"""Brings MPI ranks to the same offer, since the host cannot see a message that is on its way between two.
+
+A rank that has made fewer offers than another may have yet to receive what that one has sent.
+"""
+
+import time
+from contextlib import suppress
+
+from tidepool import process_tree
+from tidepool.host.runtime.safe_points import processes
+from tidepool.host.runtime.safe_points.filters import LAUNCHERS
+
+PATIENT_STEPS = 10  # of its own, for a rank that has been sent on
+LONGEST_SECONDS = 300.0  # of catching up
+
+
+class Ranks:
+    """Those of one start of a job. Once they have shown that they do not offer in step, nobody is sent on."""
+
+    def __init__(self, counts: dict[int, int], first_at: dict[int, float]) -> None:
+        self._counts, self._first_at = counts, first_at
+        self._sent_on: dict[int, float] = {}  # during this hold, with when, until each is back
+        self._began_at: float | None = None
+        self._offer_in_step = True
+
+    def behind(self, offerers: set[int]) -> set[int]:
+        """Those of the held ones that are short of the foremost."""
+        if self._began_at and time.monotonic() - self._began_at > LONGEST_SECONDS:
+            self._offer_in_step = False
+        ranks = {pid: rank for pid in offerers if self._offer_in_step and (rank := rank_of(pid))}
+        for rank in ranks.values():
+            self._sent_on.pop(rank, None)
+        foremost = max((self._counts.get(rank, 0) for rank in ranks.values()), default=0)
+        return {pid for pid, rank in ranks.items() if self._counts.get(rank, 0) < foremost}
+
+    def sent_on(self, offerers: set[int]) -> None:
+        self._began_at = self._began_at or time.monotonic()
+        self._sent_on |= dict.fromkeys(filter(None, map(rank_of, offerers)), time.monotonic())
+
+    def awaited_until(self) -> float:
+        """When the last that was sent on should be back."""
+        waits = (at + self._patience(rank, at) for rank, at in list(self._sent_on.items()))
+        return max(waits, default=0.0)
+
+    def give_up(self) -> None:
+        """One that is not back needs a held rank in order to go on, so their counts differ for good."""
+        self._offer_in_step &= not self._sent_on
+
+    def answered(self) -> None:
+        self._sent_on, self._began_at = {}, None
+
+    def _patience(self, rank: int, at: float) -> float:
+        step = (at - self._first_at.get(rank, at)) / max(self._counts.get(rank, 0) - 1, 1)
+        return min(PATIENT_STEPS * step, LONGEST_SECONDS)
+
+
+def rank_of(pid: int) -> int:
+    """That process or its nearest ancestor that a launcher has started, or 0."""
+    with suppress(OSError, KeyError):
+        while (status := process_tree.read_fields(f"/proc/{pid}/status"))["NSpid"].split()[-1] != "1":
+            if LAUNCHERS.fullmatch(processes.name_of(processes.command_of(parent := int(status["PPid"])))):
+                return pid
+            pid = parent
+    return 0
