@@ -20,4 +20,8 @@ tracer that stays until they end. The agent cannot look for itself, as it is con
 
 **Test.** `tests/runtime/test_paused_sandboxes.py`.
 
-**Still open.** A stop that is aimed at one inner process, and spares process 1, is not seen.
+**One inner process.** A stop that spared process 1 was still unseen, as [the kernel's witness](201-signal-for-one-process.md) held stops to be harmless. It now notes them. A stranger's SIGCONT
+for process 1 clears the note, since process 1 then judges that pause. Clearing it from the agent was dropped: the agent wakes before process 1 has reported, and would lose sound jobs.
+A tool such as `cpulimit`, aimed at a job's process, now costs the instance.
+
+**Still open.** An agent without that witness does not see such a stop.

@@ -12,6 +12,7 @@ State: partly fixed.
 - The library of `stdbuf` is added to the job's `LD_PRELOAD`, where the job's value used to replace it. An empty value was the manual's
   way to run AddressSanitizer, so that is now told not to check the order of libraries, and needs nothing from the user.
 - A command that is Python with `-I` or `-E` gets `-u`, which is what the variable would have done.
+- Perl is given `$|=1` through `PERL5OPT`.
 - The host checks the frozen writer of the restart file. It finds glibc's `stdout` in the program's or the library's data by its magic
   number, and declines the save if a whole line is unwritten. That covers static programs, scripts that replace `LD_PRELOAD`, and
   `setvbuf`. It also declines a Python that a script has started with `-I` or `-E` and no `-u`. `status` names the remedy.
@@ -21,7 +22,7 @@ A terminal for stdout would make all of these write by lines. It was rejected ag
 **Cost.** Those declined programs are not saved until they flush or get `-u`, even such a Python that already flushes: its buffer cannot be
 found from outside. Each capture reads the writer's C library data, or up to 16 MB of each of the program's own data mappings. Not timed.
 
-**Still open.** The buffers of other runtimes, such as Perl's, musl's or an unsynchronised `std::cout`, and those of processes other than
+**Still open.** The buffers of other runtimes, such as Ruby's, musl's or an unsynchronised `std::cout`, and those of processes other than
 the writer, are not seen. The manual asks such programs to flush.
 
-**Tests.** `tests/runtime/test_buffered_output.py`, with Perl as an expected failure.
+**Tests.** `tests/runtime/test_buffered_output.py`, with a Perl program that turns its buffer on again as an expected failure.

@@ -1,13 +1,23 @@
-# 810: messages between MPI ranks are lost at a restore
+# 810: messages between MPI ranks were lost at a restore
 
-State: open.
+State: partly fixed.
 
-**Found by.** Independent testing of MPI. Each rank saved its own state and offered, and the job succeeded with 386 of 400 frames. `check`
-catches it.
+**Found by** independent testing of MPI. Each rank saved its own state and offered, and the job succeeded with 386 of 400 frames.
 
-**Cause.** A safe point needs each worker to be at some offer, and the host cannot see a message that one has sent and another has not
-received.
+**Cause.** A safe point needed each worker to be at some offer. A sender at its 183rd and a receiver at its 101st passed, with 82 messages between them that the host cannot see.
 
-**To try.** Nothing has been tried. Ranks under a launcher could be required to have made equally many offers.
+**Fix** (`safe_points/ranks.py`). Among the ranks of a launcher, one that has made fewer offers than the foremost is sent on until it has made as many. A step's messages have then all been received.
+`tidepool check` of such a pair under Open MPI printed `102 183` before, and now matches under Open MPI and MPICH.
 
-**Test.** `tests/runtime/test_ranks.py`.
+| Weighed, on paper | Why not |
+|---|---|
+| Requiring equal counts always | A master that offers after each result, or a rank with one extra offer, would never be saved. Such a laggard needs the held rank, so it never comes back. That shows it, and the start then goes by the old rule. |
+| Doing this for all workers | Independent processes of different speeds would be slowed to the slowest, and the manual promises that they need not keep in step. |
+| Watching the ranks' shared memory for traffic | Reading it allocates it, and messages also go by TCP or by direct copy. |
+
+**Cost.** The foremost rank waits while the others catch up, for at most 5 minutes: 2 s at each save in that check. Ranks that count differently lose ten steps' time, once in each start.
+No offer under a launcher takes a short cut, so each takes a millisecond or two.
+
+**Open.** Workers that are not ranks, ranks that do not offer equally often or are over 5 minutes apart, and a message that is received a step after it was sent.
+
+**Tests.** `tests/runtime/test_ranks.py`, with an expected failure for workers that are not ranks.

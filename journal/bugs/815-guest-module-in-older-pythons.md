@@ -6,10 +6,10 @@ State: partly fixed.
 
 **Cause.** Its annotations were evaluated, and subscript classes that 3.8 cannot. It also uses `:=` and native thread ids, which 3.7 lacks.
 
-**Fix.** Annotations are no longer evaluated. No real 3.8 was run after the fix.
+**Fix.** Annotations are no longer evaluated, and `:=` is gone. Without native ids the module does not describe its threads, and the host finds them as it does in other languages.
 
 **Cost.** None.
 
 **Test.** `tests/runtime/test_guest_source.py`.
 
-**Still open.** Python 3.7 and older.
+**Still open.** Python 3.6 and older, which cannot leave annotations unevaluated.

@@ -3,6 +3,8 @@
 import ast
 from pathlib import Path
 
+import pytest
+
 from tidepool import guest
 
 WITHOUT_IDS = """
@@ -29,3 +31,8 @@ def test_its_syntax_is_that_of_python_3_7():
 
 def test_its_annotations_are_not_evaluated():
     assert isinstance(guest.save_in_background.__annotations__["write"], str)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 815: Python 3.6 has no such future")
+def test_it_needs_nothing_of_python_3_7():
+    assert "from __future__ import annotations" not in Path(guest.__file__).read_text()
