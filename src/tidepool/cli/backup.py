@@ -71,7 +71,8 @@ def verify(place: Path) -> None:
 def restore(place: Path, directory: Path, salvage: tuple[Path, ...], service: bool) -> None:
     """Make DIR a lone broker's folder from a backup.
 
-    Stop every broker first. What happened after the backup is lost, except saves that hosts give back.
+    Stop every broker first. What happened after the backup is lost, except saves that hosts give back,
+    cancellations and revocations that controllers repeat, and output that you salvage.
     """
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.restore import restore_backup
