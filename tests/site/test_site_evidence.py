@@ -1,9 +1,10 @@
 """A job is not blamed for time that it did not run, on the word of one lab, or for a trial."""
 
 import pytest
+from msgspec.structs import replace
 
 from drills.chaos.layout import grid
-from tests.chaos.scripted import Pool
+from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings, lab  # noqa: F401
 from tests.site.test_site_hosts import SHORT
 from tidepool.model.job import Cause, Outcome
@@ -73,17 +74,32 @@ def test_a_job_that_has_run_well_since_gets_another_second_opinion(endings):
     pool.finish(job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 405: a late failure on a broken host")
-def test_a_failure_after_ten_minutes_gets_a_second_opinion():
-    pool = Pool()
-    job = pool.saved_job(checkpoint_every=60.0)
-    pool.run(700)
+def fail_after(pool, job, seconds):
+    pool.run(seconds)
     runner = pool.runner(job)
     runner.has_been_broken = True
     [worker] = runner.agent.workers.values()
     worker._exit(Outcome(Cause.EXITED, 1))
     pool.run(30)
+
+
+@pytest.mark.parametrize("safe_every", [0, 1])
+def test_a_failure_after_ten_minutes_gets_a_second_opinion(safe_every):
+    pool = Pool()
+    job = pool.submit(replace(LONG, safe_every=safe_every), checkpoint_every=60.0)
+    fail_after(pool, job, 700)
     assert pool.status(job).state == "running"
+
+
+def test_a_late_failure_that_repeats_is_the_jobs_own_and_not_its_time_limit():
+    pool = Pool()
+    job = pool.submit(replace(LONG, safe_every=0, step_seconds=100), time_limit=6000.0)
+    fail_after(pool, job, 4000)
+    fail_after(pool, job, 4000)
+    assert (pool.status(job).state, pool.status(job).exit_code) == ("failed", 1)
+    assert [each.ran_seconds > 3900 for each in pool.leader.reports.history("ada", job).instances] == [
+        True
+    ] * 2
 
 
 @pytest.mark.parametrize("code", [1, 127])

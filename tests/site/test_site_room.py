@@ -84,7 +84,15 @@ def test_a_job_that_no_host_has_the_disk_to_restore_says_so():
     assert "a host that lends 192" in pool.status(job).reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 403: a copy of over half a host's disk")
-def test_a_job_that_is_called_saved_is_restored_however_large_its_copy():
-    pool, job = saved_on_small_hosts(SLOT.disk * 3 // 4)
-    pool.until(lambda: pool.status(job).epoch > 1)
+def test_a_checkpoint_that_no_host_could_restore_is_not_called_saved(monkeypatch):
+    pool = Pool(desktops(16, 16, 16, 16), longest_interval_seconds=5.0)
+    job = pool.saved_job()
+    monkeypatch.setattr(pool.runner(job).agent, "has_room_for", lambda *_: True)  # as in its memory
+    grown(pool, job, 96)
+    pool.run(20)
+    number = pool.status(job).saved_checkpoint
+    pool.run(60)
+    assert "no host lends the 192" in pool.status(job).reason
+    assert pool.status(job).saved_checkpoint == number
+    pool.runner(job).kill()
+    pool.finish(job)

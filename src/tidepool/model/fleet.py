@@ -47,6 +47,11 @@ def shared_disk(disk: int, copy: int, lent: int) -> int:
     return min(copy, max(disk - copy, 0)) if disk + copy > lent else 0
 
 
+def disk_with_copy(disk: int, copy: int, lent: int) -> int:
+    """What a restore takes of a host that lends so much."""
+    return disk + copy - shared_disk(disk, copy, lent)
+
+
 class Offer(Struct, frozen=True):
     """What a host lends when nothing is on it."""
 

@@ -187,6 +187,7 @@ class Proposal(Struct, frozen=True):
     # or a later draft. None if it holds everything.
     base: Checkpoint | None = None
     changed: int = 0  # bytes of pages since the saved checkpoint, not compressed; what a holder writes
+    stored: int = 0  # what a whole copy takes of a holder's disk. Older hosts do not say.
 
 
 class Ending(Struct, frozen=True):

@@ -26,6 +26,7 @@ class Reason(StrEnum):
     # Running
     NOTHING_SAVED = "nothing_saved"
     NO_SECOND_LAB = "no_second_lab"
+    TOO_LARGE_TO_RESTORE = "too_large_to_restore"
     PEERS_UNREACHABLE = "peers_unreachable"
     CAPTURE_FAILED = "capture_failed"
     SAVES_SLOWED = "saves_slowed"

@@ -126,7 +126,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     quarantine_seconds: float = 15.0  # doubled each time
     longest_quarantine_seconds: float = 3600.0
     proof_seconds: float = 5.0  # an instance that lasts this long has started well
-    cheap_rerun_seconds: float = 600.0  # a doubtful failure within this long gets a second opinion
+    cheap_rerun_seconds: float = 600.0  # a host that loses a job sooner is avoided; one away less may return
     second_opinion_seconds: float = 30.0  # a job waits this long for another host before it tries the same
     outlasts_failover_seconds: float = 30.0
     overnight_seconds: float = 16 * 3600.0

@@ -98,7 +98,8 @@ class Changes:
         self._outbox.boundary()
         self._jobs.put(family, old, new, answers=change.version)
         if old.runner is not new.runner or old.trial is not new.trial:
-            self._histories.follow(old, new, *_account(old, new, action))
+            ran = action.ran_seconds if isinstance(action, End) else 0.0
+            self._histories.follow(old, new, *_account(old, new, action), ran)
         if isinstance(action, HandBack):
             self._dispatcher.handed_back(campus, family.demand(new.needs))
 
@@ -222,8 +223,10 @@ class Changes:
                 )
             failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=outcome.cause)
             return self._with_end(failed, end)
+        # The second opinion must have the time to get as far.
+        counted = 0.0 if verdict is Verdict.BLAME_HOST and end.doubted else end.ran_seconds
         again = transitions.closed(
-            record, transitions.waiting_state(record), reason, end.ran_seconds, code=outcome.cause
+            record, transitions.waiting_state(record), reason, counted, code=outcome.cause
         )
         again = replace(
             again,

@@ -52,8 +52,10 @@ class Histories:
         faults = [each for each in self.of(record.id) if each.cause in OWN_FAILURES]
         return [each.host for each in faults[-len(record.faults) :] if each.cause is Cause.KILLED]
 
-    def follow(self, old: JobRecord, new: JobRecord, why: str, outcome: Outcome | None = None) -> None:
-        """Notes the instances that this change starts, promotes or ends. `why` is of the old runner."""
+    def follow(
+        self, old: JobRecord, new: JobRecord, why: str, outcome: Outcome | None = None, ran: float = 0.0
+    ) -> None:
+        """Notes the instances that this change starts, promotes or ends. The rest is of the old runner."""
         if old.runner == new.runner and old.trial == new.trial:
             return
         instances = {each.epoch: each for each in self.of(new.id)}
@@ -68,7 +70,7 @@ class Histories:
                     unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
                     ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
                     if outcome or new.runner:  # otherwise no host or controller has said
-                        ended = replace(ended, ran_seconds=new.ran_seconds - old.ran_seconds)
+                        ended = replace(ended, ran_seconds=max(ran, new.ran_seconds - old.ran_seconds))
                 if placement is old.trial:
                     ended = replace(ended, ended="its trial start was not needed")
                 elif outcome:

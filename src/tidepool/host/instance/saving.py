@@ -195,6 +195,7 @@ class SaveAttempt(ExitStack):
             cost=cost,
             base=sealed.base,
             changed=sealed.changed,
+            stored=snapshot.manifest.page_bytes + len(snapshot.manifest.encoded),
         )
         facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
         log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)

@@ -13,6 +13,7 @@ from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.reconcile.holders import HOLDERS, Holders
 from tidepool.site.reconcile.moves import leave_at
+from tidepool.site.services.placement import disk_that_no_host_lends
 from tidepool.site.state import CampusState
 
 MOST_HOLDERS = 6  # keeps a job's record small
@@ -27,6 +28,9 @@ class Copies:
     def save(self, job: Job, capture: Capture, runner: Host, priority: Priority) -> bool:
         """Bring the capture nearer to being saved. False if that cannot be done now."""
         state, checkpoint = self._state, capture.proposal.checkpoint
+        if disk_that_no_host_lends(job, capture.proposal, state):
+            job.save.phase = SavePhase.REPLICATING
+            return False  # it would take the place of a checkpoint that can be restored
         vouched = _counted(job, _unless_emptied(job, state.holders(job, checkpoint)), runner)
         if _span_two_labs(vouched):
             self._commit(job, capture, vouched)
@@ -85,7 +89,10 @@ class Copies:
 
     def has_outgrown_saved(self, job: Job) -> bool:
         """Whether a host may have room for the saved checkpoint, and none for the capture in hand."""
-        return job.record.saved is not None and job.size > job.record.saved.size
+        saved, capture = job.record.saved, job.save.capture
+        if saved is None or capture is None:
+            return False
+        return job.size > saved.size or disk_that_no_host_lends(job, capture.proposal, self._state) > 0
 
     def bottleneck(self, job: Job) -> Link | None:
         """The link that holds up its save."""

@@ -11,7 +11,7 @@ from tidepool.model.units import counted, format_size
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.services.placement import disk_to_restore, is_short_of_disk
+from tidepool.site.services.placement import disk_that_no_host_lends, disk_to_restore, is_short_of_disk
 from tidepool.site.state import CampusState
 
 Why: TypeAlias = tuple[str, str]
@@ -44,6 +44,10 @@ def why_unsaved(job: Job, runner: Host, trouble: str, awaited: Link | None, stat
 
 
 def why_no_holders(job: Job, state: CampusState) -> Why:
+    capture = job.save.capture
+    if capture and (disk := disk_that_no_host_lends(job, capture.proposal, state)):
+        lack = f"no host lends the {format_size(disk)} of disk that a restore would need"
+        return Reason.TOO_LARGE_TO_RESTORE, f"{_AT_RISK}: {lack}."
     if unreachable := state.health.unreachable(job):
         return _firewalled(unreachable)
     why = f"{_AT_RISK}: no two hosts in different labs, other than its own host, can hold a copy."

@@ -130,7 +130,7 @@ class Running:
             self._candidates.failed(job, runner, instance, outcome)
         if not job.changing:
             last = outcome.cause is Cause.CANNOT_START and health.has_failed_everywhere(job, outcome)
-            doubted = health.doubts_end(job, runner, instance, outcome)
+            doubted = health.doubts_end(job, runner, outcome)
             state.change(job, End(placement.epoch, ending, instance.ran_seconds, last, doubted))
 
     def _replace(self, job: Job, runner: Host) -> None:

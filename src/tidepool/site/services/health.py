@@ -221,7 +221,7 @@ class Health:
         """Another campus has set it up, and this one will hear no more of it."""
         self._convict(job, (each for each in self._failures(job) if each.kind is Kind.SET_UP))
 
-    def doubts_end(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> bool:
+    def doubts_end(self, job: Job, host: Host, outcome: Outcome) -> bool:
         """Whether that host's word is too little for the job to fail on. Call `failed` first."""
         kind, record = _kind_of(outcome, started=True), job.record
         if kind not in (Kind.START, Kind.EXIT) or (record.saved and record.saved.end):
@@ -235,9 +235,7 @@ class Health:
         seen = [*self._recorded(job, kind), host]
         witnesses, eligible = set(seen), self._within_reach(job)
         if kind is Kind.EXIT and outcome.cause is not Cause.KILLED:
-            # A plain exit is seldom a host's fault, so it gets only a cheap second opinion, from one lab.
-            if instance.ran_seconds >= self._tuning.cheap_rerun_seconds:
-                return False
+            # A plain exit is seldom a host's fault, so it gets only a second opinion, from one lab.
             if len(seen) == 1:
                 return self._jobs[job.id].recent_exits <= 1
             closed = self._closed_labs(job)

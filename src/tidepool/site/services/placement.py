@@ -12,7 +12,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tidepool.model.fleet import least_room, shared_disk
+from tidepool.model.fleet import disk_with_copy, least_room, shared_disk
+from tidepool.model.job import Proposal
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
@@ -404,7 +405,19 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
 
 def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
     """For its directory and its copy together."""
-    return job.record.needs.disk + _copy_bytes(job, host, holders) - disk_shared_with_copy(job, host, holders)
+    lent = host.offer.total.disk if host.offer else 0
+    return disk_with_copy(job.record.needs.disk, _copy_bytes(job, host, holders), lent)
+
+
+def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) -> int:
+    """What a restore from that capture would need, or 0 if some host of the pool could make one."""
+    needs, copy = job.record.needs, proposal.stored or proposal.size
+    for host in state.fleet.hosts.values():
+        if host.offer and not host.is_revoked and host.could_run(job.spec, needs):
+            lent = host.offer.total.disk
+            if disk_with_copy(needs.disk, copy, lent) <= lent:
+                return 0
+    return disk_with_copy(needs.disk, copy, 0)
 
 
 def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:
