@@ -1,6 +1,6 @@
 # 403: a job was called saved, and no host had the disk to restore it
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** Independent testing of the controller. A job with `disk` of 160 MB and a checkpoint of 50 MB waited for a free slot among idle
 hosts that lent 200 MB.
@@ -17,7 +17,14 @@ host overdraw would break its owner's limit.
 
 **Cost.** `Holding` has a new field. A restored job's disk use is looked at every 10 s.
 
-**Test.** The last three tests of `tests/site/test_site_room.py`.
+**The rest.** A copy of over half of what the largest host lends cannot be written out beside itself, and was still called saved. It then took the
+place of a checkpoint that could be restored. Now a runner says what a copy of each capture would take (`Proposal.stored`), and the controller
+saves it only if some enrolled host could restore it, by the same `disk_with_copy`. Otherwise the job runs on, keeps its last checkpoint, and
+`status` says how much disk a host must lend. Its output is not committed meanwhile. A host that is away counts, as it does for a label.
 
-**Still open.** A copy of over half of what the largest host lends cannot be written out beside itself. The job now says how much disk it
-waits for, but was called saved. Restoring straight from a peer, with no local copy, would end that.
+Two other ways were looked at. Refusing at the commit is too late: holders keep the refused copy while its epoch is open, and it then leaves no room
+for the restore of the older one. Restoring straight from a peer would let such a job be saved too, but the writer reads a stored version at
+random, and the wire gives frames in the sender's order. That is a new path through the store, and was not built.
+
+**Test.** The last three tests of `tests/site/test_site_room.py`. The last replaces an expected failure that wanted a restore on small hosts while the only
+large one was away.

@@ -1,6 +1,6 @@
 # 405: one broken lab in a full pool failed sound jobs
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** Independent testing of the controller. Twenty jobs were each tried three times in the one lab that had free slots, and failed.
 
@@ -14,5 +14,7 @@ when the job has run well.
 
 **Test.** `tests/site/test_site_evidence.py`.
 
-**Still open.** A failure after ten minutes is still believed on one host's word, unless that host is already known to be at fault. A second
-opinion is cheap for a job with a recent checkpoint, but would repeat up to 30 hours for one without. It was not tried.
+**The rest.** A failure after ten minutes was still believed on one host's word. The limit is gone: every first failure gets a second opinion. Keeping it
+for jobs with no checkpoint was considered, but those are the jobs that lose most to a broken host. So a job that really fails late repeats its work since
+its last save, which is all of it if it has none. That rerun would have passed the `time_limit` and been reported as such, so the unsaved time of a
+doubted attempt is not counted against the limit. `history` still shows it.
