@@ -19,11 +19,11 @@ from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
 from tidepool.broker.core.schema import Kept
 from tidepool.model.fleet import HostState
-from tidepool.model.host_messages import Prepare, TurnAway, Welcome
+from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import Directory, JobNews, ToCampus
+from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
 from tidepool.model.spec import Origin
 from tidepool.site.controller import CLONE
 
@@ -51,6 +51,7 @@ class Oracle:
         self._saved: dict[tuple[JobId, int], Checkpoint] = {}
         self._in_vault: dict[JobId, Origin | None] = {}
         self._may_go: set[JobId] = set()  # ended jobs whose last checkpoint need no longer be held
+        self._surplus: set[tuple[str, Key]] = set()  # as that node has been told
         self._dropped: set[Key] = set()
         self._named: defaultdict[Key, set[str]] = defaultdict(
             set
@@ -116,6 +117,11 @@ class Oracle:
 
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines
+        if isinstance(item, News) and item.is_surplus and item.record and item.record.checkpoint:
+            self._surplus.add((receiver, (item.job, item.record.checkpoint)))
+        for news in item.jobs if isinstance(item, Assign) else [item]:
+            if isinstance(news, JobNews) and news.spec:
+                self._labels[news.record.id] = set(news.spec.labels)
         if isinstance(item, Welcome):
             self._welcomed[machines[receiver].desktop.name] = receiver
         if isinstance(item, TurnAway) and item.reason == CLONE:
@@ -175,6 +181,15 @@ class Oracle:
         needed = (
             key[1] in (record.checkpoint, record.draft) and record.id not in self._may_go | self.being_removed
         )
+        others = {self._world.machines[name].desktop.lab for name in record.holders}
+        if (
+            needed
+            and key[1] == record.checkpoint
+            and machine.desktop.name not in record.holders
+            and len(others) > 1
+        ):
+            self._world.note("a copy made way for a job")
+            needed = (machine.node, key) not in self._surplus
         self._require(
             not needed, "rule 5", f"{machine.node} deleted the saved checkpoint or the draft of {record.id}"
         )

@@ -135,7 +135,7 @@ def test_a_held_job_keeps_its_campus_only_to_have_its_copies_repaired(pool, job)
     assert pool.change(job, site.SetHolders(Checkpoint(1, 9, "root"), HOLDERS))
     assert not pool.change(job, site.SetHolders(record.checkpoint, ("north-a1", "north-b2")))
     pool.core.control.release("ada", job)
-    assert pool.record(job).state is JobState.RESTORING
+    assert pool.record(job).awaits_turn
     assert pool.change(job, site.HandBack())
 
 
@@ -246,7 +246,7 @@ def test_a_job_past_its_limit_is_held_and_released_with_more(pool, job):
     assert "memory limit of 2" in pool.status(job).reason
     pool.core.control.release("ada", job, ReleaseRequest(memory=4 * GIB))
     record = pool.record(job)
-    assert (record.state, record.needs.memory, record.checkpoint.number) == (JobState.RESTORING, 4 * GIB, 1)
+    assert (record.state, record.needs.memory, record.checkpoint.number) == (JobState.QUEUED, 4 * GIB, 1)
 
 
 def test_reports_from_abroad_reach_the_keeper_or_get_the_ledgers_word(pool, job):

@@ -1,7 +1,5 @@
 """Which jobs count against a fair share."""
 
-import pytest
-
 from tests.broker_core.harness import Pool
 from tidepool.model.job import JobState
 from tidepool.model.site_messages import Note
@@ -17,7 +15,6 @@ def test_a_stranded_job_takes_none_of_its_owners_share():
     assert pool.core._jobs._queue.slots("ada") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 805: a released job skips fair shares")
 def test_a_released_job_waits_behind_a_user_with_fewer_slots():
     pool = Pool()
     job = pool.running()

@@ -9,7 +9,7 @@ from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 
 
-def test_a_job_waits_for_a_surplus_copy_only_until_its_job_saves_again():
+def test_a_job_does_not_wait_for_a_surplus_copy_until_its_job_saves_again():
     special = Desktop("north-c1", "north", "north-c", spare_disk=4 * MIB, labels=("gpu",))
     pool = Pool((*grid("north", 2, 1), special, Desktop("north-d1", "north", "north-d")))
     spare, only = pool.machines["north-d1"], pool.machines[special.name]
@@ -28,8 +28,8 @@ def test_a_job_waits_for_a_surplus_copy_only_until_its_job_saves_again():
     second, saved = pool.submit(labels=("gpu",)), pool.status(first).saved_checkpoint
     pool.run(30)
     assert pool.status(second).state == "queued"
-    pool.until_state(second, "running", 700)
-    assert pool.status(first).saved_checkpoint == saved + 1
+    pool.until_state(second, "running", 60)
+    assert pool.status(first).saved_checkpoint == saved
 
 
 def test_a_job_that_no_disk_has_room_for_says_so():

@@ -13,7 +13,7 @@ from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_replicas import NORTH, SOUTH, cancel, plans, start_on_north, switch_off
-from tests.site.test_site_turns import STORES, large_hosts
+from tests.site.test_site_turns import STORES
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.files.blobs import BlobFolder
 from tidepool.files.results import pack_results
@@ -22,35 +22,8 @@ from tidepool.host.vault import VaultClient
 SMALL = Program(steps=100, safe_every=0)
 
 
-def keep_full(pool):
-    """Four slots, with jobs that end far apart."""
-    for steps in (25, 50, 75, 100):
-        pool.submit(replace(SMALL, steps=steps))
-    pool.run(5)
-
-
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("bug 410: no cores are gathered for a job in the broker's queue")
-def test_a_queued_job_of_several_cores_is_not_overtaken_for_ever_by_smaller_ones():
-    pool = Pool((*large_hosts(1), *STORES))
-    keep_full(pool)
-    job = pool.submit(cores=4)
-    pool.submit(SMALL, array=500)
-    pool.until_state(job, "running", 300)
-
-
-@open_bug("bug 410: cores are gathered only on the job's own campus")
-def test_a_restore_of_several_cores_gets_them_on_another_campus_before_small_new_jobs():
-    far_stores = [Desktop(f"far{n}", "south", f"far{n}-lab", architecture="none") for n in (1, 2)]
-    pool = Pool((*large_hosts(1), *STORES, *large_hosts(1, "south"), *far_stores))
-    [job] = start_on_north(pool, LONG, cores=4)
-    keep_full(pool)
-    pool.submit(SMALL, array=500)
-    pool.runner(job).kill()
-    pool.until(lambda: pool.status(job).epoch == 2, 300)
 
 
 @open_bug("bug 420: a blob crosses a link in one burst")
@@ -80,21 +53,6 @@ def test_a_heavy_job_among_busy_hosts_is_saved_within_a_quarter_of_an_hour():
     job = pool.saved_job(heavy, 300, checkpoint_every=None)
     for _ in range(3):
         pool.until_saved(job, 900)
-
-
-@open_bug("bug 422: no copy is moved to make room for a job")
-def test_a_copy_makes_way_for_a_job_that_suits_only_its_host():
-    pool = Pool((*grid("north", 3, 1), Desktop("gpu", "north", "gpus", spare_disk=80 * MIB, labels=("gpu",))))
-    pool.machines["north-c1"].kill()
-    pool.machines["gpu"].lend(False)
-    pool.run(1)
-    held = pool.submit(replace(LONG, size=100 * MIB))
-    pool.until_state(held, "running")
-    pool.machines["gpu"].lend(True)
-    pool.until_saved(held)
-    pool.call(lambda core: core.control.hold("ada", held))
-    pool.machines["north-c1"].start()
-    pool.until_state(pool.submit(labels=("gpu",)), "running", 300)
 
 
 @open_bug("bug 423: a drained job whose copy needs over two minutes never moves")

@@ -5,7 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from tidepool.model.flavours import Flavour
-from tidepool.model.ids import Address, CampusName, HostName, LabName, RunId
+from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.spec import JobSpec, Resources
 
 GBIT = 125_000_000
@@ -125,6 +125,9 @@ class HostInfo(Struct, frozen=True):
     damage: str = ""  # the latest
     written: int = 0  # bytes, to its disk in the last 24 hours; to within a twentieth, or 1 GiB
     errors: int = 0  # unexpected ones that its agent has met in its work for jobs since it started
+    ready_for: tuple[JobId, ...] = ()  # other campuses' jobs, for which enough is now kept beside `room`
+    cleared_for: JobId | None = None  # a waiting job that needs the disk that other jobs' copies take
+    is_promised: bool = False  # `room` is kept for a new job, and so is open only to restores
 
 
 class Peer(Struct, frozen=True):

@@ -170,6 +170,7 @@ class News(Message, frozen=True):
     job: JobId
     record: JobRecord | None  # None: removed for good
     stamp: Stamp
+    is_surplus: bool = False  # the holders that it names have vouched, and this host's disk is wanted
 
 
 class Prepare(Message, frozen=True):

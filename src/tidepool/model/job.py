@@ -274,6 +274,11 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return self.state in FINAL_STATES and self.export is None
 
     @property
+    def awaits_turn(self) -> bool:
+        """It was released, and is in the queue while its campus looks after its copies."""
+        return self.state is JobState.QUEUED and self.saved is not None
+
+    @property
     def resumable(self) -> Checkpoint | None:
         """The saved checkpoint, unless it is of an end that was a failure, whose files may be torn."""
         saved = self.saved

@@ -11,6 +11,7 @@ from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal
 from tidepool.model.spec import JobSpec, Origin, Resources
 from tidepool.model.withdrawals import Withdrawal
 
+MOST_MISFITS = 8  # on one campus
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
 # Each counts silence in its own beats, so that time for which it was itself paused or busy does not count.
@@ -121,6 +122,7 @@ class Book(Message, frozen=True):
 
     job: JobId
     needs: Resources
+    gathers: bool = False  # it does not fit yet, so keep what comes free, and say when it does in `HostInfo`
 
 
 class Tell(Message, frozen=True):
@@ -163,6 +165,8 @@ class Load(Message, frozen=True):
     last_resort: bool = False  # its saves must cross an uplink that is too thin for them
     uplink_granted: tuple[int, int] = (0, 0)  # to checkpoints, out and in; the vaults keep to what is left
     waiting_moves: int = 0  # off drained or closing hosts, that another campus's slot would serve
+    # New jobs that fit none of its free slots, and for which it is making room. None if it never does.
+    misfits: tuple[JobId, ...] | None = None
 
 
 class Assign(Message, frozen=True):

@@ -173,12 +173,12 @@ class CampusCore:
 
     def from_broker(self, items: tuple[CampusOrder, ...], stamp: Stamp, now: float) -> None:
         self.state.clock.now = now
-        self._records.stamp = stamp
+        self.state.stamp = stamp
         for item in items:
             match item:
                 case JobNews():
                     self._jobs_seen += item.dispatched
-                    self._load_stale |= item.spec is not None
+                    self._load_stale |= item.spec is not None or item.dispatched
                     self._records.take(item)
                 case Directory():
                     for info in item.hosts:
@@ -305,11 +305,8 @@ class CampusCore:
         """Carry out another campus's order, as far as this campus's slots and links allow."""
         state = self.state
         if isinstance(order, Book):
-            if order.job not in state.jobs and (
-                order.job in host.bookings or host.room_for(None).fits(order.needs)
-            ):
-                self._remote_slots[host, order.job] = state.clock.now + self.state.tuning.lease_seconds
-                state.book(host, order.job, order.needs)
+            if order.job not in state.jobs:
+                self._book_for_guest(host, order)
             return
         if isinstance(order, Transfer):
             self._remote.admit(order, host, sender)
@@ -323,6 +320,15 @@ class CampusCore:
         if over and order.job not in state.jobs and host.in_touch:  # or it is told when it returns
             self._membership.forget_holding(host, order.job)
         state.order(host, order)
+
+    def _book_for_guest(self, host: Host, order: Book) -> None:
+        state, earmarks = self.state, self._reconciler.queue.earmarks
+        if order.gathers:
+            earmarks.expect_guest(host, order.job, order.needs)
+        elif order.job in host.bookings or host.room_for_guest(order.job).fits(order.needs):
+            earmarks.dismiss_guest(order.job)
+            self._remote_slots[host, order.job] = state.clock.now + state.tuning.lease_seconds
+            state.book(host, order.job, order.needs)
 
     def _replan(self, plans: tuple[CampusPlan, ...]) -> None:
         for host in self.state.fleet.replan(links.Plans(plans)):
@@ -399,14 +405,16 @@ class CampusCore:
         state, queue = self.state, self._reconciler.queue
         waiting = queue.claims()
         restores = sum(job.is_restore for job in waiting)
+        new = sum(not job.is_restore and job not in queue.misfits for job in waiting)
         load = Load(
-            self._admission.count_openings(len(waiting) - restores + queue.earmarks.slots),
+            self._admission.count_openings(new + queue.earmarks.slots),
             self._jobs_seen,
             restores,
             self._link_use,
             self._admission.is_last_resort(),
             self._gauge.granted,
             queue.movers,
+            tuple(job.id for job in queue.misfits),
         )
         if load != self._load:
             self._load = load

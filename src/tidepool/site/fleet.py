@@ -100,6 +100,10 @@ class Host:
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.earmarks: dict[JobId, Resources] = {}  # kept for waiting jobs, the most urgent first
+        self.guests: set[JobId] = set()  # other campuses' jobs among those
+        self.misfits: set[JobId] = set()  # and new jobs, which come last
+        self.ready_for: tuple[JobId, ...] = ()  # see `HostInfo`. Of another campus's host.
+        self.cleared_for: JobId | None = None  # see `HostInfo`
         self.holdings: dict[JobId, Holding] = {}
         self.rival_copies: set[tuple[JobId, Checkpoint]] = set()  # listed by a clone that was turned away
         self.rival_heard_at = 0.0
@@ -151,9 +155,19 @@ class Host:
         is_used_up = min(room.free.memory, room.free.disk, room.free.cores) <= 0
         return Room(0, Resources(0, self.unbooked.free.disk, 0)) if ahead and is_used_up else room
 
+    def room_for_guest(self, job: JobId | None) -> Room:
+        """Another campus's restore goes before our new jobs."""
+        return self.room_for(
+            next((each for each in self.earmarks if each == job or each in self.misfits), None)
+        )
+
+    def is_in_the_way(self, job: JobId) -> bool:
+        """Whether a copy of that job here would keep another from running."""
+        return self.cleared_for not in (None, job)
+
     @property
     def info(self) -> HostInfo:
-        lab, room = self.lab, self.room_for(None)
+        lab, room = self.lab, self.room_for_guest(None)
         return HostInfo(
             self.name,
             lab.campus,
@@ -168,6 +182,13 @@ class Host:
             self.damage,
             self.written,
             self.errors,
+            tuple(
+                job
+                for job, needs in self.earmarks.items()
+                if job in self.guests and self.room_for(job).fits(needs)
+            ),
+            self.cleared_for,
+            bool(self.misfits),
         )
 
     def could_run(self, spec: JobSpec, needs: Resources) -> bool:

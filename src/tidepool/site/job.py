@@ -65,6 +65,8 @@ class Run:
         self.phase = RunPhase.WAITING
         self.candidate: Candidate | None = None
         self.berth: Host | None = None  # has a slot booked, while the job is saved for a move
+        self.kept_afar: list[Host] = []  # of other campuses, while it waits for room
+        self.asked_afar_at = -inf
         self.unanswered = 0  # candidates in a row whose host did not answer in time
         self.overdue = 0  # candidates that were not ready in time
         self.started_at: float | None = None  # of the runner, on our clock
@@ -210,6 +212,7 @@ class Job:
         self.errors = 0  # unexpected ones of ours, since it was last saved or released
         self.deadline = inf
         self.asked_remote_at = -inf
+        self.shed_at = -inf  # when a host was last told to give up a surplus copy
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
 
     @property

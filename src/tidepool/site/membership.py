@@ -41,6 +41,9 @@ class Membership:
             self.forget_holdings(host)
         host.run, host.address, host.room = info.run, info.address, info.room or NO_ROOM
         state.fleet.take_offer(host, info.offer)
+        if (host.ready_for, host.cleared_for) != (info.ready_for, info.cleared_for):
+            host.ready_for, host.cleared_for = info.ready_for, info.cleared_for
+            state.mark_watchers(host)
         host.dead = info.state is HostState.AWAY
         self._set_state(host, info.state, info.reason)
 

@@ -4,7 +4,7 @@ import logging
 from operator import attrgetter
 
 from tidepool.model.host_messages import Ask, Holding, News, Phase
-from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState, Stamp
+from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
 from tidepool.model.site_messages import JobNews
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
@@ -35,7 +35,6 @@ class Records:
         self._state = state
         self._membership = membership
         self._reconciler = reconciler
-        self.stamp = Stamp(0, "", "")
 
     def take_all(self, everything: tuple[JobNews, ...]) -> None:
         state = self._state
@@ -89,7 +88,7 @@ class Records:
             self.tell(job, host)
 
     def tell(self, job: Job, host: Host) -> None:
-        self._state.order(host, News(job.id, job.record, self.stamp))
+        self._state.order(host, News(job.id, job.record, self._state.stamp))
 
     def _adopt(self, job: Job) -> None:
         state = self._state

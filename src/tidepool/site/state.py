@@ -7,7 +7,7 @@ from random import Random
 
 from tidepool.model.host_messages import Abort, JobOrder, JobReport
 from tidepool.model.ids import CampusName, HostName, JobId
-from tidepool.model.job import Checkpoint, JobState
+from tidepool.model.job import Checkpoint, JobState, Stamp
 from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
 from tidepool.model.spec import Resources
 from tidepool.policy.bandwidth import LinkScheduler
@@ -28,6 +28,7 @@ class CampusState:
         self.random = random
         self.clock = Clock(now)
         self.leader_offset: float | None = None  # the leader's wall clock less ours, less a message's delay
+        self.stamp = Stamp(0, "", "")  # of the broker's latest word
         self.fleet = Fleet(campus, Plans(()))
         self.detector = FailureDetector(self.clock, self.fleet, tuning)
         self.health = Health(self.clock, self.fleet, tuning)

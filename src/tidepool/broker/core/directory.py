@@ -35,6 +35,7 @@ class Demand(Struct, frozen=True, cache_hash=True):
     flavour: Flavour | None = None
     features: tuple[str, ...] = ()
     data_disk: int = 0  # rounded up, since a user's queue has room for only so many different demands
+    home: CampusName | None = None  # of a released job with a checkpoint, which only that campus can start
 
     @classmethod
     def of(cls, submission: Submission, needs: Resources) -> "Demand":
@@ -60,11 +61,12 @@ class Demand(Struct, frozen=True, cache_hash=True):
         return has_disk and self.needs.within(offer.total) and self.suited_by(offer)
 
     def times_in(self, room: Room) -> int:
+        """A released job's own copy may be what takes the disk, and its campus allows for that."""
         needs, free = self.needs, room.free
         return min(
             room.slots,
             free.memory // needs.memory,
-            free.disk // (needs.disk + self.data_disk),
+            room.slots if self.home else free.disk // (needs.disk + self.data_disk),
             free.cores // needs.cores,
         )
 
@@ -96,6 +98,10 @@ class CampusHosts:
                 self.misfits.clear()
             self.misfits.add(demand)
 
+    def could_make_room(self, demand: Demand) -> bool:
+        """Whether a free slot is on a host that would do if it had fewer jobs or copies."""
+        return any(map(demand.met_by, self.free))
+
     def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
         tally(self.census, (line.offer, line.state, is_drained), change)
         offer, room = line.offer, line.room
@@ -107,11 +113,11 @@ class CampusHosts:
             return
         tally(self.lent_hosts, line.lab, change)
         tally(self.lent_slots, line.lab, change * offer.slots)
-        if room.slots <= 0:
+        if room.slots <= 0 or line.is_promised:
             return
         if change > 0:
             self.free.setdefault(offer, {})[line.name] = room
-            self.misfits -= {d for d in self.misfits if room.fits(d.needs) and d.met_by(offer)}
+            self.misfits -= {d for d in self.misfits if d.times_in(room) > 0 and d.met_by(offer)}
         else:
             del self.free[offer][line.name]
             if not self.free[offer]:

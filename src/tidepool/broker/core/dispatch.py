@@ -1,9 +1,9 @@
 """Gives queued jobs to campuses. Fair share says whose turn it is, and this says whether and where."""
 
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
@@ -12,9 +12,11 @@ from tidepool.broker.core.family import REST, split_place
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.settings import Clock, Settings
+from tidepool.broker.core.transitions import waiting_state
 from tidepool.model.fleet import HostState
-from tidepool.model.ids import CampusName, HostName
-from tidepool.model.site_messages import Load
+from tidepool.model.ids import CampusName, HostName, JobId
+from tidepool.model.job import JobState
+from tidepool.model.site_messages import MOST_MISFITS, Load
 from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
@@ -34,6 +36,7 @@ class Intake:
     dispatched: int = 0  # since its `Assign`
     unseen: deque[Demand] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
     fed: deque[int] = field(default_factory=lambda: deque(maxlen=64))  # submissions whose inputs it has
+    misfits: list[Demand] = field(default_factory=list)  # of the jobs in `load.misfits`
     backoffs: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
     # While restores wait, queued jobs get only openings that stood free for a whole grace period (rule 13).
     ripe: int = 0
@@ -63,6 +66,7 @@ class Dispatcher:
         self.intakes: dict[CampusName, Intake] = {}
         self._ripens_at: float | None = None  # set exactly while restores or moves wait
         self._worth_a_round = False
+        self._sent_for: dict[JobId, Demand] = {}  # released jobs whose turn came with no slot at home
 
     @property
     def waiting_restores(self) -> int:
@@ -84,6 +88,8 @@ class Dispatcher:
     def take_load(self, campus: CampusName, load: Load) -> None:
         intake = self.intakes[campus]
         intake.load = load
+        found = filter(None, map(self._jobs.find, load.misfits or ()))
+        intake.misfits = [family.demand(record.needs) for family, record in found]
         intake.link_strain = _link_strain(campus, load)
         while len(intake.unseen) > max(0, intake.dispatched - load.jobs_seen):
             intake.unseen.popleft()
@@ -115,13 +121,17 @@ class Dispatcher:
         room = sum(map(self._allowance, self.intakes.values()))
         if not room or not self._queue.users_waiting:
             return
-        places = _Places(self._directory, self.intakes)
+        self._sent_for = {job: demand for job, demand in self._sent_for.items() if self._lacks_slot(job)}
+        places = _Places(self._directory, self.intakes, self._sent_for.values())
         turns = self._queue.turns(lambda demand: self._best_campus(demand, places) is not None)
         for count, (demand, place) in enumerate(islice(turns, min(room, MAX_DISPATCHES_PER_ROUND)), start=1):
             campus = self._best_campus(demand, places, split_place(place)[0])
             assert campus is not None
+            is_sure = demand.home in (None, campus) and places.has(campus, demand)
             places.take(campus, demand)
-            self._dispatch(campus, demand, place)
+            job = self._dispatch(demand.home or campus, demand, place)
+            if demand.home and not is_sure:
+                self._sent_for[job] = demand
             self._worth_a_round = count == MAX_DISPATCHES_PER_ROUND
 
     def _begin_period(self, keep_ripened: bool) -> None:
@@ -135,12 +145,37 @@ class Dispatcher:
         return min(openings, MOST_UNSEEN - len(intake.unseen))
 
     def _best_campus(self, demand: Demand, places: "_Places", number: int = 0) -> CampusName | None:
+        """Where it fits, or else where room can be made, lest smaller jobs take each slot for ever."""
+        if demand.home and not self._can_take_one(demand.home):
+            return None
         candidates = sorted(
-            (self._pressure(campus, intake) - SIBLINGS_PULL * (number in intake.fed), campus)
+            (
+                campus != demand.home,
+                self._pressure(campus, intake) - SIBLINGS_PULL * (number in intake.fed),
+                campus,
+            )
             for campus, intake in self.intakes.items()
             if self._allowance(intake) and demand not in intake.backoffs
         )
-        return next((campus for _, campus in candidates if places.has(campus, demand)), None)
+        fitting = (campus for *_, campus in candidates if places.has(campus, demand))
+        willing = (campus for *_, campus in candidates if self._would_make_room(campus, demand))
+        return next(chain(fitting, willing), None)
+
+    def _would_make_room(self, campus: CampusName, demand: Demand) -> bool:
+        """For one job of each kind at a time."""
+        intake, misfits = self.intakes[campus], self.intakes[campus].load.misfits
+        if misfits is None or len(misfits) >= MOST_MISFITS:
+            return False
+        if demand in (*intake.misfits, *intake.unseen, *self._sent_for.values()):
+            return False
+        return self._directory.campuses[campus].could_make_room(demand)
+
+    def _can_take_one(self, campus: CampusName) -> bool:
+        return campus in self.intakes and len(self.intakes[campus].unseen) < MOST_UNSEEN
+
+    def _lacks_slot(self, job: JobId) -> bool:
+        found = self._jobs.find(job)
+        return found is not None and found[1].state is JobState.RESTORING and found[1].runner is None
 
     def _pressure(self, campus: CampusName, intake: Intake) -> float:
         """The share of the campus's slots that would be spoken for, plus the strain on its links."""
@@ -148,13 +183,14 @@ class Dispatcher:
         busy = 1 - (intake.openings - 0.5) / slots
         return busy + intake.link_strain + LAST_RESORT * intake.load.last_resort
 
-    def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> None:
+    def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> JobId:
         number, task = split_place(place)
         family = self._jobs.numbered(number)
         old = self._jobs.record(family, family.next_of_rest() if task == REST else task)
         assert old is not None
         self._outbox.boundary()
-        self._jobs.put(family, old, replace(old, version=old.version + 1, campus=campus), dispatched=True)
+        new = replace(old, version=old.version + 1, campus=campus, state=waiting_state(old))
+        self._jobs.put(family, old, new, dispatched=True)
         intake = self.intakes[campus]
         intake.dispatched += 1
         if family.submission.spec.inputs and number not in intake.fed:
@@ -162,14 +198,20 @@ class Dispatcher:
         intake.unseen.append(demand)
         intake.ripe = max(0, intake.ripe - 1)
         intake.ripening = max(0, intake.ripening - 1)
+        return new.id
 
 
 class _Places:
     """One round's count of free places, so that a kind of job that few hosts suit takes few openings."""
 
-    def __init__(self, directory: Directory, intakes: dict[CampusName, Intake]) -> None:
+    def __init__(
+        self, directory: Directory, intakes: dict[CampusName, Intake], sent_for: Iterable[Demand]
+    ) -> None:
         self._directory = directory
         self._owed = Counter((campus, demand) for campus, each in intakes.items() for demand in each.unseen)
+        self._owed.update(
+            (campus, demand) for demand in sent_for for campus in intakes if campus != demand.home
+        )
         self._found: Counter[tuple[CampusName, Demand]] = Counter()
         self._searches: dict[tuple[CampusName, Demand], Iterator[HostName]] = {}
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 import msgspec
+from msgspec.structs import replace
 
 from tidepool.broker.core.archive import Archive
 from tidepool.broker.core.directory import Demand
@@ -188,7 +189,7 @@ class Jobs:
         outbox.put(Table.JOB.key(new.id), new)
         outbox.note_change(new.id, of_state=new.state is not old.state)
         if old.campus:
-            outbox.send(old.campus, JobNews(new, answers=answers))
+            outbox.send(old.campus, JobNews(new, dispatched=dispatched, answers=answers))
         if new.campus and new.campus != old.campus:
             outbox.send(new.campus, JobNews(new, family.submission.spec_of(task_of(new.id)), dispatched))
 
@@ -337,7 +338,9 @@ class Jobs:
                 self.on_campus[campus][record.id] = family
             else:
                 del self.on_campus[campus][record.id]
-            if record.state not in (JobState.HELD, JobState.STRANDED, *FINAL_STATES):
+            if record.awaits_turn:
+                self._line_up(family, replace(family.demand(record.needs), home=campus), task, change)
+            elif record.state not in (JobState.HELD, JobState.STRANDED, *FINAL_STATES):
                 self._queue.count_slots(record.user, change)
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change)

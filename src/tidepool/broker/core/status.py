@@ -169,6 +169,8 @@ class Viewer:
             if record.state is JobState.STRANDED and record.holders:
                 why += f". Its checkpoint is on {', '.join(record.holders)}"
             return Reason.NO_CONTROLLER, why
+        if record.awaits_turn:
+            return self._why_queued(family, record.needs)
         if record.runner is None and not record.reason:
             return Reason.PREPARING, f"{record.campus} is preparing a host for it"
         return code, record.reason

@@ -76,4 +76,5 @@ def cancelled(record: JobRecord) -> JobRecord:
 
 def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:
     needs, time_limit = raised(record.needs, record.time_limit, limits)
-    return replace(closed(record, waiting_state(record), ""), needs=needs, time_limit=time_limit, faults=())
+    state = JobState.FINISHING if record.saved and record.saved.end else JobState.QUEUED  # that takes no slot
+    return replace(closed(record, state, ""), needs=needs, time_limit=time_limit, faults=())

@@ -214,6 +214,8 @@ class HostCore:
             case News(record=record):
                 if record:
                     share.learn(record)
+                    if event.is_surplus:
+                        share.give_up_surplus(record)
                 else:
                     share.remove_instance()
                     share.copies.clear()

@@ -46,6 +46,13 @@ class Share:
         self.copies.prune(record)
         self.must_report |= self.lost_save is not None
 
+    def give_up_surplus(self, record: JobRecord) -> None:
+        saved = record.checkpoint
+        is_unneeded = record == self.record and self._host not in record.holders and not self.instance
+        if saved and is_unneeded and self.copies.is_on_disk(saved):
+            self.copies.drop(saved)
+            self.must_report = True
+
     def remove_instance(self) -> None:
         if self.instance:
             self.instance.remove()

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Persist
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Ask, News, Persist
 from tidepool.model.job import Checkpoint, beyond
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Save, SetHolders
@@ -123,13 +123,40 @@ class Copies:
                     break
         if not job.changing:
             self._record_holders(job, checkpoint, holders, runner)
+        if not job.changing:
+            self._shed_surplus(job, checkpoint, holders, runner)
+
+    def _shed_surplus(
+        self, job: Job, checkpoint: Checkpoint, holders: list[Host], runner: Host | None
+    ) -> None:
+        """A copy that is in the way goes once the ledger names two other labs that are heard to have it."""
+        state, record = self._state, job.record
+        needed = (*job.save.holders, runner, *state.named(record.holders))
+        surplus = [host for host in holders if host.is_in_the_way(job.id) and host not in needed]
+        named = [host for host in holders if host.name in record.holders and host is not runner]
+        if (
+            surplus
+            and _span_two_labs(named)
+            and state.clock.reached(job.shed_at + state.tuning.recheck_seconds)
+        ):
+            job.shed_at = state.clock.now
+            for host in surplus:
+                state.order(host, News(job.id, record, state.stamp, is_surplus=True))
+                # It must not be named while that is on its way. An older host keeps it, and says so.
+                holding = host.holdings[job.id]
+                host.holdings[job.id] = replace(
+                    holding, copies=tuple(c for c in holding.copies if c != checkpoint)
+                )
+                state.order(host, Ask(job.id))
 
     def _need_of_copies(self, job: Job, holders: list[Host]) -> Priority:
         """The background may never get a turn, so it will not do for a copy that must leave its host."""
         if not _span_two_labs(holders) or self._state.lacks_exporter(job):
             return Priority.REPAIR
         now = self._state.clock.now
-        staying = [host for host in holders if not host.drained and now < leave_at(job, host, self._state)]
+        staying = [
+            host for host in holders if not _must_go(job, host) and now < leave_at(job, host, self._state)
+        ]
         return Priority.SPARE if _span_two_labs(staying) else Priority.SAVE
 
     def _urgency(self, job: Job, runner: Host) -> Priority:
@@ -207,7 +234,7 @@ class Copies:
         at_home = [host for host in holders if host is not job.save.replica]
         if _span_two_labs(_counted(job, at_home, runner)):
             holders = at_home  # or each save would need a second write to name the replica
-        staying = [host for host in _counted(job, holders, runner) if not host.drained]
+        staying = [host for host in _counted(job, holders, runner) if not _must_go(job, host)]
         if _span_two_labs(staying):
             holders = [host for host in holders if host in staying or host is runner]
         if not _span_two_labs([host for host in holders if host is not runner]):
@@ -224,6 +251,10 @@ class Copies:
 
 def _span_two_labs(hosts: list[Host]) -> bool:
     return any(host.lab is not hosts[0].lab for host in hosts)
+
+
+def _must_go(job: Job, holder: Host) -> bool:
+    return holder.drained or holder.is_in_the_way(job.id)
 
 
 def _unless_emptied(job: Job, holders: list[Host]) -> list[Host]:

@@ -1,6 +1,7 @@
 """Keeps free slots for waiting jobs that cannot take them yet, most often because they need several.
 
-Only hosts that suit such a job are kept, so the others stay open to new jobs (rule 13).
+Only hosts that suit such a job are kept, so the others stay open to new jobs (rule 13). Where other jobs'
+copies take the disk that it needs, they are first asked to leave.
 """
 
 import heapq
@@ -8,17 +9,42 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from math import log2
 
+from msgspec.structs import replace
+
 from tidepool.model.fleet import Room
+from tidepool.model.ids import JobId
+from tidepool.model.spec import Resources
 from tidepool.site.fleet import Host, left_of
 from tidepool.site.job import Job
-from tidepool.site.services.placement import can_fetch, disk_shared_with_copy
+from tidepool.site.services.placement import can_fetch, disk_shared_with_copy, disk_to_restore
 from tidepool.site.state import CampusState
+
+
+def hosts_to_keep(waited: float, state: CampusState) -> int:
+    """Jobs there may run for days, so more are kept in time."""
+    return 1 + int(log2(1 + waited / state.tuning.stay_seconds))
+
+
+def room_wanted(job: Job, host: Host, holders: list[Host]) -> Resources | None:
+    """With the disk for a copy that has yet to come. None if the host would not do even when empty."""
+    needs = job.record.needs
+    if not (host.offer and host.could_run(job.spec, needs)):
+        return None
+    if holders and not can_fetch(job, host, holders, host.offer.total.disk):
+        return None
+    whole = disk_to_restore(job, host, holders) if holders else needs.disk
+    if whole > host.offer.total.disk:
+        return None
+    return replace(
+        needs, disk=needs.disk - disk_shared_with_copy(job, host, holders) if host in holders else whole
+    )
 
 
 class Earmarks:
     def __init__(self, state: CampusState) -> None:
         self._state = state
-        self._hosts: dict[Job, list[Host]] = {}
+        self._hosts: dict[JobId, list[Host]] = {}  # that are kept or being cleared
+        self._guests: dict[tuple[JobId, Host], tuple[Resources, float]] = {}  # and until when
 
     @property
     def slots(self) -> int:
@@ -28,17 +54,27 @@ class Earmarks:
     @contextmanager
     def afresh(self) -> Iterator[None]:
         """Call `keep` within this, for the most urgent job first."""
-        before = {host: host.earmarks for host in self._all()}
+        before = {host: (host.earmarks, host.cleared_for) for host in self._all()}
         self._hosts = {}
         for host in before:
-            host.earmarks = {}
+            host.earmarks, host.guests, host.misfits = {}, set(), set()
         yield
+        wanted = {
+            host: job
+            for job, hosts in reversed(self._hosts.items())
+            for host in hosts
+            if job not in host.earmarks
+        }
         for host in before | self._all():
-            if host.earmarks != before.get(host):
+            earmarks, cleared_for = before.get(host, (None, None))
+            host.cleared_for = wanted.get(host)
+            if host.cleared_for != cleared_for:
+                self._state.mark_watchers(host)
+            if (host.earmarks, host.cleared_for) != (earmarks, cleared_for):
                 self._state.unpublished[host] = None
 
     def keep(self, job: Job, waited: float, open_past: float) -> None:
-        """The hosts on which it most nearly fits. Jobs there may run for days, so more are kept in time."""
+        """The hosts on which it most nearly fits."""
         state, needs, saved = self._state, job.record.needs, job.record.checkpoint
         free = (host for lab in state.fleet.home_labs if lab.closes > open_past for host in lab.free)
         suitable = [host for host in free if host.could_run(job.spec, needs)]
@@ -51,29 +87,67 @@ class Earmarks:
             room = host.room_for(job.id)
             return min(room.slots, room.free.cores / needs.cores, room.free.memory / needs.memory, 1)
 
-        able = [host for host in suitable if host not in failed and self._will_fit(job, host, holders)]
-        best = heapq.nlargest(1 + int(log2(1 + waited / state.tuning.stay_seconds)), able, key=nearness)
-        self._hosts[job] = best[:1] if best and nearness(best[0]) == 1 else best
-        for host in self._hosts[job]:
+        shortfalls = {
+            host: self._disk_short(host, wanted)
+            for host in suitable
+            if host not in failed
+            and not job.instance_on(host)
+            and (wanted := room_wanted(job, host, holders))
+            and _has_place(host, wanted)
+        }
+        count = hosts_to_keep(waited, state)
+        best = heapq.nlargest(count, (host for host, short in shortfalls.items() if short <= 0), key=nearness)
+        self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
+        for host in self._hosts[job.id]:
             host.earmarks[job.id] = needs
+            if not job.is_restore:
+                host.misfits.add(job.id)
+        if not best:  # which costs transfers, and so begins only with the second count
+            self._hosts[job.id] = heapq.nsmallest(count - 1, shortfalls, key=shortfalls.__getitem__)
 
-    def release(self, job: Job) -> None:
+    def keep_for_guests(self) -> None:
+        state = self._state
+        for (job, host), (needs, until) in list(self._guests.items()):
+            if until < state.clock.now or job in state.jobs:
+                del self._guests[job, host]
+            elif host.takes_more and _has_place(host, needs):
+                self._hosts.setdefault(job, []).append(host)
+                if self._disk_short(host, needs) <= 0:
+                    host.earmarks[job] = needs
+                    host.guests.add(job)
+
+    def expect_guest(self, host: Host, job: JobId, needs: Resources) -> None:
+        """Another campus's restore. It lapses unless it is repeated."""
+        state = self._state
+        state.has_free_slot |= (job, host) not in self._guests
+        self._guests[job, host] = (needs, state.clock.now + state.tuning.lease_seconds)
+
+    def dismiss_guest(self, job: JobId) -> None:
+        self._guests = {key: each for key, each in self._guests.items() if key[0] != job}
+        self.release(job)
+
+    def release(self, job: JobId) -> None:
         for host in self._hosts.pop(job, ()):
-            del host.earmarks[job.id]
+            host.earmarks.pop(job, None)
+            host.misfits.discard(job)
+            if host.cleared_for == job:
+                host.cleared_for = None
             self._state.host_changed(host)
 
     def _all(self) -> dict[Host, None]:
         return {host: None for hosts in self._hosts.values() for host in hosts}
 
-    def _will_fit(self, job: Job, host: Host, holders: list[Host]) -> bool:
+    def _disk_short(self, host: Host, wanted: Resources) -> int:
         """Once its jobs have ended, beside those that it is kept for already. Its copies will stay."""
-        jobs, needs = self._state.jobs, job.record.needs
-        ahead = list(host.earmarks.values())
-        assert host.offer is not None
-        empty = Room(host.offer.slots, host.offer.total)
-        if job.instance_on(host) or not left_of(empty, ahead).fits(needs):
-            return False
+        jobs = self._state.jobs
         running = (jobs[each] for each, holding in host.holdings.items() if holding.instance and each in jobs)
-        freed = sum(each.record.needs.disk for each in running) - sum(each.disk for each in ahead)
-        has_disk = needs.disk - disk_shared_with_copy(job, host, holders) <= host.unbooked.free.disk + freed
-        return has_disk and can_fetch(job, host, holders, freed)
+        freed = sum(each.record.needs.disk for each in running) - sum(
+            each.disk for each in host.earmarks.values()
+        )
+        return wanted.disk - host.unbooked.free.disk - freed
+
+
+def _has_place(host: Host, wanted: Resources) -> bool:
+    """When empty, beside the jobs that it is kept for already."""
+    assert host.offer is not None
+    return left_of(Room(host.offer.slots, host.offer.total), host.earmarks.values()).fits(wanted)

@@ -64,7 +64,8 @@ class Holders:
             return spare
         wants_slot = len(kept) == HOLDERS - 1 and self._lacks_free_slot(job, kept)
         free = self._placement.holder_with_slot(job, runner, kept) if wants_slot else None
-        return free or self._placement.holder(job, runner, kept)
+        chosen = free or self._placement.holder(job, runner, kept)
+        return chosen or self._placement.holder_in_the_way(job, runner, kept)
 
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
@@ -73,6 +74,8 @@ class Holders:
         for index, host in enumerate(kept):
             place = Place.NOWHERE if host.drained or needs_lender else placement.place(host.lab, runner)
             must_leave = state.clock.reached(leave_at(job, host, state)) or place is Place.NOWHERE
+            if host.is_in_the_way(job.id):
+                place, must_leave = max(place, Place.CLOSING), True
             if place in (Place.HOME, Place.CLOSING) and not must_leave:
                 continue
             if must_leave:

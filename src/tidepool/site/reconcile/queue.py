@@ -5,8 +5,10 @@ from dataclasses import dataclass
 from math import inf
 
 from tidepool.model.job import Cause
+from tidepool.model.site_messages import MOST_MISFITS
 from tidepool.site.job import Job
 from tidepool.site.reconcile.earmarks import Earmarks
+from tidepool.site.reconcile.far_earmarks import gather_afar
 from tidepool.site.reconcile.moves import Move
 from tidepool.site.state import CampusState
 
@@ -24,6 +26,7 @@ class SlotQueue:
         self._state = state
         self._waiters: dict[Job, _Waiter] = {}
         self._movers: dict[Job, _Waiter] = {}  # running jobs that must leave their hosts
+        self.misfits: dict[Job, None] = {}  # new jobs that stay until room has been made
         self.earmarks = Earmarks(state)
 
     @property
@@ -44,18 +47,46 @@ class SlotQueue:
         # One that hosts refuse must not keep their slots from the jobs behind it.
         is_refused = last is not None and last.outcome.cause is Cause.NO_ROOM
         waiter.claims_slot = not is_refused and health.has_untried_host(job)
+        if job.is_restore and waiter.claims_slot:
+            gather_afar(job, self._state.clock.now - waiter.since, self.patience(job), -inf, self._state)
         return waiter.since
 
     def leave(self, job: Job) -> None:
         if self._waiters.pop(job, None):
-            self.earmarks.release(job)
+            self.misfits.pop(job, None)
+            self._release(job)
+
+    def makes_room_for(self, job: Job) -> bool:
+        """A new job. In the broker's queue it would see smaller ones take each slot that came free."""
+        fleet, needs = self._state.fleet, job.record.needs
+        if job in self.misfits:
+            hosts = (host for lab in fleet.home_labs for host in lab.hosts if host.takes_more)
+            far = (host for lab in fleet.other_labs for host in lab.free)
+            has_waited = self._state.clock.reached(
+                self._waiters[job].since + self._state.tuning.recheck_seconds
+            )
+            fits_afar = has_waited and any(host.has_slot_for(job.spec, needs) for host in far)
+            return not fits_afar and any(host.could_run(job.spec, needs) for host in hosts)
+        free = (host for lab in fleet.home_labs for host in lab.free)
+        if len(self.misfits) < MOST_MISFITS and any(
+            host.could_run(job.spec, needs) and not host.unbooked.fits(needs) for host in free
+        ):
+            self.misfits[job] = None
+            self._state.has_free_slot = True
+        return job in self.misfits
 
     def join_movers(self, job: Job, move: Move) -> None:
-        self._movers.setdefault(job, _Waiter(self._state.clock.now)).open_past = move.open_past
+        mover = self._movers.setdefault(job, _Waiter(self._state.clock.now))
+        mover.open_past = move.open_past
+        gather_afar(job, self._state.clock.now - mover.since, move.patience, move.open_past, self._state)
 
     def leave_movers(self, job: Job) -> None:
         if self._movers.pop(job, None):
-            self.earmarks.release(job)
+            self._release(job)
+
+    def _release(self, job: Job) -> None:
+        job.run.kept_afar = []
+        self.earmarks.release(job.id)
 
     def promise_slot(self, job: Job) -> None:
         """It goes first, or another would take the slot and yet another job would be sent away."""
@@ -75,13 +106,20 @@ class SlotQueue:
         last_closing = state.fleet.last_closing
         movers = [job for job, mover in self._movers.items() if mover.open_past < last_closing]
         with self.earmarks.afresh():
-            for job in dict.fromkeys([*restores, *crossing, *movers, *new]):
-                if not any(lab.free for lab in state.fleet.labs.values()):
-                    break
-                reconcile(job)
-                waiter = waiters.get(job) or self._movers.get(job)
-                if waiter and waiter.claims_slot and job.is_restore:
-                    self.earmarks.keep(job, state.clock.now - waiter.since, waiter.open_past)
+            first = dict.fromkeys([*restores, *crossing])
+            self._offer(first, reconcile)
+            self.earmarks.keep_for_guests()
+            self._offer((job for job in (*movers, *new) if job not in first), reconcile)
+
+    def _offer(self, jobs: Iterable[Job], reconcile: Callable[[Job], None]) -> None:
+        state = self._state
+        for job in jobs:
+            if not any(lab.free for lab in state.fleet.labs.values()):
+                break
+            reconcile(job)
+            waiter = self._waiters.get(job) or self._movers.get(job)
+            if waiter and waiter.claims_slot and (job.is_restore or job in self.misfits):
+                self.earmarks.keep(job, state.clock.now - waiter.since, waiter.open_past)
 
     def restores(self) -> list[Job]:
         """Those that will take a slot when one comes free, the most urgent first."""

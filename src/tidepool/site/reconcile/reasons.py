@@ -84,6 +84,13 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
     return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
 
 
+def making_room(state: CampusState) -> Why:
+    return (
+        Reason.NO_ROOM_ON_HOSTS,
+        f"waiting for room on a suitable host, which {state.fleet.campus} is gathering",
+    )
+
+
 def being_restored(job: Job, host: Host) -> Why:
     origin = f"checkpoint {job.record.saved.checkpoint.number}" if job.record.saved else "its inputs"
     return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."

@@ -71,7 +71,7 @@ class Reconciler:
         self._results.step(job, runner)
         if record.runner and runner:
             self._running.step(job, record.runner, runner)
-        elif record.state is JobState.HELD or record.state in FINAL_STATES:
+        elif record.state is JobState.HELD or record.state in FINAL_STATES or record.awaits_turn:
             self._restoring.enter(job, RunPhase.IDLE)
             self._pacer.route(job, None)
         else:

@@ -47,7 +47,7 @@ class Restoring:
             self._candidates.give_up_berth(job)
         if move and not (run.berth or run.candidate or run.leaves_for):
             holders = state.holders(job, saved) if saved else []
-            has_hope = state.fleet.last_closing > move.open_past
+            has_hope = run.kept_afar or state.fleet.last_closing > move.open_past
             if not (has_hope and self._candidates.book_berth(job, holders, move.patience, move.no_better)):
                 self._queue.join_movers(job, move)
                 return None
@@ -90,6 +90,8 @@ class Restoring:
         if ready is None:
             if job.is_restore and job.run.candidate:
                 self._state.note(job, _shown(job), *reasons.being_restored(job, job.run.candidate.host))
+            elif job.record.reason_code == Reason.NO_ROOM_ON_HOSTS:
+                self._state.note(job, JobState.QUEUED)
         elif lost is None or is_dead:
             self._claim(job, *ready, lost)
         elif not job.run.trial_failed:
@@ -105,7 +107,9 @@ class Restoring:
         state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
         state.clock.reached(state.health.retry_at(job))
         stay = tuning.recheck_seconds if has_failed else tuning.hand_back_seconds
-        if not job.is_restore and state.clock.reached(since + stay):
+        if not (job.is_restore or has_failed) and self._queue.makes_room_for(job):
+            state.note(job, JobState.QUEUED, *reasons.making_room(state))
+        elif not job.is_restore and state.clock.reached(since + stay):
             state.change(job, HandBack())
         elif job.is_restore or has_failed:
             state.note(job, _shown(job), *reasons.why_no_slot(job, state))

@@ -84,7 +84,8 @@ class Placement:
                 host = min(drawn, key=loss_on)
                 if (loss := lab_loss + self._throttled(job, host) + self._cramped(job, host)) < least:
                     best, least = host, loss
-        return best
+        ready = (host for host in job.run.kept_afar if job.id in host.ready_for and host.takes_more)
+        return best or next((h for h in ready if not (barred(h) or state.health.avoids(job, h))), None)
 
     def _labs_to_run(
         self, job: Job, holders: Sequence[Host], patience: float, failed: Sequence[Host]
@@ -95,7 +96,7 @@ class Placement:
         for lab in chain(fleet.home_labs, fleet.other_labs if patience else ()):
             if not lab.free:
                 continue
-            journey = self._journey(job, holders, lab)
+            journey = self.journey(job, holders, lab)
             if lab.campus != fleet.campus and journey >= patience:
                 continue
             # The lab's jobs share its link, and each one more makes their checkpoints older.
@@ -107,7 +108,7 @@ class Placement:
             scored.append((loss + self._hazard(job, lab, failed), lab))
         return sorted(scored, key=lambda each: each[0])
 
-    def _journey(self, job: Job, holders: Sequence[Host], lab: Lab) -> float:
+    def journey(self, job: Job, holders: Sequence[Host], lab: Lab) -> float:
         """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays where it is."""
         if not holders or any(lab.uplink is holder.lab.uplink for holder in holders):
             return 0.0
@@ -165,6 +166,12 @@ class Placement:
         """A host for one more copy, in a lab that has none of the others."""
         tiers = self._tiers(job, runner, {host.lab for host in beside}, better_than)
         return self._best_holder(job, runner, beside, tiers, lambda host: self._takes_copy(job, host, runner))
+
+    def holder_in_the_way(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """One that is being cleared for a waiting job, which matters less than a second copy."""
+        taken = {host.lab for host in beside}
+        hosts = (host for lab in self._state.fleet.labs.values() if lab not in taken for host in lab.free)
+        return next((h for h in hosts if h.cleared_for and self._could_hold(job, h, runner)), None)
 
     def spare(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """A host in another lab of this campus that has an old copy, and could become a holder."""
@@ -348,6 +355,9 @@ class Placement:
         ]
 
     def _takes_copy(self, job: Job, host: Host, runner: Host | None) -> bool:
+        return not host.is_in_the_way(job.id) and self._could_hold(job, host, runner)
+
+    def _could_hold(self, job: Job, host: Host, runner: Host | None) -> bool:
         return (
             host.takes_more
             and host.address is not None

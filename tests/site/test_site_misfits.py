@@ -1,0 +1,61 @@
+"""Room is made for a job that fits no free slot, on whichever campus, and whatever is in its way."""
+
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, Desktop, grid
+from drills.chaos.program import Program
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_replicas import start_on_north
+from tests.site.test_site_turns import STORES, large_hosts
+
+SMALL = Program(steps=100, safe_every=0)
+FAR_STORES = [Desktop(f"far{n}", "south", f"far{n}-lab", architecture="none") for n in (1, 2)]
+
+
+def keep_full(pool):
+    """Four slots, with jobs that end far apart."""
+    for steps in (25, 50, 75, 100):
+        pool.submit(replace(SMALL, steps=steps))
+    pool.run(5)
+
+
+def test_a_queued_job_of_several_cores_is_not_overtaken_for_ever_by_smaller_ones():
+    pool = Pool((*large_hosts(1), *STORES))
+    keep_full(pool)
+    job = pool.submit(cores=4)
+    pool.submit(SMALL, array=500)
+    pool.until_state(job, "running", 300)
+
+
+def test_a_restore_of_several_cores_gets_them_on_another_campus_before_small_new_jobs():
+    pool = Pool((*large_hosts(1), *STORES, *large_hosts(1, "south"), *FAR_STORES))
+    [job] = start_on_north(pool, LONG, cores=4)
+    keep_full(pool)
+    pool.submit(SMALL, array=500)
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).epoch == 2, 300)
+
+
+def test_a_copy_makes_way_for_a_job_that_suits_only_its_host():
+    pool = Pool((*grid("north", 3, 1), Desktop("gpu", "north", "gpus", spare_disk=80 * MIB, labels=("gpu",))))
+    pool.machines["north-c1"].kill()
+    pool.machines["gpu"].lend(False)
+    pool.run(1)
+    held = pool.submit(replace(LONG, size=100 * MIB))
+    pool.until_state(held, "running")
+    pool.machines["gpu"].lend(True)
+    pool.until_saved(held)
+    pool.call(lambda core: core.control.hold("ada", held))
+    pool.machines["north-c1"].start()
+    pool.until_state(pool.submit(labels=("gpu",)), "running", 300)
+
+
+def test_cores_that_are_gathered_for_a_new_job_go_to_another_campuss_restore():
+    pool = Pool((*grid("north", 1, 1), *STORES, *large_hosts(1, "south"), *FAR_STORES))
+    [job] = start_on_north(pool, LONG)
+    pool.until_state(pool.submit(), "running")
+    wide = pool.submit(cores=4)
+    pool.run(20)
+    assert "gathering" in pool.status(wide).reason
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).epoch == 2, 30)
