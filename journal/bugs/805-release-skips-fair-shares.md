@@ -1,6 +1,6 @@
 # 805: released jobs skip fair shares
 
-State: open.
+State: fixed.
 
 Found by an independent record of clients' requests.
 
@@ -8,6 +8,13 @@ Found by an independent record of clients' requests.
 
 **Cause.** A held job with a checkpoint stays with its campus, which looks after its copies. A release makes it `restoring` there, so it never passes the fair queue, and the controller puts it before all new jobs.
 
-**No fix was attempted.** It needs a state in which a campus keeps a job's copies and may not start it until the broker gives it a turn, which changes the dispatcher, the controller and the protocol.
+**Fix.** A release makes it `queued`, with its campus and checkpoint (`JobRecord.awaits_turn`). The campus goes on repairing its copies and does not start it. The
+broker lines it up as a kind of its own, and at its turn makes it `restoring`. The turn comes with a slot on any campus. Only its own campus can start it, so
+turns for far slots are counted until those jobs run, or one idle far slot would have let in the whole array.
 
-**Test.** `test_a_released_job_waits_behind_a_user_with_fewer_slots` in `tests/broker_core/test_core_shares.py`, an expected failure.
+**Wrong turns.** Leaving it `held` with a flag needed no change to controllers, but every count and view would have said `held` after a release. Refusing an
+older controller's `Claim` for such a job would deadlock: its candidate takes the slot that the turn waits for. So under one, the job starts at once as before.
+
+**Cost.** One more write to the ledger for each release, and `status` shows `queued` until the turn.
+
+**Test.** `tests/site/test_site_releases.py`, and `tests/broker_core/test_core_shares.py`.
