@@ -1,4 +1,4 @@
-"""Every way for a guest to end, and restores under a flood of output. Each boots a guest, so CI skips them:
+"""Every way for a guest to end, and restores under a flood of output. Each boots a guest from an image:
 
 tidepool image build /tmp/image && TIDEPOOL_TEST_IMAGE=/tmp/image pytest tests/vm
 """
@@ -36,7 +36,7 @@ async def prepare(tmp_path):
 
     async def prepare(command, lay=lambda folder: None, state=None, image=IMAGE, **options):
         words = ("sh", "-c", command) if isinstance(command, str) else command
-        spec = JobSpec(words, runtime="vm", flavour=flavour, memory=256 * MIB, **options)
+        spec = JobSpec(words, runtime="vm", flavour=flavour, **{"memory": 256 * MIB} | options)
         folder = tmp_path / f"job{next(numbers)}"
         folder.mkdir(0o700)
         paths = [folder / name for name in ("state", "scratch", "stdout", "stderr")]

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.vm import guest_init, monitor, qemu, runtime
+from tidepool.host.runtime.vm import guest_job, monitor, qemu, runtime
 from tidepool.model.flavours import Flavour
 from tidepool.model.spec import JobSpec
 
@@ -35,13 +35,25 @@ def test_a_guest_that_qemu_has_stopped_is_neither_waited_for_nor_saved(machine):
         monitor.offer_safe_point(machine, [])
 
 
+def test_a_starved_guest_that_never_recovers_is_ended(machine, tmp_path, monkeypatch):
+    monkeypatch.setattr(monitor, "RECOVERY_SECONDS", 0.3)
+    (tmp_path / "memory").write_bytes(bytes(1 << 20))
+    (tmp_path / "status").write_text('["started"]\n["starved"]\n["disk", 0, false]\n')
+    machine.ask("cont")
+    assert monitor.watch(machine, [], disk_limit=1) == (
+        "exited",
+        137,
+        "the guest ran out of its 1 MB of memory",
+    )
+
+
 def test_init_notices_a_dead_carrier_while_the_job_runs():
     script = f"""if True:
         import subprocess
-        import {guest_init.__name__} as init
+        import {guest_job.__name__} as init
         init.ran_out_of_memory = init.is_starved = lambda: False
         job, carrier = subprocess.Popen("cat", stdin=subprocess.PIPE), subprocess.Popen("false")
-        init.wait_for(job.pid, {{carrier.pid}})
+        init.Processes({{carrier.pid}}).wait(lambda ended: job.pid in ended)
     """
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=60)
     assert done.stderr.endswith("LostOutput\n")
@@ -51,7 +63,7 @@ def test_lost_output_is_the_hosts_fault_although_the_guest_then_panics(tmp_path,
     monkeypatch.chdir(tmp_path)
     (tmp_path / "console").write_text("Kernel panic - not syncing: Attempted to kill init!\n")
     (tmp_path / "status").write_text('["started"]\n["lost_output"]\n')
-    assert monitor.guests_ending() is None
+    assert monitor.guests_ending(monitor.guests_news()) is None
     assert monitor.why_qemu_ended(0, resuming=False)[0] == "host_fault"
 
 

@@ -1,14 +1,50 @@
-"""A guest that churns its disk. It boots one, as in test_vm_endings.py."""
+"""Guests that fill or churn their disk and memory. Each case boots one, as in test_vm_endings.py."""
+
+import asyncio
+import dataclasses
+import os
 
 import pytest
 
-from tests.vm.test_vm_endings import MIB, finish, prepare, pytestmark  # noqa: F401
+from tests.vm.test_vm_endings import MIB, RUNTIME, finish, prepare, pytestmark  # noqa: F401
+from tidepool.host.runtime.vm import sandbox
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import Resources
 
 # ruff: noqa: F811
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 814: a guest's deleted files")
 async def test_a_guest_is_not_charged_for_files_that_it_has_replaced(prepare):
     script = "for n in $(seq 40); do yes | dd of=new bs=1M count=40 iflag=fullblock; mv new state; done"
     assert await finish(await prepare(script, disk=200 * MIB)) == Outcome(Cause.EXITED, 0)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "yes | head -c 100M >cut",
+        "fallocate -l 100M reserved; rm reserved",
+        "python3 -c 'import os; [os.mknod(str(n)) for n in range(100_000)]'",
+    ],
+)
+async def test_a_full_drive_holds_the_job_whatever_its_limit(prepare, monkeypatch, script):
+    monkeypatch.setattr(sandbox, "DRIVE_TIMES_LIMIT", 0)  # as after a release with far more disk
+    monkeypatch.setattr(sandbox, "SMALLEST_DRIVE_BYTES", 64 * MIB)
+    launch = await prepare(f"{script}; exit 0")
+    outcome = await finish(dataclasses.replace(launch, limits=Resources(disk=1000 * MIB)))
+    assert (outcome.cause, "cannot grow" in outcome.detail) == (Cause.DISK_LIMIT, True)
+
+
+SYSTEM_V = """python3 -c 'import ctypes
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_void_p
+ctypes.memset(libc.shmat(libc.shmget(0, 1 << 28, 0o600), None, 0), 1, 1 << 28)'"""
+
+
+@pytest.mark.parametrize("script", ["head -c 2G /dev/zero >/dev/shm/x", SYSTEM_V], ids=["files", "System V"])
+async def test_a_guest_that_fills_its_shared_memory_fails_and_keeps_its_files(prepare, script):
+    launch = await prepare(f"touch made; sync; {script}; exit 0", memory=300 * MIB)
+    outcome = await asyncio.wait_for(finish(launch), 240)
+    assert outcome == Outcome(Cause.EXITED, 137, "the guest ran out of its 300 MB of memory")
+    async with RUNTIME.job_files(launch) as files:
+        assert os.listdir(files) == ["made"]

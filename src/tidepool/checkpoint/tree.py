@@ -7,7 +7,6 @@ from collections.abc import Generator, Iterator
 from itertools import islice
 from pathlib import Path
 
-from tidepool.checkpoint.errors import TooLarge
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor
 
 
@@ -23,6 +22,8 @@ def walk(top: Path, max_entries: int) -> Generator[tuple[int, int, bytes, os.sta
                 names = [os.fsencode(found.name) for found in islice(scan, room + 1)]
             room -= len(names)
             if room < 0:
+                from tidepool.checkpoint.errors import TooLarge  # which a guest's Python could not import
+
                 raise TooLarge(
                     f"The job's directory has more than {max_entries - 1:,} files. Pack or delete some."
                 )

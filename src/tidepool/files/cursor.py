@@ -6,7 +6,7 @@ import stat
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 READ_AND_SEARCH = stat.S_IRUSR | stat.S_IXUSR
 _DIRECTORY = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -35,7 +35,7 @@ class Cursor:
         if top:
             self.enter(os.fsencode(top))
 
-    def __enter__(self) -> Self:
+    def __enter__(self) -> "Cursor":
         return self
 
     def __exit__(self, *_: object) -> None:

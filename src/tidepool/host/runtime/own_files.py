@@ -29,10 +29,6 @@ def read(package: str, name: str) -> bytes:
     return (files(package) / name).read_bytes()
 
 
-def init_sources() -> dict[str, bytes]:
-    return {f"{INIT.replace('.', '/')}/{name}.py": read(INIT, f"{name}.py") for name in _MODULES}
-
-
 def init_with(order: tuple[Any, ...], python: str, has_restart_files: bool) -> bytes:
     """What `RUN_INIT` reads. It blocks the first time, and after that Python has been upgraded."""
     compiled = _compiled(python, os.stat(python).st_mtime_ns)

@@ -17,7 +17,7 @@ from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.gate import Gate
-from tidepool.host.runtime.safe_points.logs import Logs
+from tidepool.host.runtime.safe_points.logs import APPEND, Logs, emptied_by_restart
 from tidepool.host.runtime.signaller import RESTART, Signaller, next_delay
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
@@ -32,7 +32,6 @@ _RESTLESS = (
     "Let it rest at safe points."
 )
 _SUCCESS = Outcome(Cause.EXITED, 0)
-_APPEND = "Append to it, with `>>`, `2>>` or `tee -a`."
 _CUT = Outcome(Cause.LOST, detail="a checkpoint cut short a system call, which the host could not finish")
 
 
@@ -48,7 +47,7 @@ class ProcessSandbox:
         self._due_file: DueFile | None = None
         self._is_gathering = False  # other workers must then see that a checkpoint is due
         self._background = Background(launch)
-        self._logs = Logs(launch)
+        self._logs = Logs(launch.directory, launch.scratch, launch.epoch, bubblewrap.give_to_jobs)
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
         self._given: SafePoint | None = None  # the one that the caller is working on
@@ -176,7 +175,7 @@ class ProcessSandbox:
         if not lost:
             return None
         log, can_go_back = lost
-        detail = f"starting again after exit 85 emptied {log[-60:]!r}. {_APPEND}"
+        detail = emptied_by_restart(log)
         if not can_go_back:
             return Outcome(Cause.EXITED, 1, detail)
         wait = next_delay(self._launch, time.monotonic() - self._began_at)
@@ -304,7 +303,7 @@ class ProcessSandbox:
             ):
                 return replace(going_back, detail=lack)
             if (log := self._logs.list_exited(is_asked)) and is_asked:
-                detail = f"starting again after exit 85 would empty {log[-60:]!r}. {_APPEND}"
+                detail = f"starting again after exit 85 would empty {log[-60:]!r}. {APPEND}"
                 return replace(going_back, detail=detail)
         return judged
 

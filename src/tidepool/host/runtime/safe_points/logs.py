@@ -9,14 +9,13 @@ import re
 import signal
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.folders import open_under, unnoticed
-from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points import processes, tee_records
 from tidepool.host.runtime.safe_points.emptied_logs import logs_of
 from tidepool.host.runtime.safe_points.filters import SHELLS
@@ -24,6 +23,8 @@ from tidepool.host.runtime.safe_points.kept_logs import KeptLogs
 from tidepool.model.job_paths import WORK
 
 LIST = ".tidepool-tee"  # in the job's directory
+COPIES = "logs"  # in the scratch folder
+APPEND = "Append to it, with `>>`, `2>>` or `tee -a`."
 MAX_LIST_BYTES = 16 << 20
 MAX_SEEN = 10_000
 TRIAL_SECONDS = 2.0
@@ -36,9 +37,12 @@ _LISTED = re.compile(rf"^(?:(\w+) (\d{{1,9}}) )?({WORK}/.+)$", re.MULTILINE)  # 
 class Logs:
     """One instance's. Paths are as the job sees them."""
 
-    def __init__(self, launch: Launch) -> None:
-        self._launch, self._tmp = launch, launch.scratch / "tmp"
-        self._kept = KeptLogs(launch.directory, launch.scratch / "logs")
+    def __init__(
+        self, directory: Path, scratch: Path, epoch: int, give_to_job: Callable[[Path], None]
+    ) -> None:
+        self._directory, self._scratch, self._tmp = directory, scratch, scratch / "tmp"
+        self._epoch, self._give_to_job = epoch, give_to_job
+        self._kept = KeptLogs(directory, scratch / COPIES)
         self._lock = threading.RLock()
         self._writers: dict[str, set[int]] = {}  # of the logs that this start has been seen to write
         self._seen: set[str] = set()  # by any start
@@ -58,16 +62,16 @@ class Logs:
 
     def begin(self) -> None:
         """Before each start."""
-        listed = _LISTED.findall(_read(self._launch.directory, LIST))
+        listed = _LISTED.findall(_read(self._directory, LIST))
         self._is_listed = bool(listed)
         self.unlist()
-        folder, fresh = self._tmp / tee_records.FOLDER, self._launch.scratch / "records"
+        folder, fresh = self._tmp / tee_records.FOLDER, self._scratch / "records"
         remove_tree(folder) if folder.is_dir() and not folder.is_symlink() else folder.unlink(missing_ok=True)
         if tees := [each for each in listed if each[0] not in _LOGS]:
             fresh.mkdir()
             for state, cut_at, path in tees:
                 tee_records.write(fresh, state or "cut", int(cut_at or 1), path)
-            bubblewrap.give_to_jobs(fresh)
+            self._give_to_job(fresh)
             fresh.rename(folder)
         self._interrupted = {path for state, _, path in listed if state == INTERRUPTED}
         self._seen = {path for state, _, path in listed if state == SEEN}
@@ -107,7 +111,7 @@ class Logs:
         with self._lock:
             emptied = self._kept.mend({path for pid in pids[1:] for path in processes.written_by(pid)})
             for log in emptied & self._own - self._interrupted:
-                self._kept.set_aside(log, f".before-restore-{self._launch.epoch}")
+                self._kept.set_aside(log, f".before-restore-{self._epoch}")
             if log := min(emptied & self._on_trial - self._replaced, default=""):
                 return log, True
             return (log, False) if (log := min(emptied & self._interrupted, default="")) else None
@@ -147,8 +151,8 @@ class Logs:
         with self._lock:
             if self._is_listed:
                 self._is_listed = False
-                with unnoticed(self._launch.directory):
-                    (self._launch.directory / LIST).unlink(missing_ok=True)
+                with unnoticed(self._directory):
+                    (self._directory / LIST).unlink(missing_ok=True)
 
     def _try_out(self, logs: set[str]) -> None:
         """Their programs ended after the request, so they may have been cut short, or may have finished."""
@@ -164,10 +168,14 @@ class Logs:
         lines = (f"{state} {cut_at} {path}\n" for state, cut_at, path in entries if "\n" not in path)
         if text := "".join(line.removeprefix("cut 1 ") for line in lines):
             self._is_listed = True
-            with unnoticed(self._launch.directory):
-                (path := self._launch.directory / LIST).unlink(missing_ok=True)
+            with unnoticed(self._directory):
+                (path := self._directory / LIST).unlink(missing_ok=True)
                 with path.open("xb") as file:
                     file.write(os.fsencode(text))
+
+
+def emptied_by_restart(log: str) -> str:
+    return f"starting again after exit 85 emptied {log[-60:]!r}. {APPEND}"
 
 
 def _read(folder: Path, name: str) -> str:

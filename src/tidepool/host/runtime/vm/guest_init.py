@@ -6,30 +6,20 @@ It knows nothing of checkpoints. It tells the host how far it has come with line
 import ctypes
 import json
 import os
-import re
-import socket
 import string
 import subprocess
-import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any
+
+from tidepool.host.runtime.vm.guest_drive import MOUNT, Drive
+from tidepool.model.job_paths import OFFER_DESCRIPTOR
 
 DISK, PARCEL = "/dev/vdb", "/dev/vdd"
 NEW_ROOT = "/run/root"
 JOB_USER = 1000
-OFFERS = 7  # the job's descriptor for safe points
-RESTART_CODE = 85
-LOOK_SECONDS = 0.5
-STARVED_KIB = 8192
-STARVED_LOOKS = 10
 LOCK_WHAT_IS_TOUCHED = 7  # MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT
 FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
-
-
-class LostOutput(Exception):
-    pass
 
 
 def run(*command: str) -> None:
@@ -69,11 +59,11 @@ def mount_drives(targets: "list[str]") -> None:
 
 
 def mount_disk() -> None:
-    mount(DISK, "/mnt", "-t", "ext4", "-o", "noatime,discard,noinit_itable")
+    mount(DISK, MOUNT, "-t", "ext4", "-o", "discard,noinit_itable")  # `Logs` needs access times
     for name, target in (("work", "/work"), ("tmp", "/tmp"), ("var-tmp", "/var/tmp")):
-        os.makedirs(f"/mnt/{name}", exist_ok=True)
-        os.chown(f"/mnt/{name}", JOB_USER, JOB_USER)
-        mount(f"/mnt/{name}", target, "-o", "bind")
+        os.makedirs(f"{MOUNT}/{name}", exist_ok=True)
+        os.chown(f"{MOUNT}/{name}", JOB_USER, JOB_USER)
+        mount(f"{MOUNT}/{name}", target, "-o", "bind")
 
 
 def furnish() -> None:
@@ -100,97 +90,9 @@ def pack_results() -> None:
     run("sync", PARCEL)
 
 
-def carry(name: str) -> "tuple[int, subprocess.Popen[bytes]]":
-    """A pipe to a port. Unlike the port, it can be opened again as /dev/stdout, and takes whole writes."""
-    ours, theirs = os.pipe()
-    os.fchmod(theirs, 0o622)
-    return theirs, subprocess.Popen(["/bin/cat"], stdin=ours, stdout=open_port(name))
-
-
-def answer_offers() -> None:
-    """So that a job written for the process runtime runs unchanged."""
-    ours, theirs = socket.socketpair()
-    os.dup2(theirs.fileno(), OFFERS)
-    Path("/run/tidepool/safe-point").touch(0o644)
-
-    def answer() -> None:
-        while offers := ours.recv(4096):
-            ours.sendall(b"\n" * len(offers))
-
-    threading.Thread(target=answer, daemon=True).start()
-
-
-def ran_out_of_memory() -> bool:
-    return "\noom_kill 0\n" not in Path("/proc/vmstat").read_text()
-
-
-def is_starved() -> bool:
-    """The kernel kills nothing while it can drop a program's code and reread it, perhaps for ever."""
-    available = re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())
-    return available is not None and int(available[1]) < STARVED_KIB
-
-
-def take_new_identity() -> None:
-    """Programs seed themselves from their host's name and their process id, and every guest boots alike."""
-    socket.sethostname(name := f"tidepool-{os.urandom(5).hex()}")
-    Path("/run/tidepool/hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
-    Path("/proc/sys/kernel/ns_last_pid").write_text(str(300 + int.from_bytes(os.urandom(4), "big") % 32000))
-
-
-def run_job(
-    order: "dict[str, Any]", stdout: int, stderr: int, carriers: "set[int]", exits: Any
-) -> "list[object]":
-    """How it ended, as a kind and its particulars."""
-    take_new_identity()
-    exits.forget()
-    try:
-        job = subprocess.Popen(
-            order["command"],
-            env=order["environment"],
-            cwd="/work",
-            stdin=subprocess.DEVNULL,
-            stdout=stdout,
-            stderr=stderr,
-            pass_fds=[OFFERS],
-            user=JOB_USER,
-            group=JOB_USER,
-            start_new_session=True,
-        )
-    except OSError as error:
-        return ["cannot_start", f"cannot run {order['command'][0]!r}: {error.strerror}"]
-    code = wait_for(job.pid, carriers)
-    subprocess.run(["/bin/sh", "-c", "kill -KILL -1 2>/dev/null"], user=JOB_USER, check=False)
-    if code is None or ran_out_of_memory():
-        return ["out_of_memory"]
-    code = exits.meant(code)
-    return ["left_off", exits.objection()] if code == 0 and exits.objection() else ["exited", code]
-
-
-def watch_exits() -> Any:
-    sys.path.append("/run/tidepool/python")
-    from tidepool.host.runtime.init.exits import Exits
-    from tidepool.host.runtime.init.seccomp import listen
-
-    listen([exits := Exits()])
-    return exits
-
-
-def wait_for(job: int, carriers: "set[int]") -> "int | None":
-    """Also collects orphans. None as soon as memory has run out."""
-    starved_looks = 0
-    while starved_looks < STARVED_LOOKS and not ran_out_of_memory():
-        pid, status = os.waitpid(-1, os.WNOHANG)
-        if pid == job:
-            return os.waitstatus_to_exitcode(status)
-        if pid in carriers and not ran_out_of_memory():
-            raise LostOutput  # the job would wait for ever once its pipe was full
-        if pid == 0:
-            starved_looks = starved_looks + 1 if is_starved() else 0
-            time.sleep(LOOK_SECONDS)
-    return None
-
-
 def live(status: int) -> "list[object]":
+    from tidepool.host.runtime.vm import guest_job  # slow under emulation, and no use to a salvage
+
     order = json.loads(Path("/run/tidepool/order").read_text())
     try:
         if order["drives"]:
@@ -200,22 +102,17 @@ def live(status: int) -> "list[object]":
         unusable = True
     run("mke2fs", "-t", "ext4", *FORMAT, DISK)
     mount_disk()
+    drive = Drive(lambda news: report(status, news))
     furnish()
     unpack_inputs()
     if unusable:
         return ["cannot_start", "its data is not a drive that `submit` made for a VM"]
-    answer_offers()
     ctypes.CDLL(None).mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
-    (stdout, first), (stderr, second) = carry("stdout"), carry("stderr")
-    exits, carriers = watch_exits(), {first.pid, second.pid}
-    report(status, ["started"])
-    while (ending := run_job(order, stdout, stderr, carriers, exits)) == ["exited", RESTART_CODE]:
-        pass
-    for pipe, carrier in ((stdout, first), (stderr, second)):
-        os.close(pipe)
-        if carrier.wait() and ending != ["out_of_memory"]:
-            raise LostOutput
-    return ending
+    try:
+        return guest_job.live(order, open_port, drive, lambda news: report(status, news))
+    except guest_job.LostOutput:
+        report(status, ["lost_output"])
+        raise  # the kernel panics, which ends QEMU
 
 
 def report(status: int, news: "list[object]") -> None:
@@ -223,7 +120,7 @@ def report(status: int, news: "list[object]") -> None:
 
 
 def main() -> None:
-    os.dup2(0, OFFERS)  # keeps the number free
+    os.dup2(0, OFFER_DESCRIPTOR)  # keeps the number free
     os.umask(0o022)
     mount("proc", "/proc", "-t", "proc")
     mount("sys", "/sys", "-t", "sysfs")
@@ -232,15 +129,7 @@ def main() -> None:
         mount_disk()
         ending: list[object] = ["exited", 0]
     else:
-        try:
-            ending = live(status)
-        except LostOutput:
-            report(status, ["lost_output"])
-            raise  # the kernel panics, which ends QEMU
+        ending = live(status)
     pack_results()
     report(status, ending)
     threading.Event().wait()  # the host ends the guest
-
-
-if __name__ == "__main__":
-    main()

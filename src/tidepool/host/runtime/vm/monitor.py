@@ -32,6 +32,8 @@ from tidepool import guest
 
 LOOK_SECONDS = 0.1
 REST_SECONDS = 1.0  # after a safe point, in case it was let pass and one is still due
+RECOVERY_SECONDS = 60.0  # for a guest that has run out of memory, to free some
+FULL_SHARE = 0.9  # of a drive, if its guest tells nothing
 READ_BYTES = 1 << 20
 PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 MIB = 1 << 20
@@ -176,15 +178,28 @@ def last_words(path: Path) -> str:
         return file.read().decode(errors="replace")
 
 
-def guests_ending() -> "Ending | None":
+def guests_news() -> "dict[str, list[Any]]":
+    """The latest of each kind, oldest first. A line that is cut at its start has no bracket there."""
     lines = last_words(Path("status")).split("\n")[:-1]
-    kind, *particulars = json.loads(lines[-1] if lines else '["booting"]')
+    news: dict[str, list[Any]] = {}
+    for kind, *particulars in (json.loads(line) for line in lines if line.startswith('["')):
+        news.pop(kind, None)
+        news[kind] = particulars
+    return news
+
+
+def out_of_memory() -> Ending:
+    return "exited", 137, f"the guest ran out of its {os.path.getsize('memory') // MIB} MB of memory"
+
+
+def guests_ending(news: "dict[str, list[Any]]") -> "Ending | None":
+    kind, particulars = next(reversed(news.items()), ("booting", []))
     if kind == "cannot_start":
         return "cannot_start", 127, particulars[0]
     if kind == "left_off":
         return "exited", 1, particulars[0]
     if kind == "out_of_memory":
-        return "exited", 137, f"the guest ran out of its {os.path.getsize('memory') // MIB} MB of memory"
+        return out_of_memory()
     if kind != "exited":
         return None
     code = particulars[0]
@@ -203,6 +218,8 @@ def why_qemu_ended(code: int, resuming: bool) -> Ending:
     if '["lost_output"]' in last_words(Path("status")):
         return "host_fault", None, "the process that carries the guest's output died"
     if panic := re.search(r"Kernel panic - not syncing: (.*)", last_words(Path("console"))):
+        if "deadlocked on memory" in panic[1]:  # there was nothing left to kill
+            return out_of_memory()
         return "exited", 134, f"the guest panicked: {panic[1].strip()[:200]}"
     return "killed", 137, "the guest was switched off"
 
@@ -211,11 +228,19 @@ def bytes_in(file: str) -> int:
     return os.stat(file).st_blocks * 512
 
 
-def check_disk(limit: int) -> "Ending | None":
-    used = bytes_in("disk")
-    if used <= limit:
-        return None
-    return "disk_limit", None, f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
+def check_disk(limit: int, news: "dict[str, list[Any]]") -> "Ending | None":
+    """By the guest's count, as the drive's blocks include those of files that were deleted a moment ago.
+
+    A guest that lies still meets the sandbox's limit, which is what the host has set aside.
+    """
+    blocks, size = bytes_in("disk"), os.path.getsize("disk")
+    used, is_full = news.get("disk", (blocks, blocks > FULL_SHARE * size))
+    if is_full:
+        detail = f"it needed more room than its drive of {size // MIB} MB, which cannot grow"
+        return "disk_limit", None, f"{detail}. Submit it again with more `disk`"
+    if used > limit:
+        return "disk_limit", None, f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
+    return None
 
 
 def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
@@ -231,21 +256,25 @@ def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
         print(f"{time.monotonic() - began:.6f}", bytes_in("memory") + bytes_in("disk"), file=pauses)
 
 
-def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: int) -> "Ending | None":
+def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: "int | None") -> "Ending | None":
     """None if QEMU ends first."""
-    rested_at = 0.0
+    rested_at, starved_looks = 0.0, 0
     while qemu.process.poll() is None:
         for stream in streams:
             stream.pass_on()
             stream.free_passed()
-        if ending := guests_ending():
+        news = guests_news()
+        if disk_limit is not None and (ending := check_disk(disk_limit, news)):
+            return ending  # before the guest's own, which a refused write may have caused
+        if ending := guests_ending(news):
             qemu.ask("stop")  # which also delivers the output that the guest has handed over
             qemu.end()
             take_results()
             return ending
         qemu.require("running")
-        if ending := check_disk(disk_limit):
-            return ending
+        starved_looks += "starved" in news and "recovered" not in news
+        if starved_looks * LOOK_SECONDS > RECOVERY_SECONDS:
+            return out_of_memory()  # its files will be salvaged
         if time.monotonic() >= rested_at and guest.due():
             offer_safe_point(qemu, streams)
             rested_at = time.monotonic() + REST_SECONDS

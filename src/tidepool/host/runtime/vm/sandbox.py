@@ -3,14 +3,13 @@
 import dataclasses
 import os
 from contextlib import suppress
-from importlib.resources import files
 from pathlib import Path
 
 import msgspec
 
 from tidepool.host.runtime import bubblewrap, own_files
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
-from tidepool.host.runtime.vm import qemu
+from tidepool.host.runtime.vm import guest_files, qemu
 from tidepool.image.layout import SOFTWARE_DRIVE
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
@@ -20,8 +19,9 @@ from tidepool.model.spec import JobSpec, Resources
 
 MIB = 1 << 20
 QEMU_MEMORY_BYTES = 512 * MIB  # the most that it may use besides the guest's
-DRIVE_TIMES_LIMIT = 8  # a drive cannot grow, so it leaves room for a release with more disk
-SMALLEST_DRIVE_BYTES = 1 << 30
+# A drive cannot grow, so it leaves room for a release with more disk. Its files may take eight tenths.
+DRIVE_TIMES_LIMIT = 10
+SMALLEST_DRIVE_BYTES = 4 << 30
 MAX_ENDING_BYTES = 4096
 _MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_LIMIT, Cause.HOST_FAULT}
 
@@ -72,20 +72,19 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         "qemu": command or qemu.command(flavour, memory // MIB, cores, salvage, len(names)),
         "orders": f"{bubblewrap.CONTROL}/orders",
         "drive_bytes": max(limits.disk * DRIVE_TIMES_LIMIT // MIB * MIB, SMALLEST_DRIVE_BYTES),
-        "disk_limit": limits.disk * (DRIVE_TIMES_LIMIT if salvage else 1),
+        "disk_limit": None if salvage else limits.disk,
         "salvage": salvage,
     }
-    here = files("tidepool.host.runtime.vm")
+    guests_order = {
+        "command": launch.spec.command,
+        "environment": _guests_environment(launch),
+        "drives": targets,
+    }
     control = {
-        "monitor.py": (here / "monitor.py").read_bytes(),
+        "monitor.py": own_files.read("tidepool.host.runtime.vm", "monitor.py"),
         "monitor.json": msgspec.json.encode(order),
-        "orders/tidepool/init.py": (here / "guest_init.py").read_bytes(),
-        "orders/tidepool/order": msgspec.json.encode(
-            {"command": launch.spec.command, "environment": _guests_environment(launch), "drives": targets}
-        ),
-        "orders/tidepool/python/tidepool/__init__.py": b"",
-        "orders/tidepool/python/tidepool/guest.py": (files("tidepool") / "guest.py").read_bytes(),
-    } | {f"orders/tidepool/python/{name}": source for name, source in own_files.init_sources().items()}
+        "orders/tidepool/order": msgspec.json.encode(guests_order),
+    } | {f"orders/tidepool/{name}": content for name, content in guest_files.contents().items()}
     monitor = (f"{bubblewrap.CONTROL}/monitor.py", f"{bubblewrap.CONTROL}/monitor.json")
     return dataclasses.replace(
         launch,

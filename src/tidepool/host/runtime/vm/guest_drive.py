@@ -1,0 +1,69 @@
+"""In a guest: tells the host how much of the drive the job's files take, and gives freed blocks back."""
+
+import os
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+MOUNT = "/mnt"
+LOOK_SECONDS = 0.1
+SPARE_SHARE = 0.15  # of the drive, which is more than a job can write between two looks
+STEP_BYTES = 1 << 20  # of the reports, each of which stays in the job's checkpoints
+COMMIT_BYTES = 16 << 20
+
+
+class Drive:
+    """Made while the drive is empty."""
+
+    def __init__(self, report: Callable[[list[object]], None]) -> None:
+        self._report = report
+        self._lock = threading.Lock()
+        self._told: list[object] = []
+        self._is_full = self._is_over = False
+        self._ours = 0
+        self._marker = os.open(f"{MOUNT}/marker", os.O_WRONLY | os.O_CREAT, 0o600)
+        space = os.statvfs(MOUNT)
+        self._free, self._inodes = space.f_bfree * space.f_frsize, space.f_ffree
+        self.size = os.lseek(device := os.open("/dev/vdb", os.O_RDONLY), 0, os.SEEK_END)
+        os.close(device)
+
+    def start(self) -> None:
+        self.look()
+        for work in (self._keep_looking, self._keep_committing):
+            threading.Thread(target=work, daemon=True).start()
+
+    def excuse(self, folder: Path) -> None:
+        """Its files are the pool's own."""
+        self._ours = sum(path.stat().st_blocks * 512 for path in folder.iterdir())
+
+    def look(self, is_last: bool = False, is_full: bool = False) -> None:
+        """Once it has been full it stays so, as the job may have gone on from a refused write."""
+        with self._lock:
+            space = os.statvfs(MOUNT)
+            used = self._free - space.f_bfree * space.f_frsize
+            self._is_full |= is_full or space.f_bavail * space.f_frsize < SPARE_SHARE * self.size
+            self._is_full |= space.f_ffree < SPARE_SHARE * self._inodes
+            news: list[object] = ["disk", max(used - self._ours, 0) // STEP_BYTES * STEP_BYTES, self._is_full]
+            if news != self._told and not self._is_over:
+                self._report(news)
+            self._told, self._is_over = news, self._is_over or is_last
+
+    def _keep_looking(self) -> None:
+        while not self._is_over:
+            time.sleep(LOOK_SECONDS)
+            with suppress(OSError):  # memory has run out
+                self.look()
+
+    def _keep_committing(self) -> None:
+        """ext4 discards a deleted file's blocks at its journal's next commit, which may be 5 s away."""
+        committed = 0
+        while not self._is_over:
+            time.sleep(LOOK_SECONDS)
+            with suppress(OSError):
+                written = int(Path("/sys/block/vdb/stat").read_bytes().split()[6]) * 512
+                if written - committed > COMMIT_BYTES:
+                    committed = written
+                    os.utime(self._marker)
+                    os.fsync(self._marker)

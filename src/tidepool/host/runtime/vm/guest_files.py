@@ -1,0 +1,41 @@
+"""The pool's own files in a guest, which has its image's Python, perhaps an older one, and no packages."""
+
+from tidepool.host.runtime import own_files
+
+# A guest applies a sandbox's rules by running the same code. These may import only each other.
+_MODULES = {
+    "tidepool": "linux process_tree",
+    "tidepool.checkpoint": "tree",
+    "tidepool.files": "cursor",
+    "tidepool.model": "job_paths",
+    "tidepool.host.runtime": "folders looks",
+    "tidepool.host.runtime.freezer": "calls",
+    "tidepool.host.runtime.init": "allocations exits logs seccomp",
+    "tidepool.host.runtime.safe_points": (
+        "emptied_logs filters kept_logs lingering logs processes tee_records"
+    ),
+    "tidepool.host.runtime.vm": "guest_drive guest_init guest_job",
+}
+_FOR_OLDER_PYTHONS = b"from __future__ import annotations\n"
+_INIT = b"""import sys
+sys.dont_write_bytecode = True
+sys.path.append("/run/tidepool/own")
+from tidepool.host.runtime.vm.guest_init import main
+main()
+"""
+
+
+def contents() -> dict[str, bytes]:
+    """By their paths in /run/tidepool."""
+    return {
+        "init.py": _INIT,
+        "bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
+        "python/tidepool/__init__.py": b"",
+        "python/tidepool/guest.py": own_files.read("tidepool", "guest.py"),
+        "own/tidepool/__init__.py": b"",
+    } | {
+        f"own/{package.replace('.', '/')}/{name}.py": _FOR_OLDER_PYTHONS
+        + own_files.read(package, f"{name}.py")
+        for package, names in _MODULES.items()
+        for name in names.split()
+    }

@@ -1,0 +1,239 @@
+"""In a guest: runs the job's command, again after each exit with 85, by the same rules as a sandbox."""
+
+import ctypes
+import os
+import re
+import signal
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from tidepool import process_tree
+from tidepool.host.runtime import looks
+from tidepool.host.runtime.folders import hand_over
+from tidepool.host.runtime.init import logs as exit_notes
+from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.allocations import Allocations
+from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
+from tidepool.host.runtime.safe_points import logs
+from tidepool.host.runtime.safe_points.lingering import Lingering
+from tidepool.host.runtime.vm.guest_drive import MOUNT, Drive
+from tidepool.host.runtime.vm.guest_init import JOB_USER
+from tidepool.model.job_paths import OFFER_DESCRIPTOR, SHARED_MEMORY, WORK
+
+CONTROL = Path("/run/tidepool")
+LOOK_SECONDS = 0.5
+GAP_OF_AGE, LONGEST_GAP_SECONDS = 1 / 8, 10.0  # between looks at the job's processes
+STARVED_KIB = 8192
+STARVED_LOOKS = 10
+SETRESUID = 117
+DETACH = 2  # MNT_DETACH
+
+News = list[object]  # a kind and its particulars
+libc = ctypes.CDLL(None)
+
+
+class LostOutput(Exception):
+    pass
+
+
+class OutOfMemory(Exception):
+    pass
+
+
+def live(
+    order: dict[str, Any], open_port: Callable[[str], int], drive: Drive, report: Callable[[News], None]
+) -> News:
+    furnish()
+    (stdout, first), (stderr, second) = carry(open_port("stdout")), carry(open_port("stderr"))
+    job = Job(order, stdout, stderr, Processes({first.pid, second.pid}), drive)
+    report(["started"])
+    drive.start()
+    try:
+        while (ending := job.run()) == ["exited", RESTART_CODE]:
+            pass
+    except OutOfMemory:
+        report(["starved"])  # the host ends the guest unless it recovers
+        job.processes.kill()
+        free_shared_memory()
+        report(["recovered"])
+        ending = ["out_of_memory"]
+    drive.look(is_last=True)
+    for pipe, carrier in ((stdout, first), (stderr, second)):
+        os.close(pipe)
+        if carrier.wait() and ending != ["out_of_memory"]:
+            raise LostOutput
+    return ending
+
+
+class Processes:
+    """The job's, which are all but ours and the carriers of its output."""
+
+    def __init__(self, carriers: set[int]) -> None:
+        self._carriers = carriers
+
+    def pids(self) -> list[int]:
+        return [pid for pid in process_tree.tree(os.getpid()) if pid not in self._carriers]
+
+    def wait(self, is_over: Callable[[dict[int, int]], bool]) -> dict[int, int]:
+        """Collects orphans too. Gives the exit codes of the last to end, by pid."""
+        starved_looks = 0
+        while starved_looks < STARVED_LOOKS and not ran_out_of_memory():
+            pid, status = os.waitpid(-1, os.WNOHANG)
+            if pid in self._carriers and not ran_out_of_memory():
+                raise LostOutput  # the job would wait for ever once its pipe was full
+            if is_over(ended := {pid: os.waitstatus_to_exitcode(status)} if pid else {}):
+                return ended
+            if not pid:
+                starved_looks = starved_looks + 1 if is_starved() else 0
+                time.sleep(LOOK_SECONDS)
+        raise OutOfMemory
+
+    def kill(self) -> None:
+        """As the job's user, in this thread alone. There may be no memory to start a program in."""
+        while left := self.pids()[1:]:
+            if libc.syscall(SETRESUID, JOB_USER, JOB_USER, 0) == 0:
+                libc.kill(-1, signal.SIGKILL)
+                libc.syscall(SETRESUID, 0, 0, 0)
+            time.sleep(0.01)
+            for pid in left:
+                with suppress(ChildProcessError):
+                    os.waitpid(pid, os.WNOHANG)
+
+
+class Job:
+    def __init__(
+        self, order: dict[str, Any], stdout: int, stderr: int, processes: Processes, drive: Drive
+    ) -> None:
+        self.processes = processes
+        self._command, self._stdout, self._stderr, self._drive = order["command"], stdout, stderr, drive
+        pipes = " ".join(f"pipe:[{os.fstat(pipe).st_ino}]" for pipe in (stdout, stderr))
+        self._environment = order["environment"] | {"TIDEPOOL_OUTPUT": pipes}  # for the job's `tee`
+        self._logs = logs.Logs(Path(WORK), Path(MOUNT), 0, lambda folder: hand_over(folder, JOB_USER))
+        self._exits = Exits(on_held=self._note_exit)
+        allocations = Allocations(drive.size, lambda _: drive.look(is_full=True), lambda _: None)
+        seccomp.listen([self._exits, allocations])
+        allocations.make_one()
+
+    def run(self) -> News:
+        take_new_identity()
+        self._exits.forget()
+        self._logs.begin()
+        self._drive.excuse(Path(MOUNT, logs.COPIES))
+        try:
+            command = subprocess.Popen(
+                self._command,
+                env=self._environment,
+                cwd=WORK,
+                stdin=subprocess.DEVNULL,
+                stdout=self._stdout,
+                stderr=self._stderr,
+                pass_fds=[OFFER_DESCRIPTOR],
+                user=JOB_USER,
+                group=JOB_USER,
+                start_new_session=True,
+            )
+        except OSError as error:
+            return ["cannot_start", f"cannot run {self._command[0]!r}: {error.strerror}"]
+        lingering = Lingering(self.processes.pids)
+        command.returncode = self._wait_for(command.pid, lingering)
+        unfinished = self._let_filters_finish(lingering)
+        self.processes.kill()
+        if ran_out_of_memory():
+            raise OutOfMemory
+        return self._judge(self._exits.meant(command.returncode), unfinished)
+
+    def _wait_for(self, command: int, lingering: Lingering) -> int:
+        began = next_look = time.monotonic()
+
+        def has_ended(ended: dict[int, int]) -> bool:
+            nonlocal next_look
+            if command not in ended and (now := time.monotonic()) >= next_look and not is_starved():
+                self._logs.look(self.processes.pids(), False)
+                lingering.look()
+                next_look = time.monotonic() + min((now - began) * GAP_OF_AGE, LONGEST_GAP_SECONDS)
+            return command in ended
+
+        return self.processes.wait(has_ended)[command]
+
+    def _let_filters_finish(self, lingering: Lingering) -> str:
+        if len(self.processes.pids()) == 1:
+            return ""
+        verdicts, stopped = list[str](), threading.Event()
+        waiter = threading.Thread(
+            target=lambda: verdicts.append(lingering.finish_filters(stopped)), daemon=True
+        )
+        waiter.start()
+        try:
+            self.processes.wait(lambda _: not waiter.is_alive())
+        finally:
+            stopped.set()
+        return verdicts[0] if verdicts else "the guest could not tell whether its filters had finished"
+
+    def _judge(self, code: int, unfinished: str) -> News:
+        if code not in (0, RESTART_CODE):
+            return ["exited", code]
+        if objection := unfinished or (self._exits.objection() if code == 0 else ""):
+            return ["left_off", objection]
+        if lost := self._logs.lost([]):
+            return ["left_off", logs.emptied_by_restart(lost[0])]
+        if code == RESTART_CODE:
+            self._logs.list_exited(False)
+        return ["exited", code]
+
+    def _note_exit(self, pid: str) -> None:
+        exit_notes.note(pid)
+        with suppress(OSError):  # the job's `tee` writes there too
+            os.chown(os.path.dirname(exit_notes.NOTES), JOB_USER, JOB_USER)
+
+
+def carry(port: int) -> "tuple[int, subprocess.Popen[bytes]]":
+    """A pipe to a port. Unlike the port, it can be opened again as /dev/stdout, and takes whole writes."""
+    ours, theirs = os.pipe()
+    os.fchmod(theirs, 0o622)
+    return theirs, subprocess.Popen(["/bin/cat"], stdin=ours, stdout=port)
+
+
+def furnish() -> None:
+    """So that a job written for the process runtime runs unchanged."""
+    ours, theirs = socket.socketpair()
+    os.dup2(theirs.fileno(), OFFER_DESCRIPTOR)
+    (CONTROL / "safe-point").touch(0o644)
+    (CONTROL / "bin/tee").chmod(0o755)
+    (CONTROL / looks.FOLDER).mkdir()
+    (found := CONTROL / looks.FOLDER / looks.FOUND).touch()
+    os.utime(found, (0, 1))  # no look has found a checkpoint due
+
+    def answer() -> None:
+        while offers := ours.recv(4096):
+            ours.sendall(b"\n" * len(offers))
+
+    threading.Thread(target=answer, daemon=True).start()
+
+
+def ran_out_of_memory() -> bool:
+    return "\noom_kill 0\n" not in Path("/proc/vmstat").read_text()
+
+
+def is_starved() -> bool:
+    """The kernel kills nothing while it can drop a program's code and reread it, perhaps for ever."""
+    available = re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())
+    return available is not None and int(available[1]) < STARVED_KIB
+
+
+def free_shared_memory() -> None:
+    """It outlives the job's processes, and packing the results needs room."""
+    libc.umount2(SHARED_MEMORY.encode(), DETACH)
+    Path("/proc/sys/kernel/shm_rmid_forced").write_text("1")
+
+
+def take_new_identity() -> None:
+    """Programs seed themselves from their host's name and their process id, and every guest boots alike."""
+    socket.sethostname(name := f"tidepool-{os.urandom(5).hex()}")
+    (CONTROL / "hosts").write_text(f"127.0.0.1 localhost {name} tidepool\n::1 localhost\n")
+    Path("/proc/sys/kernel/ns_last_pid").write_text(str(300 + int.from_bytes(os.urandom(4), "big") % 32000))
