@@ -15,8 +15,8 @@ from tidepool.model.spec import Resources
 
 
 async def test_a_guest_is_not_charged_for_files_that_it_has_replaced(prepare):
-    script = "for n in $(seq 40); do yes | dd of=new bs=1M count=40 iflag=fullblock; mv new state; done"
-    assert await finish(await prepare(script, disk=200 * MIB)) == Outcome(Cause.EXITED, 0)
+    script = "for n in $(seq 20); do dd if=/dev/zero of=new bs=1M count=20; mv new state; done"
+    assert await finish(await prepare(script, disk=50 * MIB)) == Outcome(Cause.EXITED, 0)
 
 
 @pytest.mark.parametrize(

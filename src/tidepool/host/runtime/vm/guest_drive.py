@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 MOUNT = "/mnt"
-LOOK_SECONDS = 0.1
+BUSY_SECONDS, QUIET_SECONDS = 0.1, 0.5  # between looks, each of which is dear under emulation
 SPARE_SHARE = 0.15  # of the drive, which is more than a job can write between two looks
 STEP_BYTES = 1 << 20  # of the reports, each of which stays in the job's checkpoints
 COMMIT_BYTES = 16 << 20
@@ -23,6 +23,7 @@ class Drive:
         self._told: list[object] = []
         self._is_full = self._is_over = False
         self._ours = 0
+        self._has_written = threading.Event()
         self._marker = os.open(f"{MOUNT}/marker", os.O_WRONLY | os.O_CREAT, 0o600)
         space = os.statvfs(MOUNT)
         self._free, self._inodes = space.f_bfree * space.f_frsize, space.f_ffree
@@ -51,19 +52,23 @@ class Drive:
             self._told, self._is_over = news, self._is_over or is_last
 
     def _keep_looking(self) -> None:
+        gap, written, committed = QUIET_SECONDS, 0, 0
+        statistics = os.open("/sys/block/vdb/stat", os.O_RDONLY)
         while not self._is_over:
-            time.sleep(LOOK_SECONDS)
+            time.sleep(gap)
             with suppress(OSError):  # memory has run out
+                told, before = self._told, written
                 self.look()
+                written = int(os.pread(statistics, 4096, 0).split()[6]) * 512
+                gap = BUSY_SECONDS if told != self._told or written - before > STEP_BYTES else QUIET_SECONDS
+                if written - committed > COMMIT_BYTES:
+                    committed = written
+                    self._has_written.set()
 
     def _keep_committing(self) -> None:
         """ext4 discards a deleted file's blocks at its journal's next commit, which may be 5 s away."""
-        committed = 0
-        while not self._is_over:
-            time.sleep(LOOK_SECONDS)
+        while self._has_written.wait():
+            self._has_written.clear()
             with suppress(OSError):
-                written = int(Path("/sys/block/vdb/stat").read_bytes().split()[6]) * 512
-                if written - committed > COMMIT_BYTES:
-                    committed = written
-                    os.utime(self._marker)
-                    os.fsync(self._marker)
+                os.utime(self._marker)
+                os.fsync(self._marker)
