@@ -1,12 +1,16 @@
-# 809: in a virtual machine, exit 85 empties a log
+# 809: in a virtual machine, exit 85 emptied a log
 
-State: open.
+State: fixed.
 
 **Found by.** Independent testing of virtual machines. Behind `| tee log` and `>log`, a job succeeded with three lines of nine.
 
-**Cause.** The guest starts the command again with the image's own `tee`, and does not look at what `>` empties. The fixes of 212 and 213 are the
-sandbox's alone.
+**Cause.** The guest started the command again with the image's own `tee`, and did not look at what `>` emptied. The fixes of 212 and 213 were
+the sandbox's alone.
 
-**To try.** Nothing has been tried. `tee.sh` and `safe_points/logs.py` would have to run in the guest.
+**Fix.** The guest has the pool's `tee`, and runs the sandbox's `Logs`. So `tee` continues its log, and a job whose next start empties one
+fails with the reason. What is left of [213](213-exit-85-empties-a-log.md) holds in a guest too. `Logs` learns from access times whether a
+script has read a file, so the drive is no longer mounted `noatime`.
 
-**Test.** `tests/vm/test_vm_pipelines.py`, which needs a guest image.
+**Cost.** See [808](808-guest-kills-filters.md). The copies of logs are on the guest's drive, and so in its checkpoints, but do not count towards `disk`.
+
+**Test.** `tests/vm/test_vm_pipelines.py`.

@@ -1,12 +1,20 @@
-# 812: a guest's drive can fill within the job's `disk`
+# 812: a guest's drive could fill within the job's `disk`
 
-State: open.
+State: fixed.
 
 **Found by.** Independent testing of virtual machines. The job got ENOSPC, and succeeded with a cut file.
 
-**Cause.** A drive is eight times the first limit, with nothing over for its file system, and cannot grow. A release may raise the limit to
-that or beyond, and the monitor's check then never fires.
+**Cause.** A drive was eight times the first limit, with nothing over for its file system, and cannot grow. A release could raise the limit
+to that or beyond, and the monitor's check then never fired. Nor did it see a drive run out of inodes, or a refused `fallocate`, as neither
+takes blocks on the host.
 
-**To try.** Nothing has been tried. A full drive should hold the job.
+**Fix.** A drive is ten times the first limit, and at least 4 GB. The guest reports it full once under 15% of its space or inodes is free, or
+before an `fallocate` that cannot fit, for which it runs the sandbox's `Allocations`. The monitor then holds the job, and looks at that before
+it believes any ending. A guest from before the upgrade reports nothing, and is held when its blocks pass nine tenths of its drive.
 
-**Test.** `tests/vm/test_vm_limits.py`.
+**Wrong turns.** Calling a drive full when its files took eight tenths of it missed a small drive, whose journal took more than the rest.
+Growing the drive was not tried: ext4 cannot grow a mounted file system that has `sparse_super2`.
+
+**Cost.** A job that would fill the last 15%, at least 600 MB, and free it again between two looks (0.1 s while it writes) is not seen.
+
+**Test.** `tests/vm/test_vm_full_guests.py` and `test_vm_limits.py`.

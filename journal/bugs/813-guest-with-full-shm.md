@@ -1,12 +1,13 @@
-# 813: a guest that fills `/dev/shm` runs for ever
+# 813: a guest that filled `/dev/shm` ran for ever
 
-State: open.
+State: fixed.
 
 **Found by.** Independent testing of virtual machines. It was still running after 20 minutes.
 
-**Cause.** By reading, killing the job frees none of that memory, and process 1 must start other programs before it reports. The monitor has
-no deadline.
+**Cause.** Killing the job freed none of that memory, and process 1 started a shell to do the killing. In three new runs, with 300 and 512 MB,
+the kernel panicked in that `fork` instead, and the job failed with 134. The endless run was not seen again.
 
-**To try.** Nothing has been tried.
+**Fix.** Process 1 says that it is starved, kills with a system call, and drops `/dev/shm` and System V segments before it starts anything.
+The monitor ends a guest that has not recovered within a minute, and its files are then salvaged. A panic for lack of memory is named as that.
 
-**Test.** None yet. One was written with a guest of 256 MB, and that guest was stopped rightly. The bug was seen with 300 and 512 MB.
+**Test.** `tests/vm/test_vm_full_guests.py`. The deadline is in `test_vm_faults.py`.

@@ -1,11 +1,19 @@
-# 814: a guest is held for files that it has deleted
+# 814: a guest was held for files that it had deleted
 
-State: open.
+State: fixed.
 
 **Found by.** Independent testing of virtual machines. A job with 80 MB of files was held at a limit of 200 MB.
 
-**Cause.** By reading, the monitor measures the drive's blocks, and the guest discards old ones only after its journal's next commit.
+**Cause.** The monitor measured the drive's blocks, and ext4 discards a deleted file's only after its journal's next commit.
 
-**To try.** Nothing has been tried. Trim and look again before holding.
+**Fix.** The guest reports what its file system has in use, and the monitor goes by that. The blocks are still bound by the sandbox's own
+limit, which is what the host set aside, so a guest gains nothing by lying. To stay within that, the guest commits after each 16 MB that it writes.
 
-**Test.** `tests/vm/test_vm_full_guests.py`, which needs a guest image.
+**Wrong turns.** Trimming on request needs a port into the guest, and a guest resumes only with the devices that it booted with. A drive with
+no journal discards at once, but could not be salvaged safely. Ten looks a second in two threads took 23% of an emulated core, against 5%
+before. With two a second while the drive is quiet, process 1 took 5% in one run, and the old one 9%.
+
+**Cost.** Writing 200 MB took 16 s against 14, in one run on a loaded machine. Under KVM, which was not tried, a job with a small `disk` might
+write twice its limit between two commits, and still be held.
+
+**Test.** `tests/vm/test_vm_full_guests.py`.
