@@ -56,3 +56,14 @@ install_etcd() {
 check_sandbox() {
     python -m tidepool.host.runtime
 }
+
+# guest_image FOLDER: sets TIDEPOOL_TEST_IMAGE, to an image in that folder which is as new as its recipe.
+guest_image() {
+    [ -z "${TIDEPOOL_TEST_IMAGE+set}" ] || return 0
+    image=$1/$(cat src/tidepool/image/*.py src/tidepool/image/*.sh | cksum | cut -d' ' -f1)
+    if [ -d "$image" ] || { rm -rf "$1" && tidepool image build "$image"; }; then
+        export TIDEPOOL_TEST_IMAGE="$image"
+    else
+        echo "There is no guest image, so the tests that boot one will be skipped." >&2
+    fi
+}

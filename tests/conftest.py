@@ -20,8 +20,8 @@ def pytest_asyncio_loop_factories(config, item):
 
 
 def pytest_collection_modifyitems(items):
-    """The slowest by far goes first, or the other workers would end up waiting for it."""
-    items.sort(key=lambda item: item.path.name != "test_vm_pool.py")
+    """The slowest go first, or the other workers would end up waiting for them."""
+    items.sort(key=lambda item: (item.path.name != "test_vm_pool.py", item.path.parent.name != "vm"))
 
 
 @pytest.fixture

@@ -103,7 +103,7 @@ def test_a_full_disk_here_is_not_blamed_on_the_job(tmp_path, tidepool, mount):
     assert (done.returncode, "disk was full" in done.stdout) == (4, True), done.stdout
 
 
-@pytest.mark.skipif("TIDEPOOL_TEST_IMAGE" not in os.environ, reason="TIDEPOOL_TEST_IMAGE names no image")
+@pytest.mark.skipif(not os.environ.get("TIDEPOOL_TEST_IMAGE"), reason="TIDEPOOL_TEST_IMAGE names no image")
 def test_a_vm_resumes_without_safe_points(check):
     script = "for i in $(seq 60); do t=$((t+i)); echo $t; sleep 0.3; done; echo $t > total"
     code, said = check(
