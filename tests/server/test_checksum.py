@@ -55,6 +55,7 @@ async def test_no_flipped_bit_in_a_lone_ledger_changes_a_record(tmp_path):
     for at in chance.sample([at for at, byte in enumerate(sound) if byte], 200):
         for file in tmp_path.iterdir():
             file.unlink()
+        create(path, RECORDS)
         path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << chance.randrange(8)]) + sound[at + 1 :])
         try:
             mended += spare.mend(path)

@@ -77,15 +77,27 @@ def test_a_lone_broker_mends_a_flipped_bit(brokers, text, at):
     assert "mended" in warnings_of(pool, "broker1")
 
 
-def test_a_lone_broker_halts_if_a_flipped_bit_cuts_its_log_short(brokers):
-    pool = brokers(1)
+@pytest.mark.parametrize("files", [["ledger.sqlite"], ["ledger.sqlite.spare"]], ids=["main", "spare"])
+def test_a_flipped_bit_that_cuts_a_lone_brokers_log_short_loses_nothing(brokers, files):
+    pool = cut_logs_short(brokers(1), files)
+    pool.check_nothing_is_lost()
+    assert "mended" in warnings_of(pool, "broker1")
+
+
+def test_a_lone_broker_halts_if_flipped_bits_cut_both_its_logs_short(brokers):
+    pool = cut_logs_short(brokers(1), ["ledger.sqlite", "ledger.sqlite.spare"])
+    assert_refuses(pool, "broker1", "lost writes")
+
+
+def cut_logs_short(pool, files):
     pool.pool.kill(*controllers(pool))  # so that nobody else knows
     pool.submit(3)
     pool.pool.kill("broker1")
-    assert flip(pool.folder("broker1").data / "ledger/ledger.sqlite-wal", b"job-1", 4, copies=1)
+    for file in files:
+        assert flip(pool.folder("broker1").data / f"ledger/{file}-wal", b"job-1", 4, copies=1)
     pool.pool.start("broker1")
     pool.eventually(lambda: pool.status("broker1")["leader"])
-    assert_refuses(pool, "broker1", "lost writes")
+    return pool
 
 
 def test_a_damaged_follower_is_named_and_rebuilt_and_a_damaged_disk_founds_nothing(brokers, tidepool):

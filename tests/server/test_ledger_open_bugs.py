@@ -1,15 +1,9 @@
 """Ways in which the ledger still loses writes, or stops. Each has a file in journal/bugs/."""
 
-import shutil
-import time
-from contextlib import closing
-
 import pytest
 
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_trust import restart_a_running_pool
-from tidepool.broker.ledger.interface import read_all
-from tidepool.broker.ledger.sqlite import SqliteLedger
 from tidepool.broker.recovery import start_without
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
@@ -34,47 +28,6 @@ def test_a_pool_takes_jobs_after_a_power_cut_with_one_host_back_in_each_lab():
         pool.report(campus, *(f"{campus}-{lab}1" for lab in "abc"))
     pool.wait(3600)
     assert accepted(pool.submit)
-
-
-@open_bug("bug 313: a wiped broker votes before its vault is filled")
-def test_a_wiped_broker_is_not_ready_while_it_lacks_files(brokers, tmp_path):
-    pool = brokers(3)
-    (tmp_path / "data").write_text("precious")
-    with pool.client() as client:
-        client.upload([tmp_path / "data"])
-    pool.pool.kill("broker3")
-    pool.pool.wipe("broker3")
-    (users := pool.folder("broker3").data / "vault/users").mkdir(parents=True)
-    (users / "admin").touch()  # so that none of that user's files can arrive
-    pool.pool.start("broker3")
-    until = time.monotonic() + 90
-    while time.monotonic() < until:
-        assert not pool.status("broker3")["ready"]
-        time.sleep(0.1)
-
-
-@open_bug("bug 313: with two brokers the ledger is on one disk")
-def test_the_second_of_two_brokers_has_an_acknowledged_job_on_its_disk(brokers):
-    pool = brokers(2)
-    pool.submit(1)
-    pool.pool.kill(*pool.names)
-    files = (file for file in pool.folder("broker2").data.rglob("*") if file.is_file())
-    assert any(b"job-0" in file.read_bytes() for file in files)
-
-
-@open_bug("bug 313: SQLite drops its log from a damaged frame on")
-async def test_a_damaged_frame_of_a_lone_brokers_log_loses_no_later_commit(tmp_path):
-    with closing(SqliteLedger(tmp_path / "running/ledger.sqlite")) as ledger:
-        term = await ledger.take()
-        start = (tmp_path / "running/ledger.sqlite-wal").stat().st_size
-        for key in ("first", "second"):
-            await term.write({key: b"acknowledged"})
-        crashed = shutil.copytree(tmp_path / "running", tmp_path / "crashed")
-    content = bytearray((log := crashed / "ledger.sqlite-wal").read_bytes())
-    content[start + 100] ^= 1
-    log.write_bytes(content)
-    with closing(SqliteLedger(crashed / "ledger.sqlite")) as ledger:
-        assert "second" in dict(await read_all(await ledger.take()))
 
 
 @open_bug("bug 315: a rollback that no node can prove goes unnoticed")

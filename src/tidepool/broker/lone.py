@@ -4,21 +4,26 @@ import asyncio
 import logging
 import sqlite3
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.schema import ONLY, Doubt, Snapshot, Table
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger import spare
-from tidepool.broker.ledger.interface import LedgerDamaged
+from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.ledger.last_stamp import LastStamp
-from tidepool.broker.ledger.sqlite import SqliteLedger, renew_index
+from tidepool.broker.ledger.sqlite import SqliteLedger, create, renew_index
+from tidepool.broker.mirror.holder import Step, Tip
+from tidepool.broker.mirror.sender import History, Line, Mirrors, TermOver
 from tidepool.broker.origin import Origin
 from tidepool.broker.peers import BrokerPeers
+from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.audit import SCRUB_SECONDS, SCRUB_SHARE
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import TidepoolError
+from tidepool.node.folder import Folder
 
 LISTEN_FIRST_SECONDS = 0.5
 RETRY_SECONDS = 0.5
@@ -27,9 +32,15 @@ log = logging.getLogger(__name__)
 
 
 class LoneLeader:
-    def __init__(self, storage: Storage, origin: Origin, peers: BrokerPeers, leadership: Leadership) -> None:
+    def __init__(
+        self, folder: Folder, storage: Storage, peers: BrokerPeers, leadership: Leadership, line: Line
+    ) -> None:
+        self.mirrors: Mirrors | None = None
+        self._name = folder.name
+        self._notes = Notes(folder)
+        self._line = line
         self._storage = storage
-        self._origin = origin
+        self._origin = Origin(folder.data)
         self._peers = peers
         self._leadership = leadership
         self._is_new_start = True  # until the doubt that this raises is in the ledger
@@ -41,6 +52,8 @@ class LoneLeader:
         while True:
             try:
                 await self._lead()
+            except TermOver:
+                continue
             except LedgerDamaged as damage:
                 log.error("The ledger in %s is damaged: %s", self._storage.sqlite, damage)
                 await asyncio.to_thread(
@@ -52,12 +65,26 @@ class LoneLeader:
 
     async def _lead(self) -> None:
         renew_index(self._storage.sqlite)
-        if await asyncio.to_thread(spare.mend, self._storage.sqlite):
-            self._peers.note_damage("its ledger was damaged, and was mended from its spare copy")
-        with (
-            closing(SqliteLedger(self._storage.sqlite)) as ledger,
-            closing(LastStamp(self._storage.directory / "last-stamp")) as last,
-        ):
+        with ExitStack() as stack:
+            last = stack.enter_context(closing(LastStamp(self._storage.directory / "last-stamp")))
+            acknowledged = stamp.sequence if (stamp := last.read()) else 0
+            if await asyncio.to_thread(spare.mend, self._storage.sqlite, acknowledged):
+                self._peers.note_damage("its ledger was damaged, and was mended from its spare copy")
+            history = await self._latest()
+            ledger = stack.enter_context(closing(SqliteLedger(self._storage.sqlite)))
+            is_behind = asyncio.Event()
+
+            def on_ahead(name: str, tip: Tip) -> None:
+                with suppress(TidepoolError):
+                    commit_loop = self._leadership.commit_loop()
+                    if not commit_loop.apply(lambda core: core.trust.is_unwitnessed):
+                        commit_loop.apply(lambda core: core.trust.witness_mirror(name, tip.sequence))
+                    elif self._peers.is_at_its_address:
+                        is_behind.set()
+
+            mirrors = self.mirrors = Mirrors(
+                ledger, self._storage.sqlite, history, self._line, self._peers, self._may_send, on_ahead
+            )
 
             def prepare(core: BrokerCore) -> None:
                 core.trust.witness(last.read())
@@ -65,7 +92,48 @@ class LoneLeader:
                     core.trust.begin(copied=self._origin.is_copy())
 
             self._peers.say("")
-            await first_of(self._leadership.run(ledger, prepare, last.write), self._adopt(), self._scrub())
+            leading = self._leadership.run(mirrors, prepare, last.write)
+            await first_of(leading, mirrors.run(), is_behind.wait(), self._adopt(), self._scrub())
+
+    def _may_send(self) -> bool:
+        return self._leadership.leading and self._leadership.commit_loop().is_trusted
+
+    async def _latest(self) -> History:
+        """Takes the ledger from a mirror that has more, unless this one has been believed since."""
+        records = await asyncio.to_thread(spare.sound_records, self._storage.sqlite)
+        history = History(records)
+        if not self._peers.others() or (records and not self._is_unbelieved(Snapshot(records))):
+            return history
+        awaited = self._peers.brokers().keys() - {self._name}
+        while True:
+            reports = await self._peers.survey()
+            if self._peers.wrong_address or await self._peers.rival():
+                return history
+            for name in [each for each in awaited if self._peers.brokers().get(each) in reports]:
+                with suppress(TidepoolError):
+                    keeps_one = reports[self._peers.brokers()[name]].filled is not None
+                    if keeps_one and history.lacks(await self._line.send(name, Step())):
+                        history = History(records := await self._line.fetch(name))
+                        await asyncio.to_thread(self._replace_with, records)
+                        log.warning("This disk was old or empty, so the ledger was taken from %s", name)
+                    awaited.remove(name)
+            if records or not awaited or self._notes.wants_recovery():
+                return history
+            self._peers.say(
+                f"This broker's disk is empty, and waits for the ledger from {' or '.join(sorted(awaited))}. "
+                "If that is gone too, restore a backup, or run `tidepool broker recover DIR` to go on "
+                "without the jobs."
+            )
+            await asyncio.sleep(RETRY_SECONDS)
+
+    def _is_unbelieved(self, ledger: Snapshot) -> bool:
+        doubt = ledger.row(Table.DOUBT, ONLY, Doubt) or Doubt()
+        return doubt.unwitnessed or (self._is_new_start and not ledger.raw(Table.HALT))
+
+    def _replace_with(self, records: list[Record]) -> None:
+        create(self._storage.sqlite, records)
+        self._origin.adopt()
+        self._is_new_start = True
 
     async def _adopt(self) -> NoReturn:
         while True:

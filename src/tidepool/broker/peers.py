@@ -25,6 +25,7 @@ from tidepool.node.folder import Folder
 
 PATH = "/peers"
 RETIRED = "The pool was restored from a backup without you. Stop, and move this folder aside."
+FILLING = "This broker's vault is catching up with the files of {}."
 REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
 SURVEY_SECONDS = 0.25
 ANSWER_SECONDS = 1.0
@@ -76,6 +77,7 @@ class Report(Struct, frozen=True):
     disk_trouble: str = ""  # what keeps its vault from storing files
     hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
     restored_at: float = 0.0  # of its `PoolKeys`
+    filled: tuple[str, ...] | None = None  # runs of the vaults that its own has filled; None before 0.4.0
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -96,6 +98,9 @@ class BrokerPeers:
         self.standing = Standing()
         self.leading = False
         self.disk_trouble = ""
+        self.vault_run = ""
+        self.filled: tuple[str, ...] = ()
+        self._filled_by: set[Address] = set()
         self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
         self.seats: tuple[Address, ...] = ()  # more to ask, which a disk names and the roster may not
         self._callers: set[Address] = set()  # likewise: a revoked broker may have a ledger to hand over
@@ -173,6 +178,21 @@ class BrokerPeers:
     def all_read_cold_files(self) -> bool:
         others = set(self.brokers().values()) - {self._folder.address}
         return all(each in self.reports and self.reports[each].reads_cold_files for each in others)
+
+    def yet_to_fill(self) -> list[str]:
+        """The brokers that may have files which this one's disk has lacked since it started."""
+
+        def can_give(address: Address) -> bool:
+            report = self.reports.get(address)
+            return not (report.disk_trouble if report else self.is_out_of_touch(address))
+
+        done = {self._folder.address, *self._filled_by}
+        return sorted(name for name, at in self.brokers().items() if at not in done and can_give(at))
+
+    def keep_mirrors(self) -> set[str]:
+        """The others that answer, and can store what this one sends."""
+        reports = ((name, self.reports.get(address)) for name, address in self.brokers().items())
+        return {name for name, each in reports if each and each.filled is not None and not each.disk_trouble}
 
     def others_can_serve(self) -> bool:
         """Whether a majority without this broker votes, and has sound disks."""
@@ -283,6 +303,8 @@ class BrokerPeers:
             return None
         del self._misses[address], self._refusals[address]
         self._objections.pop(address, None)
+        if report.filled is None or self.vault_run in report.filled:
+            self._filled_by.add(address)
         return report
 
     def _report(self) -> Report:
@@ -299,6 +321,7 @@ class BrokerPeers:
             disk_trouble=self.disk_trouble,
             hands_over=True,
             restored_at=self._restored_at,
+            filled=self.filled,
         )
 
     def _adopt(self, heard: Roster) -> None:

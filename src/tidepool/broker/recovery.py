@@ -2,7 +2,9 @@
 
 from collections.abc import Iterable
 
+from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.peers import read_roster
+from tidepool.broker.replication.storage import Storage
 from tidepool.durable import make_directory, sync_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.node.folder import Folder
@@ -59,8 +61,10 @@ def start_without(folder: Folder, names: Iterable[str]) -> str:
     names = sorted(set(names))
     roster = read_roster(folder)
     brokers = roster.brokers
-    if not roster.replicated:
-        raise TidepoolError(Code.INVALID, "This pool's ledger is on one broker, and waits for no other.")
+    if not roster.replicated and not folder.brokers:
+        raise TidepoolError(Code.INVALID, "This pool's ledger is on this broker, and waits for no other.")
+    if not roster.replicated and not sound_records(Storage(folder.data).sqlite):
+        raise TidepoolError(Code.CONFLICT, f"{folder.name} has no mirror of the ledger. Restore a backup.")
     if unknown := [name for name in names if name not in brokers]:
         raise TidepoolError(
             Code.NOT_FOUND,

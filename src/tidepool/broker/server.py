@@ -26,7 +26,8 @@ from tidepool.broker.ledger.etcd import SILENCE_SECONDS, EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.lone import LoneLeader
-from tidepool.broker.origin import Origin
+from tidepool.broker.mirror import holder
+from tidepool.broker.mirror.sender import Line
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication import handover
 from tidepool.broker.replication.cluster import Cluster
@@ -95,11 +96,16 @@ class Broker:
         self._storage = Storage(folder.data, folder.name)
         self._storage.on_damage = self._peers.note_damage
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
+        self._lone = LoneLeader(
+            folder, self._storage, self._peers, self._leadership, Line(session, self._peers)
+        )
+        self._mirror = holder.Holder(self._storage.sqlite, self._peers, is_wanted=bool(folder.brokers))
         self._forwarder = Forwarder(folder.address, anonymous, self._excuse)
         self._vault = vault
         self._departures = Departures(folder.name, self._peers, vault.reach)
         self._rescue_token = ""  # the last that it has handed over
         self._is_lone = True  # it leads from SQLite, if at all
+        self._has_caught_up = False  # its vault, with every other, since it started
         self._why_not_leading = ""  # until some broker does
         self._local_core = LocalCore(self._leadership.call_when_leading, self._voters)
 
@@ -109,6 +115,7 @@ class Broker:
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
+                self._follow_fills(),
                 self._vault.watch_disk(self._peers.others_can_serve),
                 self._vault.run(self._local_core, self._peers.brokers),
                 tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),
@@ -125,6 +132,8 @@ class Broker:
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))
         app.router.add_post(peers.PATH, self._answer_peer)
         app.router.add_get(handover.PATH, self._hand_over_ledger)
+        app.router.add_post(holder.PATH, self._mirror.take)
+        app.router.add_get(holder.PATH, self._mirror.give)
         return app
 
     @web.middleware
@@ -149,18 +158,23 @@ class Broker:
         lagging, vault_warnings = await self._vault_health()
         leading, standing = self._leadership.leading, self._peers.standing
         led = self._is_led()
-        in_place = standing.voting if self._peers.roster.is_for_etcd else bool(self._peers.roster.brokers)
+        in_place = standing.voting if self._peers.roster.is_for_etcd else self._has_sqlite_ledger()
         problem = (
             self._leadership.halted or self._peers.wrong_address or self._excuse() or self._vault.disk_trouble
         )
         doubt, is_trusted = self._leadership.doubt, not leading or self._leadership.commit_loop().is_trusted
         role = "leading" if leading else "following" if led else "looking for a leader"
-        ready = led and in_place and is_trusted and not problem
-        state, warnings = problem or doubt or role, (*self._peers.warnings(), *vault_warnings)
+        others = [] if self._has_caught_up else self._peers.yet_to_fill()
+        filling = peers.FILLING.format(" and ".join(others)) if others else ""
+        ready = led and in_place and is_trusted and not (problem or filling)
+        state = problem or doubt or (led and filling) or role
+        warnings = (*self._peers.warnings(), *vault_warnings)
         if absent := self._awaited_by_the_move():
             warnings += (
                 f"The ledger stays on {self._folder.name} alone until {' and '.join(absent)} can be reached.",
             )
+        elif self._is_lone and leading and (behind := self._mirrors_behind()):
+            warnings += (f"New writes are on {self._folder.name} alone until {behind[0]} has caught up.",)
         if ready and doubt:  # which can last as long as most desktops are off
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
@@ -171,6 +185,15 @@ class Broker:
                 lagging, warnings = await self._vault.reach(Vault.health)
                 return tuple(sorted({*lagging, *self._lagging()})), warnings
         return tuple(sorted(self._peers.brokers())), []
+
+    def _has_sqlite_ledger(self) -> bool:
+        """Its own, or a mirror that misses no write. A leader from before 0.4.0 sends none."""
+        is_sent = any(each.leading and each.filled is not None for each in self._peers.reports.values())
+        return bool(self._peers.roster.brokers) and (self._is_lone or self._mirror.is_level or not is_sent)
+
+    def _mirrors_behind(self) -> list[str]:
+        level = self._lone.mirrors.level() if self._lone.mirrors else set()
+        return sorted(self._peers.brokers().keys() - level - {self._folder.name})
 
     def _awaited_by_the_move(self) -> list[str]:
         if not (self._is_lone and self._leadership.leading and self._peers.roster.is_for_etcd):
@@ -236,6 +259,16 @@ class Broker:
                         self._forwarder.follow(address)
             await asyncio.sleep(ANNOUNCE_SECONDS)
 
+    async def _follow_fills(self) -> NoReturn:
+        while True:
+            with suppress(TidepoolError):
+                self._peers.vault_run, self._peers.filled = await self._vault.reach(
+                    Vault.fills, self._peers.keep_mirrors()
+                )
+            if self._is_led() and self._peers.roster.brokers and not self._peers.yet_to_fill():
+                self._has_caught_up = True
+            await asyncio.sleep(ANNOUNCE_SECONDS)
+
     async def _hand_over_rescue_token(self) -> None:
         token = self._leadership.commit_loop().apply(lambda core: core.accounts.rescue_token)
         if token and token != self._rescue_token:
@@ -255,10 +288,16 @@ class Broker:
 
     async def _keep_ledger(self) -> None:
         if not self._folder.brokers and not self._peers.roster.replicated:
-            lone = LoneLeader(self._storage, Origin(self._folder.data), self._peers, self._leadership)
-            await first_of(lone.run(), self._time_to_replicate())
+            await first_of(self._lone.run(), self._time_to_replicate())
         self._is_lone = False
-        await until(lambda: self._peers.roster.replicated)
+        while not self._peers.roster.replicated:
+            if Notes(
+                self._folder
+            ).without():  # the first broker is gone, and only etcd can lead from a mirror
+                with suppress(TidepoolError):
+                    self._peers.replicate()
+            await asyncio.sleep(ANNOUNCE_SECONDS)
+        await self._mirror.retire()
         credentials = await self._make_credentials()
         tls, source_ip = client_context(credentials), self._folder.source_ip
         async with client_session(tls, source_ip) as session:

@@ -121,6 +121,10 @@ class LedgerTrust:
     def is_copy(self) -> bool:
         return self._outbox.doubt.copied
 
+    @property
+    def is_unwitnessed(self) -> bool:
+        return self._outbox.doubt.unwitnessed
+
     def explain(self) -> str:
         return self._outbox.doubt.explain()
 
@@ -147,6 +151,9 @@ class LedgerTrust:
         for name in names:
             if self._members.get(name) is None:
                 self._outbox.stop(0, f"it has no record of the broker {name}")
+
+    def witness_mirror(self, name: str, sequence: int) -> None:
+        self._outbox.stop(sequence, f"the mirror on {name} has write {sequence}, which the ledger lacks")
 
     def hear(self, name: str, hello: SiteHello) -> None:
         """Of a controller whose stamp has not halted the broker."""

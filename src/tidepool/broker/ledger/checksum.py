@@ -57,12 +57,12 @@ def with_checksum(records: Iterable[Record]) -> list[Record]:
 
 def position(records: Iterable[Record]) -> int:
     """The sequence of the last write."""
-    return max(_terms(records).values(), default=0)
+    return max(terms(records).values(), default=0)
 
 
 def last_term_was_checked(records: Iterable[Record]) -> bool:
-    terms = _terms(records)
-    return bool(terms) and len(max(terms, key=terms.__getitem__)) != _UNCHECKED_TERM_KEY_LENGTH
+    last = terms(records)
+    return bool(last) and len(max(last, key=last.__getitem__)) != _UNCHECKED_TERM_KEY_LENGTH
 
 
 class CheckedTerm:
@@ -104,7 +104,8 @@ def _hash(key: str, value: bytes) -> int:
     return int.from_bytes(blake3(len(name).to_bytes(4) + name + value).digest(16))
 
 
-def _terms(records: Iterable[Record]) -> dict[str, int]:
+def terms(records: Iterable[Record]) -> dict[str, int]:
+    """The last sequence of each, by its key."""
     try:
         return {k: msgspec.msgpack.decode(v, type=int) for k, v in records if k.startswith(_TERMS)}
     except (msgspec.DecodeError, UnicodeDecodeError):
@@ -112,7 +113,7 @@ def _terms(records: Iterable[Record]) -> dict[str, int]:
 
 
 def _was_left_by_an_older_release(records: Sequence[Record], stored: bytes | None) -> bool:
-    terms = _terms(records)
+    keys = terms(records)
     if stored is None:
-        return all(len(key) == _UNCHECKED_TERM_KEY_LENGTH for key in terms)
-    return len(terms) > int.from_bytes(stored[16:]) and not last_term_was_checked(records)
+        return all(len(key) == _UNCHECKED_TERM_KEY_LENGTH for key in keys)
+    return len(keys) > int.from_bytes(stored[16:]) and not last_term_was_checked(records)

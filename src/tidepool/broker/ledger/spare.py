@@ -1,63 +1,102 @@
-"""Mends a lone broker's ledger. With no other disk to copy from, its file holds every record twice."""
+"""Mends a lone broker's ledger from whichever of its two files is sound, and has the later writes.
+
+Each has its own log, since SQLite silently drops a log from a damaged commit on.
+"""
 
 import os
 import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from tidepool.broker.ledger.checksum import position, verify
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.ledger.sqlite import (
-    ADD_SPARE,
     SCHEMA,
-    TABLES,
-    create,
+    files_of,
+    fill,
     prepare_index,
     select_records,
+    unlink,
     unusable,
 )
 from tidepool.durable import sync_directory
 from tidepool.model.formats import Format
 
 
+class _Copy(NamedTuple):
+    records: list[Record] | None  # None if they cannot be read
+    is_well_formed: bool = True
+
+    def verified(self) -> list[Record] | None:
+        with suppress(LedgerDamaged):
+            if self.records is not None:
+                verify(self.records)
+                return self.records
+        return None
+
+
 def sound_records(path: Path) -> list[Record]:
     """At one moment, holding up no writer. Raises `TidepoolError` if neither copy is sound."""
-    return _best(path, _read(path)[0])
+    return _best(path, [_read(file) for file in files_of(path)])
 
 
 def is_damaged(path: Path) -> bool:
-    """The checksum is left to whoever uses the records: damage to one copy shows without it."""
-    copies, is_well_formed = _read(path)
-    return not is_well_formed or any(copy != copies[0] for copy in copies)
+    """The checksum of equal copies is left to whoever uses them. Two differ if a write came between."""
+    first, second = copies = [_read(file) for file in files_of(path)]
+    if not (first.is_well_formed and second.is_well_formed):
+        return True
+    return first != second and any(copy.verified() is None for copy in copies)
 
 
-def mend(path: Path) -> bool:
-    """Call it while the ledger is closed. True if it was damaged. The old file is kept beside it."""
-    draft, mended, kept = (path.with_name(f"{path.name}.{end}") for end in ("draft", "mended", "damaged"))
-    if not mended.exists():
-        if not path.exists() or (_may_be_written(path) and not is_damaged(path)):
-            return False
-        create(draft, sound_records(path))
-        draft.rename(mended)
-        sync_directory(path.parent)
-    for ending in ("-wal", "-shm"):  # before the swap, or the new file would be given the old one's log
-        path.with_name(path.name + ending).unlink(missing_ok=True)
+def mend(path: Path, acknowledged: int = 0) -> bool:
+    """Call it while the ledger is closed. True if a file was damaged, or had lost a write up to that one."""
+    files = files_of(path)
+    was_damaged = sum(map(_swap_in, files)) > 0
+    # Not in `_read`: closing any descriptor of a file drops the locks that this process has on it.
+    copies = [_read(f) if _may_be_written(f) else _read(f)._replace(is_well_formed=False) for f in files]
+    if copies[0] == copies[1] and copies[0].is_well_formed:
+        return was_damaged
+    best = _best(path, copies)
+    for file, copy in zip(files, copies, strict=True):
+        if not copy.is_well_formed or (copy.records != best and copy.verified() is None):
+            unlink(draft := _beside(file, "draft"))
+            fill(draft, best)
+            draft.rename(_beside(file, "mended"))
+            sync_directory(file.parent)
+            was_damaged = _swap_in(file)
+        elif copy.records != best:  # as after a crash between the two commits
+            fill(file, best)
+            was_damaged |= position(copy.records or ()) < acknowledged <= position(best)
+    return was_damaged
+
+
+def _beside(file: Path, ending: str) -> Path:
+    return file.with_name(f"{file.name}.{ending}")
+
+
+def _swap_in(file: Path) -> bool:
+    """The mended file, if there is one. The old one is kept beside it."""
+    if not (mended := _beside(file, "mended")).exists():
+        return False
     with suppress(FileNotFoundError):
-        os.replace(path, kept)
-    mended.rename(path)
-    sync_directory(path.parent)
+        os.replace(file, _beside(file, "damaged"))
+    unlink(file)  # or the new file would be given the old one's log
+    mended.rename(file)
+    sync_directory(file.parent)
     return True
 
 
 def _may_be_written(path: Path) -> bool:
     """SQLite reads a file whose header has a later "write version", but will not change it."""
-    with path.open("rb") as file:
+    with suppress(FileNotFoundError), path.open("rb") as file:
         return file.read(19)[18:] in (b"", b"\1", b"\2")
+    return True
 
 
-def _read(path: Path) -> tuple[list[list[Record] | None], bool]:
-    """Each copy, or None if it cannot be read, and whether SQLite finds the file in order."""
-    copies: list[list[Record] | None] = []
+def _read(path: Path) -> _Copy:
+    if not path.exists():  # releases before 0.4.0 kept one file
+        return _Copy([])
     prepare_index(path)
     with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True, isolation_level=None)) as database:
         try:
@@ -65,27 +104,25 @@ def _read(path: Path) -> tuple[list[list[Record] | None], bool]:
             (version,) = database.execute("PRAGMA user_version").fetchone()
             names = {name for (name,) in database.execute("SELECT name FROM sqlite_master")}
             if not version and not names:
-                return [[]], True
+                return _Copy([])
             if version:
                 Format.LEDGER.require(version)
-            is_well_formed = version and names <= {*TABLES, "term"} and _is_in_order(database)
+            is_well_formed = bool(version) and names == {"records", "term"} and _is_in_order(database)
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             _raise_if_the_disk_failed(error)
-            names, is_well_formed = set(TABLES), False
+            is_well_formed = False
             database.execute("PRAGMA writable_schema = ON")  # so that one bad table hides no other
-        for table in TABLES if TABLES[1] in names else TABLES[:1]:  # releases before 0.4.0 kept one
-            try:
-                copies.append(select_records(database, f"{table} ORDER BY key"))
-            except (sqlite3.DatabaseError, UnicodeDecodeError, LedgerDamaged) as error:
-                _raise_if_the_disk_failed(error)
-                copies.append(None)
-    return copies, bool(is_well_formed) and None not in copies
+        try:
+            return _Copy(select_records(database, "records ORDER BY key"), is_well_formed)
+        except (sqlite3.DatabaseError, UnicodeDecodeError, LedgerDamaged) as error:
+            _raise_if_the_disk_failed(error)
+            return _Copy(None, False)
 
 
 def _is_in_order(database: sqlite3.Connection) -> bool:
     definitions = [sql for (sql,) in database.execute("SELECT sql FROM sqlite_master")]
     return (
-        all(f"{sql};" in SCHEMA + ADD_SPARE for sql in definitions)
+        all(f"{sql};" in SCHEMA for sql in definitions)
         and database.execute("SELECT count(*) FROM term").fetchone() == (1,)
         and database.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",)
     )
@@ -97,13 +134,10 @@ def _raise_if_the_disk_failed(error: Exception) -> None:
         raise error
 
 
-def _best(path: Path, copies: list[list[Record] | None]) -> list[Record]:
-    sound = []
-    for copy in copies:
-        with suppress(LedgerDamaged):
-            if copy is not None and (copy or not any(each != copy for each in copies)):
-                verify(copy)
-                sound.append(copy)
-    if not sound:
+def _best(path: Path, copies: list[_Copy]) -> list[Record]:
+    """An empty copy is believed only if the other is empty too."""
+    if all(copy.records == [] for copy in copies):
+        return []
+    if not (sound := [records for copy in copies if (records := copy.verified())]):
         raise unusable(path, "it is damaged, and holds no sound copy of its records")
     return max(sound, key=position)

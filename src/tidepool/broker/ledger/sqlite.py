@@ -1,4 +1,4 @@
-"""The ledger of a lone broker: one SQLite file, synced at every commit."""
+"""The ledger of a lone broker: two SQLite files with the same records, both synced at every commit."""
 
 import asyncio
 import fcntl
@@ -24,7 +24,7 @@ PAGE_RECORDS = 2_000
 QUICK_SECONDS = 0.001
 RUN_SECONDS = 0.005  # between the commits of a run
 SMALL_RECORDS = 16
-TABLES = ("records", "spare")  # each has every record
+TABLES = ("main.records", "spare.records")
 _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x40086602, 0x800000
 _SUPERSEDED = "another term has begun"
 
@@ -36,12 +36,6 @@ INSERT INTO term VALUES ('');
 PRAGMA user_version = {Format.LEDGER.version};
 COMMIT;
 """
-ADD_SPARE = """
-BEGIN IMMEDIATE;
-CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
-INSERT INTO spare SELECT * FROM records;
-COMMIT;
-"""
 
 
 class SqliteLedger:
@@ -49,7 +43,7 @@ class SqliteLedger:
         make_directory(path.parent)
         self.latest_term = ""
         try:
-            self._database = _open(path)
+            self._database = _open_both(path)
         except sqlite3.OperationalError:
             raise  # its disk is full or failing, which may pass
         except sqlite3.DatabaseError as error:
@@ -158,14 +152,30 @@ def select_records(database: sqlite3.Connection, source: str, *parameters: objec
     return [(decode_key(key or b""), value or b"") for key, value in rows]
 
 
-def create(path: Path, records: list[Record]) -> None:
+def files_of(ledger: Path) -> tuple[Path, Path]:
+    return ledger, ledger.with_name(f"{ledger.name}.spare")
+
+
+def create(ledger: Path, records: list[Record]) -> None:
+    for file in files_of(ledger):
+        unlink(file)
+        fill(file, records)
+
+
+def unlink(file: Path) -> None:
     for ending in ("", "-wal", "-shm"):
-        path.with_name(path.name + ending).unlink(missing_ok=True)
-    with closing(_open(path)) as database:
+        file.with_name(file.name + ending).unlink(missing_ok=True)
+
+
+def fill(file: Path, records: list[Record]) -> None:
+    """Leaves it with just those. It writes only what differs, so it needs little room."""
+    with closing(_open(file)) as database:
         with database:
             database.execute("BEGIN IMMEDIATE")
-            for table in TABLES:
-                database.executemany(f"INSERT INTO {table} VALUES (?, ?)", records)
+            had = dict(select_records(database, "records"))
+            changed = [(key, value) for key, value in records if had.pop(key, None) != value]
+            database.executemany("INSERT OR REPLACE INTO records VALUES (?, ?)", changed)
+            database.executemany("DELETE FROM records WHERE key = ?", [(key,) for key in had])
         database.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # closing would hide a failure of this
 
 
@@ -177,11 +187,12 @@ def unusable(path: Path, error: object) -> TidepoolError:
     )
 
 
-def renew_index(database: Path) -> None:
+def renew_index(ledger: Path) -> None:
     """One that a crash or a copy left may lack the flag. SQLite rebuilds it from the log."""
-    with suppress(OSError), (path := _index_of(database)).open("r+b") as file:
-        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # or a backup is reading through it
-        path.unlink()
+    for path in map(_index_of, files_of(ledger)):
+        with suppress(OSError), path.open("r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # or a backup is reading through it
+            path.unlink()
 
 
 def _index_of(database: Path) -> Path:
@@ -200,6 +211,20 @@ def prepare_index(database: Path) -> None:
             fcntl.ioctl(file, _FS_IOC_SETFLAGS, struct.pack("l", _FS_NOCOW_FL))
 
 
+def _open_both(ledger: Path) -> sqlite3.Connection:
+    main, spare = files_of(ledger)
+    database = _open(main)
+    try:
+        _open(spare).close()
+        prepare_index(spare)
+        database.execute("ATTACH ? AS spare", (str(spare),))
+        database.execute("PRAGMA spare.synchronous = FULL")
+    except BaseException:
+        database.close()
+        raise
+    return database
+
+
 def _open(path: Path) -> sqlite3.Connection:
     prepare_index(path)
     database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
@@ -211,8 +236,6 @@ def _open(path: Path) -> sqlite3.Connection:
         database.execute("PRAGMA synchronous = FULL")
         if not version:
             database.executescript(SCHEMA)
-        if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'spare'").fetchone():
-            database.executescript(ADD_SPARE)
     except BaseException:
         database.close()
         raise

@@ -21,7 +21,7 @@ from tidepool.broker.ledger.gateway import Gateway, open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.origin import Origin
-from tidepool.broker.peers import BrokerPeers, Report, Standing
+from tidepool.broker.peers import FILLING, BrokerPeers, Report, Standing
 from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.audit import Audit
 from tidepool.broker.replication.cluster import Cluster, Member, View
@@ -121,6 +121,9 @@ class Keeper:
             self._peers.say("Waiting for the other brokers to open the ledger.")
         elif view.disk.opened and not self._peers.enrolled:
             self._peers.say("This broker has been revoked. Stop it.")
+        elif view.disk.opened and not self._peers.disk_trouble and (others := self._peers.yet_to_fill()):
+            # It keeps its seat meanwhile, so the loss of a second disk stops a cold start, and is not silent.
+            self._peers.say(FILLING.format(" and ".join(others)))
         elif any(member.learner and member.broker != self._me for member in view.members):
             self._peers.say("Waiting for another broker to catch up with the ledger: only one can at a time.")
         elif () < (own := await _etcd_series()) < (needed := await cluster.gateway.cluster_version()):

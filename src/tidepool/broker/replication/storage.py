@@ -1,7 +1,7 @@
 """A broker's ledger files, and reading the ledger out of those that will not be run again.
 
 format          the version of all this
-ledger.sqlite   a lone broker's ledger
+ledger.sqlite   a lone broker's ledger, and `ledger.sqlite.spare` its second copy
 etcd/           the member's data; with a file `learner` in it until the member may vote, or once it is
                 found damaged, and a file `generation`
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks

@@ -51,6 +51,7 @@ class _Standing:
     owed: _Owed = field(default_factory=dict)
     unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
     level: bool = False
+    filled_run: str = ""  # its latest run that has been sent all that could be read here
 
 
 class CatchUp:
@@ -71,6 +72,9 @@ class CatchUp:
 
     def is_level(self, name: str) -> bool:
         return name in self._standings and self._standings[name].level
+
+    def filled_runs(self) -> tuple[str, ...]:
+        return tuple(each.filled_run for each in self._standings.values() if each.filled_run)
 
     async def is_still_level(self, peer: Peer) -> bool:
         """Asks it, since it may have been wiped, or have failed to store something, since the last round."""
@@ -125,6 +129,7 @@ async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
             standing.compare_at = now + BETWEEN_FULL_COMPARISONS.after(now - began)
     elif standing.owed:
         await _push(replicas, peer, standing.owed)
+    standing.filled_run = run
     if hidden := next(iter(standing.unlisted or standing.owed), None):
         raise TidepoolError(Code.UNAVAILABLE, f"This broker cannot read all of its own vault: {hidden}")
 

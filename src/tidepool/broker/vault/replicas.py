@@ -64,6 +64,7 @@ class Replicas:
         self._last_source = ""
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._leaving: dict[str, float] = {}  # brokers that are being revoked, and until when that holds
+        self.answering: set[str] = set()  # other brokers, whose disks work
         self._excuse = ""  # while this broker leaves its work to the others
         self._waiting: set[asyncio.Future[Any]] = set()  # for the disk
         self._closed = False
@@ -164,6 +165,13 @@ class Replicas:
                     troubles.append(trouble)
                 else:
                     synced += 1
+        # With one voter, the others' copies are all that outlives its disk. But none may stop the pool.
+        while needed == 1 and (
+            pending := {
+                c for n, c in copies.items() if not c.done() and n in (self.peers.me, *self.answering)
+            }
+        ):
+            await asyncio.wait(pending, timeout=LAST_VOTE_SECONDS)
 
     async def require_room(self, namespace: Namespace, size: int, brokers: Brokers) -> None:
         """Refuses if so many brokers do that no majority is left. Silence is no refusal."""

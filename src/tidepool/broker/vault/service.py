@@ -91,6 +91,11 @@ class Vault:
             - self.replicas.copier.overdue()
         )
 
+    async def fills(self, answering: set[str]) -> tuple[str, tuple[str, ...]]:
+        """Takes the other brokers that answer. Gives this vault's run, and those that it has filled."""
+        self.replicas.answering = answering
+        return self.catch_up.run_id, self.catch_up.filled_runs()
+
     async def disk_trouble(self, others_can_serve: bool) -> str:
         """What keeps this broker from storing files, if anything. A failed disk gives way if it can."""
         disk, name = self.replicas.disk, self.peers.me

@@ -1,0 +1,87 @@
+"""What was acknowledged outlives any one broker's disk, in a pool of two and while a third is refilled."""
+
+import pytest
+
+from tests.server.test_broker_faults import assert_refuses
+from tests.server.test_changing_brokers import files_of
+from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks, warnings_of
+from tidepool.broker.recovery import start_without
+
+
+def upload(pool, tmp_path):
+    (tmp_path / "data").write_text("precious")
+    with pool.client("broker1") as client:
+        client.upload([tmp_path / "data"])
+    return files_of(pool, "broker1")
+
+
+def test_a_wiped_broker_neither_votes_nor_is_ready_while_it_lacks_files(brokers, tmp_path):
+    pool = brokers(3)
+    upload(pool, tmp_path)
+    pool.pool.kill("broker3")
+    pool.pool.wipe("broker3")
+    (users := pool.folder("broker3").data / "vault/users").mkdir(parents=True)
+    (users / "admin").touch()  # so that none of that user's files can arrive
+    votes, waits = map(pool.log("broker3").count, ("Voting in", "files of"))
+    pool.pool.start("broker3")
+    pool.eventually(lambda: pool.status("broker3")["ready"] or pool.log("broker3").count("files of") > waits)
+    pool.submit(20)
+    assert not pool.status("broker3")["ready"] and pool.log("broker3").count("Voting in") == votes
+    (users / "admin").unlink()
+    pool.wait_until_ready()
+    assert files_of(pool, "broker3") == files_of(pool, "broker1")
+
+
+@pytest.mark.parametrize("fate", ["wiped", "old", "gone"])
+def test_two_brokers_outlive_the_first_ones_disk(brokers, tmp_path, fate):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    old = {"broker1": pool.photograph("broker1")}
+    pool.wait_until_ready()
+    pool.submit(3)
+    files = upload(pool, tmp_path)
+    pool.pool.kill(*pool.names, *controllers(pool))
+    assert files and files_of(pool, "broker2") == files
+    if fate == "gone":
+        start_without(pool.folder("broker2"), ["broker1"])
+        pool.names.remove("broker1")
+    else:
+        roll_back_whole_disks(pool, old) if fate == "old" else pool.pool.wipe("broker1")
+        pool.pool.start("broker1")
+        pool.wait_until_it_says("broker1", "until other nodes" if fate == "old" else "waits for the ledger")
+    pool.pool.start("broker2")
+    pool.wait_until_ready()
+    pool.pool.start(*controllers(pool))
+    pool.submit(2)
+    pool.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("fault", ["paused", "wiped"])
+def test_the_first_of_two_brokers_goes_on_alone_and_says_so(brokers, tmp_path, fault):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    (pool.pool.pause if fault == "paused" else pool.pool.kill)("broker2")
+    pool.submit(3, "broker1")
+    upload(pool, tmp_path)
+    assert "on broker1 alone" in warnings_of(pool, "broker1")
+    if fault == "wiped":
+        pool.pool.wipe("broker2")
+    (pool.pool.resume if fault == "paused" else pool.pool.start)("broker2")
+    pool.eventually(lambda: pool.status("broker2")["ready"] and not pool.status("broker1")["lagging_vaults"])
+    pool.submit(1)
+    pool.pool.kill("broker1")
+    pool.pool.wipe("broker1")
+    pool.pool.start("broker1")
+    pool.check_nothing_is_lost()
+
+
+def test_a_mirror_that_fell_behind_is_not_taken_for_the_latest(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.pool.kill("broker2", *controllers(pool))
+    pool.submit(1, "broker1")
+    pool.pool.kill("broker1")
+    pool.pool.wipe("broker1")
+    pool.pool.start(*pool.names)
+    pool.wait_until_it_says("broker1", "until other nodes confirm")
+    assert_refuses(pool, "broker1", "until other nodes confirm")
