@@ -261,3 +261,13 @@ def test_a_host_cannot_make_a_save_up():
     assert give_back(pool, job, replace(save, saved=forged)).saved is None
     assert give_back(pool, job, replace(save, output=Output())).saved is None
     assert give_back(pool, job, save).saved == save.saved
+
+
+def test_a_second_recovery_leaves_the_gap_of_the_first_to_be_read_by_itself():
+    pool = Pool()
+    job = pool.running()
+    [first] = give_back(pool, job, *lose_saves(pool, job, 1)).gaps
+    pool.report("north", "north-a1")
+    assert not pool.claim(job, "north-a1")
+    [save] = lose_saves(pool, job, 1)
+    assert give_back(pool, job, save).gaps == (first, Gap(Stream.STDOUT, first.after, save.output.stdout))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tests.broker_core.harness import Pool
 from tests.server import test_restore
 from tests.server.test_restore import back_up
+from tidepool.broker.backup import take
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import restore_backup, verify_backup
 from tidepool.broker.backup.take import take_backup
@@ -22,6 +23,7 @@ from tidepool.files import blobs, segments
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.spec import JobSpec
+from tidepool.model.views import Member, Role
 
 broker = test_restore.broker
 
@@ -83,3 +85,29 @@ def test_a_file_that_the_pool_has_lost_stops_no_backup_of_the_rest(brokers, tmp_
     pool.pool.kill("broker1")
     assert asyncio.run(restore_backup(backup, tmp_path / "new")).lost == named
     assert [file.read_bytes() for file in (tmp_path / "new").rglob(kept.name)] == [kept.read_bytes()]
+
+
+def test_a_backup_is_not_replaced_by_one_that_hides_output_which_it_has(broker, tmp_path, monkeypatch):
+    pool, (head, blob) = Pool(), segments.extend(Head(), b"early")
+    later, _ = segments.extend(segments.extend(head, b"lost")[0], b"lost too")
+    job = pool.running()
+    pool.core.members.add(Member(broker.name, Role.BROKER, "north"))
+    pool.flush()
+
+    async def read_ledger(_):
+        return list(pool.ledger.items())
+
+    def commit_output(head):
+        pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(
+            replace(pool.record(job), output=Output(head))
+        )
+
+    monkeypatch.setattr(take, "_read_ledger", read_ledger)
+    (backup := BackupFolder(tmp_path / "backup")).prepare()
+    Disk(backup.vault).put(Namespace.of_job("ada", job), head.digest, blob)
+    commit_output(head)
+    asyncio.run(take_backup(broker, backup))
+    commit_output(later)
+    with pytest.raises(TidepoolError, match="left as it was"):
+        asyncio.run(take_backup(broker, backup))
+    assert asyncio.run(verify_backup(backup)).vault_bytes == len(blob)

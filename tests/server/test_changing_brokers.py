@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from tidepool.broker.peers import read_roster
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
@@ -57,3 +58,17 @@ def test_brokers_that_have_joined_and_do_not_run_stop_nothing(brokers, tmp_path)
     pool.wait_until_ready()
     pool.pool.kill("broker1")
     pool.check_nothing_is_lost("broker2")
+
+
+def test_a_broker_that_has_joined_etcd_and_does_not_run_is_no_part_of_a_majority(brokers, tmp_path):
+    pool = brokers(3)
+    pool.wait_until_ready()
+    pool.enrol(4)
+    pool.eventually(lambda: all("broker4" in read_roster(pool.folder(n)).brokers for n in pool.names[:2]))
+    pool.pool.kill("broker3")
+    (tmp_path / "data").write_text("needs a majority")
+    with pool.client("broker1", "broker2", patience=30) as client:
+        client.upload([tmp_path / "data"])
+    assert files_of(pool, "broker1") == files_of(pool, "broker2") != set()
+    pool.pool.start("broker4")
+    pool.eventually(lambda: not read_roster(pool.folder("broker1")).newcomers)

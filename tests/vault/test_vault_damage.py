@@ -2,18 +2,22 @@
 
 import errno
 import random
+import shutil
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from unittest.mock import ANY
 
 import pytest
 
 from tidepool import linux
 from tidepool.broker.backup.files import Need, Reader
+from tidepool.broker.backup.restore import _salvage
 from tidepool.broker.vault import write_log
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.questions import CollectionVerdict
-from tidepool.files import blobs
+from tidepool.broker.vault.upkeep import scrub
+from tidepool.files import blobs, segments
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Gap, Head, Output, Stream, end_of_loss
 from tidepool.model.views import Role
@@ -71,17 +75,56 @@ async def test_the_output_after_a_segment_that_is_wholly_gone_is_read(one):
     assert losses[-1][1] == receipts[3].after.length
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 307: nothing names the earlier segments")
 async def test_the_output_before_a_segment_that_is_wholly_gone_is_read(one):
     job, receipts = await print_lines(one)
     one.blobs("b1")[receipts[3].after.digest].unlink()
+    expected = b"".join(LINES[:3] + LINES[4:]), [(receipts[3].before.length, receipts[3].after.length)]
+    assert await read_around_losses(one, "b1", job, receipts[-1].after) == expected
+
+
+def folder_of(vaults, job):
+    return vaults.running["b1"].replicas.disk._folder(Namespace.of_job("ada", job)).path
+
+
+async def test_a_scrub_gives_output_that_an_earlier_release_stored_its_links(one):
+    job, receipts = await print_lines(one)
+    (folder_of(one, job) / "links").unlink()
+    await scrub(one.running["b1"].replicas)
+    one.blobs("b1")[receipts[3].after.digest].unlink()
     printed, _ = await read_around_losses(one, "b1", job, receipts[-1].after)
-    assert printed.startswith(b"".join(LINES[:3]))
+    assert printed == b"".join(LINES[:3] + LINES[4:])
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+@pytest.mark.parametrize(("line", "at"), [(4, -1), (3, 10), (0, 10)], ids=["content", "header", "first"])
+async def test_what_can_be_worked_out_of_damage_reaches_a_new_broker_unasked(one, line, at, has_links):
+    job, receipts = await print_lines(one)
+    flip(one.blobs("b1")[receipts[line].after.digest], at)
+    if not has_links:
+        (folder_of(one, job) / "links").unlink()
+    await one.start("b2")
+    old = one.running["b1"]
+    await old.catch_up.level(old.replicas, *old.peers.current())
+    assert old.catch_up.is_level("b2")
+    shutil.rmtree(folder_of(one, job))
+    printed, _ = await read_around_losses(one, "b2", job, receipts[-1].after)
+    assert printed == b"".join(LINES[:4] + LINES[5:] if at < 0 else LINES)
+
+
+async def test_salvage_takes_what_leads_past_a_rotten_record_and_names_the_job(one, tmp_path):
+    job, receipts = await print_lines(one)
+    flip(one.blobs("b1")[receipts[4].after.digest], -1)
+    new, namespace = Disk(tmp_path / "new"), Namespace.of_job("ada", job)
+    assert _salvage(one.running["b1"].replicas.disk, new, SimpleNamespace(core=one.core)) == [namespace]
+    assert (
+        segments.head_before(receipts[4].after, new.rescue(namespace, receipts[4].after)) == receipts[3].after
+    )
 
 
 async def test_the_collector_keeps_the_sound_segments_of_a_gap_that_has_lost_one(one):
     job, receipts = await print_lines(one)
     one.blobs("b1")[receipts[3].after.digest].unlink()
+    (folder_of(one, job) / "links").unlink()
     kept, gap = set(one.blobs("b1")), Gap(Stream.STDOUT, Head(), receipts[-1].after)
     verdict = CollectionVerdict(final_output=Output(gap.after), gaps=(gap,))
     await one.running["b1"].collector._apply(Namespace.of_job("ada", job), verdict)

@@ -45,6 +45,7 @@ class Roster(Struct, frozen=True):
     version: int = 0
     brokers: dict[str, Address] = {}
     replicated: bool = False  # once true, no broker ever leads from SQLite again
+    newcomers: tuple[str, ...] = ()  # they joined a ledger in etcd, and have not yet voted
 
     @property
     def is_for_etcd(self) -> bool:
@@ -228,9 +229,16 @@ class BrokerPeers:
 
     def announce(self, brokers: dict[str, Address]) -> None:
         """For the leader, with what the ledger says."""
-        if brokers != self.roster.brokers:
+        roster, newcomers = self.roster, self.newcomers()
+        if roster.replicated and roster.brokers:
+            newcomers |= brokers.keys() - roster.brokers.keys()
+        if (brokers, kept := tuple(sorted(newcomers & brokers.keys()))) != (roster.brokers, roster.newcomers):
             # Only etcd can carry the ledger off a first broker that has been revoked.
-            self._adopt(Roster(self.roster.version + 1, brokers, self._folder.name not in brokers))
+            self._adopt(Roster(roster.version + 1, brokers, self._folder.name not in brokers, kept))
+
+    def newcomers(self) -> set[str]:
+        voting = {self._folder.address, *(at for at, each in self.reports.items() if each.standing.voting)}
+        return {name for name in self.roster.newcomers if self.roster.brokers.get(name) not in voting}
 
     def replicate(self) -> None:
         """Begins the ledger's move to etcd, from which there is no way back."""

@@ -224,7 +224,10 @@ class Broker:
         return tuple(sorted(self._peers.brokers().keys() - self._vault.level - {self._folder.name}))
 
     def _voters(self) -> dict[str, Address]:
-        return voters(self._folder.name, self._peers.brokers(), not self._is_lone)
+        """A majority of the ledger's members must be one of these too."""
+        newcomers = self._peers.newcomers()
+        brokers = {name: address for name, address in self._peers.brokers().items() if name not in newcomers}
+        return voters(self._folder.name, brokers, not self._is_lone)
 
     def _build_core(self, records: list[Record], term: str) -> BrokerCore:
         chosen = self._folder.broker
@@ -281,7 +284,8 @@ class Broker:
         commit_loop, roster = self._leadership.commit_loop(), self._peers.roster
         if roster.is_for_etcd and self._is_lone:
             commit_loop.apply(lambda core: core.trust.witness_brokers(roster.brokers))
-        if commit_loop.is_trusted and commit_loop.apply(brokers_in) != roster.brokers:
+        has_voted = self._peers.newcomers() != set(roster.newcomers)
+        if commit_loop.is_trusted and (has_voted or commit_loop.apply(brokers_in) != roster.brokers):
             brokers = await self._leadership.call(brokers_in)
             if self._peers.roster == roster:
                 self._peers.announce(brokers)

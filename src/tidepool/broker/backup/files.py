@@ -110,6 +110,13 @@ class Reader:
         await asyncio.gather(*(work() for _ in range(NAMESPACES_AT_ONCE)))
         return failures
 
+    async def hides(self, need: Need, earlier: Need) -> bool:
+        """Whether a hole in a job's output keeps out of reach some that an earlier ledger leads to."""
+        namespace = need.namespace
+        now, holes = await self._contents.referred_to(namespace, need.output, None, need.gaps)
+        then, _ = await self._contents.referred_to(namespace, earlier.output, None, earlier.gaps)
+        return bool(holes and then - now)
+
     async def read_ledger_file(self, name: str) -> bytes:
         namespace = Namespace.of_ledger_file(name)
         return await self._replicas.read(namespace, namespace.upload[0])

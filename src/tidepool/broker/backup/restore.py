@@ -125,6 +125,17 @@ def _salvage(old: Disk, new: Disk, inventory: Inventory) -> list[Namespace]:
                 is_all = False
             else:
                 new.put(namespace, digest, blob)
+        try:
+            remnants = old.remnants(namespace)
+            is_all &= not (old.damage_in_pack(namespace) or old.set_aside(namespace))
+        except OSError:
+            remnants, is_all = {}, False
+        for digest in new.lacking(namespace, remnants):
+            if len(remnants[digest]) > blobs.HEADER_BYTES:
+                new.put(namespace, digest, remnants[digest])
+            else:
+                new.keep_links(namespace, [remnants[digest]])
+                is_all = False
         if not is_all:
             missed.append(namespace)
     return missed

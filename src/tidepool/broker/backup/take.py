@@ -72,6 +72,14 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
             raise TidepoolError(
                 Code.UNAVAILABLE, "Jobs were removed faster than they were copied. Try again."
             )
+        needs = {need.namespace: need for need in inventory.needs if need.namespace in lost}
+        for old in Inventory(earlier.records, keys).needs if earlier and lost else ():
+            if old.namespace in needs and await reader.hides(needs[old.namespace], old):
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"The pool has lost output of {old.namespace} that {target.path} still has, so that is "
+                    "left as it was. Keep it, and name a new folder.",
+                )
     # A restore believes only a controller that has seen the backup's last write, and beats carry the stamps.
     await asyncio.sleep(read_at + STAMP_SECONDS - time.monotonic())
     texts = (path.read_text() for path in (Layout(broker.path).settings, files.key, files.certificate))

@@ -4,6 +4,8 @@ The output that such a save covers may have been lost too. It is then a gap, whi
 See journal/trusting-the-ledger.md.
 """
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
@@ -26,13 +28,14 @@ class LostSaves:
         self._jobs = jobs
         self._histories = histories
         self._signer = signer
+        self._made: set[Gap] = set()
 
     def take_back(self, job: JobId, save: CommittedSave, holder: HostInfo) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old and old.may_have_lost(save.saved.checkpoint)):
             return
-        gaps = gaps_up_to(old, save.output)
+        gaps = gaps_up_to(old, save.output, self._made)
         if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=(holder.name,))
@@ -46,6 +49,7 @@ class LostSaves:
         ran = old.ran_seconds + save.saved.ran_seconds - counted
         new = replace(new, campus=old.campus or holder.campus, former_holders=(), faults=(), ran_seconds=ran)
         if not is_oversized(new):
+            self._made.update(set(gaps).difference(old.gaps))
             self._outbox.boundary()
             self._jobs.put(family, old, new)
             self._histories.follow(old, replace(new, saved=old.saved), REASON)
@@ -55,12 +59,15 @@ def _epoch(save: CommittedSave) -> int:
     return save.saved.checkpoint.epoch
 
 
-def gaps_up_to(record: JobRecord, output: Output) -> tuple[Gap, ...]:
+def gaps_up_to(record: JobRecord, output: Output, growing: Collection[Gap] = ()) -> tuple[Gap, ...]:
+    """Only gaps of this recovery may be `growing`. An earlier one may be filled, and is read if whole."""
     gaps = list(record.gaps)
     for stream in Stream:
         before, after = record.output.head(stream), output.head(stream)
         if before != after:
-            for last in [gap for gap in gaps if (gap.stream, gap.after) == (stream, before)]:
+            for last in [
+                gap for gap in gaps if (gap.stream, gap.after) == (stream, before) and gap in growing
+            ]:
                 gaps.remove(last)
                 before = last.before
             gaps.append(Gap(stream, before, after))

@@ -22,6 +22,7 @@ from tidepool.broker.vault.duty_cycle import DutyCycle
 from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.peers import Listing, Peer
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 
@@ -40,7 +41,7 @@ log = logging.getLogger(__name__)
 
 class _Push(NamedTuple):
     namespace: Namespace
-    digests: list[Digest]
+    digests: list[Digest]  # none stands for its remnants
 
 
 @dataclass
@@ -142,21 +143,21 @@ def _everything(disk: Disk, owed: _Owed) -> tuple[_Owed, list[OSError]]:
     return dict.fromkeys(namespaces, _NEVER) | owed, unlisted
 
 
-def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, set[Namespace]]]:
-    """Each comes with the namespaces that have been listed in full by its end."""
+def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, dict[Namespace, bool]]]:
+    """Each comes with the namespaces that are listed in full by its end, and whether they have remnants."""
     listing: Listing = []
-    count, listed = 0, set[Namespace]()
+    count, listed = 0, dict[Namespace, bool]()
     # No broker can lead without the ledger's files, and the rest may take hours.
     for namespace in sorted(owed, key=lambda each: (owed[each], each.section is not Section.LEDGER)):
         digests, is_all = disk.in_sight(namespace)
         for start in range(0, len(digests), DIGESTS_IN_A_LISTING):
             if count >= DIGESTS_IN_A_LISTING:
                 yield listing, listed
-                listing, count, listed = [], 0, set()
+                listing, count, listed = [], 0, {}
             listing.append((namespace, digests[start : start + DIGESTS_IN_A_LISTING]))
             count += len(listing[-1][1])
         if is_all:
-            listed.add(namespace)
+            listed[namespace] = disk.has_remnants(namespace, digests)
     yield listing, listed
 
 
@@ -172,10 +173,11 @@ async def _push(replicas: Replicas, peer: Peer, owed: _Owed) -> None:
             for size in [BLOBS_A_PUSH if namespace.section is Section.JOBS else 1]
             for start in range(0, len(digests), size)
         )
+        wanted.extend(_Push(namespace, []) for namespace, has_remnants in listed.items() if has_remnants)
         try:
             await _send(replicas, peer, wanted, owed)
         finally:
-            for namespace in listed.difference(push.namespace for push in wanted):
+            for namespace in listed.keys() - {push.namespace for push in wanted}:
                 del owed[namespace]
 
 
@@ -198,16 +200,35 @@ async def _push_some(replicas: Replicas, peer: Peer, push: _Push) -> None:
     small = await replicas.off_loop(replicas.disk.get_small, *push)
     if small and (trouble := (await peer.put_many([Write(push.namespace, small)]))[0]):
         raise TidepoolError(Code.UNAVAILABLE, trouble)
-    for digest in push.digests:
-        if digest not in small:
-            await _push_one(replicas, peer, push.namespace, digest)
+    sent = [
+        await _push_one(replicas, peer, push.namespace, each) for each in push.digests if each not in small
+    ]
+    if push.namespace.section is Section.JOBS and not (push.digests and all(sent)):
+        await _push_remnants(replicas, peer, push.namespace)
 
 
-async def _push_one(replicas: Replicas, peer: Peer, namespace: Namespace, digest: Digest) -> None:
+async def _push_remnants(replicas: Replicas, peer: Peer, namespace: Namespace) -> None:
+    """Without the header of a lost segment, the output before it would go with this disk."""
+    headers = []
+    for digest, piece in (await replicas.off_loop(replicas.disk.remnants, namespace)).items():
+        if len(piece) > blobs.HEADER_BYTES:
+            await peer.put(namespace, digest, piece)
+        else:
+            headers.append(piece)
+    try:
+        for start in range(0, len(headers), DIGESTS_IN_A_LISTING):
+            await peer.post("links", (namespace, headers[start : start + DIGESTS_IN_A_LISTING]), object)
+    except TidepoolError as error:
+        if error.code is not Code.NOT_FOUND:  # or it runs 0.3.0
+            raise
+
+
+async def _push_one(replicas: Replicas, peer: Peer, namespace: Namespace, digest: Digest) -> bool:
     try:
         blob = await replicas.read(namespace, digest)
     except TidepoolError as error:
-        if error.code is Code.NOT_FOUND:  # collected meanwhile
-            return
+        if error.code is Code.NOT_FOUND:  # collected meanwhile, or lost
+            return False
         raise
     await peer.put(namespace, digest, blob)
+    return True

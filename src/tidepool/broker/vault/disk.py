@@ -14,12 +14,12 @@ from typing import NamedTuple
 
 from tidepool import durable
 from tidepool.broker.room import inodes_of
-from tidepool.broker.vault import pack
+from tidepool.broker.vault import links, pack
 from tidepool.broker.vault.condition import Condition, Fullness
 from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.packing import Packer
 from tidepool.broker.vault.rechecks import Rechecks
-from tidepool.broker.vault.rescue import rescue
+from tidepool.broker.vault.rescue import pieces_in, rescue
 from tidepool.broker.vault.sharing import Sharing
 from tidepool.broker.vault.space import RESERVE_SHARE, Space, disk_is_full
 from tidepool.files import blobs, segments
@@ -99,24 +99,70 @@ class Disk:
 
     def rescue(self, namespace: Namespace, head: Head) -> bytes | None:
         """The verified header of a damaged segment. If all of it can be worked out, it is stored afresh."""
-        folder, its_pack = self._folder(namespace), self._packs.of(namespace)
-        stretches = [
-            each for each in (*its_pack.damaged_stretches(), self.remains(namespace, head.digest)) if each
-        ]
-        if not stretches:
-            return None
-        headers, ends = its_pack.headers(), list[Head]()
-        for digest in self.unpacked(namespace):
-            with suppress(TidepoolError, OSError):
-                headers.append(folder.header(digest))
-        for header in headers:
-            with suppress(TidepoolError):
-                ends.append(segments.ends_of(blobs.name_of(header), header)[1])
-        found = rescue(head, stretches, ends)
+        stretches = [*self._packs.of(namespace).damaged_stretches(), self.remains(namespace, head.digest)]
+        stretches.append(self._links(namespace).read().get(head.digest, b""))
+        found = rescue(head, filter(None, stretches), self._ends(namespace)) if any(stretches) else None
         if found and len(found) > blobs.HEADER_BYTES:
             with suppress(TidepoolError, OSError):
                 self.put(namespace, head.digest, found)
         return found and found[: blobs.HEADER_BYTES]
+
+    def has_remnants(self, namespace: Namespace, present: Collection[Digest]) -> bool:
+        with suppress(OSError):
+            return namespace.section is Section.JOBS and bool(
+                self._links(namespace).read().keys() - present
+                or self._packs.of(namespace).has_shown_damage()
+                or self.set_aside(namespace)
+            )
+        return False
+
+    def remnants(self, namespace: Namespace) -> dict[Digest, bytes]:
+        """All that can be worked out of the blobs that are no longer here: each whole, or just its header."""
+        set_aside = [self.remains(namespace, digest) for digest in self.set_aside(namespace)]
+        stretches = [*self._packs.of(namespace).damaged_stretches(), *filter(None, set_aside)]
+        pieces = [
+            *filter(links.is_link, (each[: blobs.HEADER_BYTES] for each in set_aside)),
+            *pieces_in(stretches),
+        ]
+        found = self._links(namespace).read() | {blobs.name_of(p[: blobs.HEADER_BYTES]): p for p in pieces}
+        present, ends = set(self.digests(namespace)), set(self._ends(namespace))
+        for head in ends if stretches else ():
+            if head.digest not in present and head.length and (piece := rescue(head, stretches, ends)):
+                found[head.digest] = piece
+        return {digest: piece for digest, piece in found.items() if digest not in present}
+
+    def keep_links(self, namespace: Namespace, headers: Iterable[bytes]) -> None:
+        """Of segments that are lost, so these are the only copies."""
+        known = set(self._links(namespace).read().values())
+        if new := [header for header in headers if header not in known]:
+            durable.make_directory(self._folder(namespace).path)
+            self._links(namespace).add(new, sync=True)
+            self.packer.sync_folder(namespace)
+
+    def fill_in_links(self, namespace: Namespace) -> None:
+        """After a crash, damage to their file, or an upgrade."""
+        if namespace.section is Section.JOBS and self.space.spare_inodes() > INODES_FOR_A_WRITE:
+            known = set(self._links(namespace).read().values())
+            with suppress(OSError):
+                self._links(namespace).add(each for each in self._headers(namespace) if each not in known)
+
+    def _headers(self, namespace: Namespace) -> list[bytes]:
+        folder, headers = self._folder(namespace), self._packs.of(namespace).headers()
+        for digest in self.unpacked(namespace):
+            with suppress(TidepoolError, OSError):
+                headers.append(folder.header(digest))
+        return headers
+
+    def _ends(self, namespace: Namespace) -> list[Head]:
+        """Both, of each segment whose header is known."""
+        ends = list[Head]()
+        for header in {*self._headers(namespace), *self._links(namespace).read().values()}:
+            with suppress(TidepoolError):
+                ends += segments.ends_of(blobs.name_of(header), header)
+        return ends
+
+    def _links(self, namespace: Namespace) -> links.Links:
+        return links.Links(self._users / str(namespace))
 
     def remains(self, namespace: Namespace, digest: Digest) -> bytes:
         """What was set aside of that blob, if anything."""
@@ -175,6 +221,9 @@ class Disk:
             except (OSError, TidepoolError) as error:
                 failures[number] = error
         unpacked = self.packer.put(small) if small else {}
+        for write in () if is_short else writes:
+            with suppress(OSError):
+                self._links(write.namespace).add(write.blobs.values())
         return [own or unpacked.get(write.namespace) for write, own in zip(writes, failures, strict=True)]
 
     def get_small(self, namespace: Namespace, digests: Iterable[Digest]) -> dict[Digest, bytes]:
@@ -318,7 +367,7 @@ class Disk:
                 if not (found := its_pack.read([results.digest])):
                     return False
                 wanted = {results.digest, *parse_manifest(results.digest, found[results.digest][0]).parts}
-            return wanted == others.union(_names(self._folder(namespace).path)) - {pack.NAME}
+            return wanted == others.union(_names(self._folder(namespace).path)) - {pack.NAME, links.NAME}
         return False
 
     def trim(self, namespace: Namespace, keep: Collection[Digest]) -> None:
@@ -326,10 +375,13 @@ class Disk:
         path, present = self._folder(namespace).path, set(self.digests(namespace))
         for name in _names(path):
             digest = name.partition(".")[0]
-            if name != pack.NAME and (digest not in keep or (name != digest and digest in present)):
+            if name not in (pack.NAME, links.NAME) and (
+                digest not in keep or (name != digest and digest in present)
+            ):
                 (path / name).unlink(missing_ok=True)
         if present.issuperset(keep):
             self._packs.of(namespace).keep_only(keep)
+        self._links(namespace).keep_only(keep)
         self._forget_losses(namespace, keep)
 
     def _forget_losses(self, namespace: Namespace, but: Collection[Digest]) -> None:

@@ -129,6 +129,10 @@ class Pack:
         with self._reading(afresh=True):
             return self._damaged
 
+    def has_shown_damage(self) -> bool:
+        with self._reading():
+            return self._damaged > 0
+
     def damaged_stretches(self) -> list[bytes]:
         """What lies between the sound records, as far as it can be read."""
         with self._reading(afresh=True) as file:

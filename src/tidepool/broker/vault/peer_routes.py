@@ -41,6 +41,7 @@ def peer_routes(
         web.post("/vault/peer/sending", peer.sending),
         web.post("/vault/peer/run", peer.run),
         web.post("/vault/peer/rescue", peer.rescue),
+        web.post("/vault/peer/links", peer.links),
         web.post("/vault/peer/hand-over", peer.hand_over),
     ]
 
@@ -109,6 +110,12 @@ class _Peer:
         if not (header := await self._vault(Vault.on_disk, Disk.rescue, namespace, head)):
             raise TidepoolError(Code.NOT_FOUND, "Nothing of that segment is here.")
         return json_response(header)
+
+    async def links(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        namespace, headers = wire.parse(await body_of(request), tuple[Namespace, list[bytes]])
+        await self._vault(Vault.on_disk, Disk.keep_links, namespace, headers)
+        return json_response({})
 
     async def sending(self, request: web.Request) -> web.Response:
         self._admit(request)

@@ -4,11 +4,12 @@ A segment's name is the hash of its header, so no guess here can pass for the tr
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import zstandard
 
 from tidepool.broker.vault import records
+from tidepool.broker.vault.links import is_link
 from tidepool.files import blobs, segments
 from tidepool.files.blobs import HEADER_BYTES
 from tidepool.model.job import Head
@@ -36,6 +37,20 @@ def rescue(head: Head, stretches: Iterable[bytes], ends: Iterable[Head]) -> byte
                         if after == head:
                             return blob
     return header
+
+
+def pieces_in(stretches: Iterable[bytes]) -> Iterator[bytes]:
+    """What may be a header, or a blob with nothing before it. Only a reader who wants its name can tell."""
+    for stretch in stretches:
+        for start in _places(stretch):
+            stated = stretch[start : start + HEADER_BYTES]
+            content = _content(stretch[start + HEADER_BYTES : start + blobs.MAX_BLOB_BYTES])
+            if is_link(stated) and (
+                content or stretch[:start][-records.FRAME_BYTES :].startswith(records.MARK)
+            ):
+                yield stated
+            if content:
+                yield blobs.encode(content)[1]
 
 
 def _places(stretch: bytes) -> list[int]:

@@ -167,6 +167,7 @@ def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[tup
                 yield (Damage(namespace, digest), 0) if disk.is_damaged(namespace, digest) else None
             for digest in disk.set_aside(namespace):
                 yield Damage(namespace, digest), 0
+            disk.fill_in_links(namespace)
             damaged_bytes, known = disk.damage_in_pack(namespace), known_damage.get(namespace)
             if not damaged_bytes:
                 known_damage.pop(namespace, None)
