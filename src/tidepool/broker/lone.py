@@ -23,6 +23,7 @@ from tidepool.broker.replication.audit import SCRUB_SECONDS, SCRUB_SHARE
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Stamp
 from tidepool.node.folder import Folder
 
 LISTEN_FIRST_SECONDS = 0.5
@@ -70,7 +71,7 @@ class LoneLeader:
             acknowledged = stamp.sequence if (stamp := last.read()) else 0
             if await asyncio.to_thread(spare.mend, self._storage.sqlite, acknowledged):
                 self._peers.note_damage("its ledger was damaged, and was mended from its spare copy")
-            history = await self._latest()
+            history = await self._latest(last)
             ledger = stack.enter_context(closing(SqliteLedger(self._storage.sqlite)))
             is_behind = asyncio.Event()
 
@@ -98,7 +99,7 @@ class LoneLeader:
     def _may_send(self) -> bool:
         return self._leadership.leading and self._leadership.commit_loop().is_trusted
 
-    async def _latest(self) -> History:
+    async def _latest(self, last: LastStamp) -> History:
         """Takes the ledger from a mirror that has more, unless this one has been believed since."""
         records = await asyncio.to_thread(spare.sound_records, self._storage.sqlite)
         history = History(records)
@@ -114,6 +115,7 @@ class LoneLeader:
                     keeps_one = reports[self._peers.brokers()[name]].filled is not None
                     if keeps_one and history.lacks(await self._line.send(name, Step())):
                         history = History(records := await self._line.fetch(name))
+                        last.write(Stamp(0, "", ""))  # its own writes in doubt are given up
                         await asyncio.to_thread(self._replace_with, records)
                         log.warning("This disk was old or empty, so the ledger was taken from %s", name)
                     awaited.remove(name)
