@@ -50,7 +50,6 @@ def _hop(first: CopyStore, second: CopyStore, checkpoint: Checkpoint, base: Chec
     asyncio.run(push(first, second, checkpoint))
     if base:
         second.drop(JOB, base)
-    second.read_ahead(JOB, checkpoint)
 
 
 def measure(name: str, pages: int, saves: int, memory: Path, disk: Path) -> str:

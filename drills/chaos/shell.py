@@ -2,7 +2,6 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from math import inf
 
 from msgspec.structs import replace
 
@@ -11,7 +10,6 @@ from drills.chaos.hardware import Hardware
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.servers import Servers
-from tidepool.checkpoint.disk import read_back
 from tidepool.host.core import HostCore, events
 from tidepool.model.host_messages import JobOrder
 from tidepool.model.job import Checkpoint, Stamp
@@ -28,7 +26,6 @@ class Shell(ABC):
         self.streams = world.streaming_share > 0 and world.random.random() < world.streaming_share
         self.in_memory: dict[Key, State] = {}
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
-        self._read_back_at: dict[str, float] = {}  # by job
         left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
         disk.sync()
         copies = [(job, events.Copy(checkpoint, state.size, 0)) for (job, checkpoint), state in left]
@@ -82,7 +79,7 @@ class Shell(ABC):
     async def keep(self, key: Key, state: State) -> events.Copy | None:
         """None if the copy was deleted before it was synced, or builds on one that is found rotten."""
         older = [each for each in self.disk.written if each[0] == key[0] and self.world.copies_share_rot]
-        if not self._read_back_if_due(key[0], older, state.size):
+        if not self.reads_back_whole(older):
             return None
         rotten = next((each for each in older if not is_intact(each[1], self.disk.written[each])), None)
         self.disk.written[key] = state
@@ -95,10 +92,6 @@ class Shell(ABC):
         self.in_memory.pop(key, None)
         return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
 
-    def _read_back_if_due(self, job: str, older: list[Key], size: int) -> bool:
+    def reads_back_whole(self, older: list[Key]) -> bool:
         """As the store does. False if that finds rot."""
-        now = self.world.clock.now
-        if now < self._read_back_at.get(job, -inf) + read_back.trusted_seconds(size):
-            return True
-        self._read_back_at[job] = now
         return None not in [self.read(key) for key in older]

@@ -6,10 +6,9 @@ the records' own methods, and the imitated shells.
 
 from msgspec.structs import replace
 
-from drills.chaos import disk, network, servers, worker
+from drills.chaos import disk, network, servers, shell, worker
 from tidepool.broker.core import Batch, BrokerCore
 from tidepool.broker.vault.questions import WriteForJob
-from tidepool.checkpoint.disk import read_back
 from tidepool.host.core import HostCore, effects, events
 from tidepool.model.host_messages import Due, Holding, News
 from tidepool.model.job import FINAL_STATES, Cause, Ending, JobRecord, JobState, Outcome
@@ -120,7 +119,7 @@ def output_past_safe_point(patch):
 
 
 def shared_blocks_are_never_read_again(patch):
-    patch(read_back, "trusted_seconds", lambda size: 6 * 3600.0)
+    patch(shell.Shell, "reads_back_whole", lambda self, older: True)
 
 
 def copies_go_with_their_runner(patch):

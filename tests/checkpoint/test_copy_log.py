@@ -102,19 +102,6 @@ def test_rot_in_a_dead_page_withdraws_nothing(saves, holder, work, tmp_path):
     assert holder.verify(JOB, second)
 
 
-@pytest.mark.parametrize(("pages", "is_read"), [(100, True), (SIZE // PAGE, False)])
-def test_new_pages_are_read_back_ahead_unless_the_job_changes_everything(
-    saves, holder, tmp_path, monkeypatch, pages, is_read
-):
-    monkeypatch.setattr("tidepool.checkpoint.disk.read_back.SMALL_COPY_BYTES", 0)
-    first, second = saves(0), saves(pages)
-    holder.drop(JOB, first)
-    (record,) = (tmp_path / "holder").glob("jobs/*/*.version")
-    flip(record.with_name("pages"), int(read_record(record)[1].slots.max()) * PAGE)
-    holder.read_ahead(JOB, second)
-    assert holder.versions(JOB) == (() if is_read else (second,))
-
-
 def test_dead_space_makes_way_for_a_copy_and_for_a_lower_limit(saves, holder):
     first, second = saves(0), saves(512)
     holder.drop(JOB, first)

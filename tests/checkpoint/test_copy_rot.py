@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import time
 
 import pytest
 
@@ -27,15 +26,6 @@ from tidepool.model.errors import TidepoolError
 STATE = noise(MIB)
 
 
-@pytest.fixture
-def wait(monkeypatch):
-    def wait(seconds):
-        before = time.clock_gettime
-        monkeypatch.setattr(time, "clock_gettime", lambda clock: before(clock) + seconds)
-
-    return wait
-
-
 def rot(top, page):
     [(path, offset)] = [
         (path, offset)
@@ -54,17 +44,12 @@ def saves(runner, work):
 
 
 @pytest.mark.parametrize("page", [1, 100], ids=["beside a changed page", "in an unchanged block"])
-@pytest.mark.parametrize(("small_bytes", "seconds"), [(MIB, 60), (MIB - 1, 1800)])
-def test_a_holder_vouches_for_nothing_that_rests_on_old_rot(
-    runner, work, tmp_path, wait, monkeypatch, page, small_bytes, seconds
-):
-    monkeypatch.setattr("tidepool.checkpoint.disk.read_back.SMALL_COPY_BYTES", small_bytes)
+def test_a_holder_vouches_for_nothing_that_rests_on_rot_however_fresh(runner, work, tmp_path, page):
     named, made = [], saves(runner, work)
     holder = CopyStore(tmp_path / "holder", 2**40, named.append)
     push(runner, holder, next(made))
     push(runner, holder, next(made))
     rot(tmp_path / "holder", page)
-    wait(seconds)
     third = next(made)
     assert attempt(runner, holder, third)[2] is not None
     assert holder.versions(JOB) == ()
@@ -73,8 +58,8 @@ def test_a_holder_vouches_for_nothing_that_rests_on_old_rot(
     assert describe(restored(holder, third, tmp_path)) == describe(work)
 
 
-def test_shared_blocks_are_read_past_the_page_cache_and_only_as_often_as_they_must(
-    runner, holder, work, tmp_path, wait, monkeypatch
+def test_shared_blocks_are_read_past_the_page_cache_at_every_save(
+    runner, holder, work, tmp_path, monkeypatch
 ):
     direct, preadv, made = [], os.preadv, saves(runner, work)
 
@@ -97,8 +82,6 @@ def test_shared_blocks_are_read_past_the_page_cache_and_only_as_often_as_they_mu
     monkeypatch.setattr(os, "preadv", counting)
     assert read_for_next() == 0
     assert read_for_next() >= MIB - PAGE
-    assert read_for_next() == 0
-    wait(60)
     assert read_for_next() >= MIB - PAGE
 
 

@@ -4,8 +4,6 @@ from contextlib import suppress
 
 import pytest
 
-from tests.checkpoint.copy_helpers import MIB, attempt, new_store, push
-from tests.checkpoint.test_copy_rot import rot, saves
 from tests.files.test_bundles import contents_of, write
 from tests.host.test_host_agent import pool  # noqa: F401
 from tidepool.files.unpack import unpack
@@ -15,18 +13,6 @@ from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout
 
 # ruff: noqa: F811
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 316: fresh rot in a large copy")
-def test_a_holder_of_a_large_copy_vouches_for_nothing_that_rests_on_fresh_rot(tmp_path, monkeypatch):
-    monkeypatch.setattr("tidepool.checkpoint.disk.read_back.SMALL_COPY_BYTES", MIB - 1)
-    (work := tmp_path / "work").mkdir()
-    runner, holder = new_store(tmp_path / "runner"), new_store(tmp_path / "holder")
-    made = saves(runner, work)
-    for _ in range(2):
-        push(runner, holder, next(made))
-    rot(tmp_path / "holder", 100)
-    assert attempt(runner, holder, next(made))[2] is not None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: a flipped bit in a node's settings")

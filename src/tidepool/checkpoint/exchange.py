@@ -11,7 +11,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tidepool.checkpoint.disk.job_store import GOOD, JobStore, Standing
-from tidepool.checkpoint.disk.read_back import SMALL_COPY_BYTES
 from tidepool.checkpoint.disk.record import record_bytes
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.disk.version import Reader
@@ -30,6 +29,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
 _SLACK, _SLACK_BYTES = 1.25, 2**20  # a first copy's size is estimated from a sample
+SMALL_COPY_BYTES = 128 * 2**20
 _ALL_NEW = 0.98  # of a state; the next save is then unlikely to read any of this one
 
 

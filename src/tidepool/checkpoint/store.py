@@ -175,11 +175,6 @@ class CopyStore:
             with full_disk_as_no_room():
                 job_store.persist(checkpoint)
 
-    def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
-        """Call once a version has arrived, so that the next need not wait for it to be read back."""
-        with suppress(NoCopy, BadCopy, OSError):
-            self.existing_job_store(job).read_ahead(checkpoint)
-
     def verify(self, job: JobId, checkpoint: Checkpoint) -> bool:
         """Reads a version whole. A good one is listed from now on, and a bad one is set aside.
 

@@ -185,8 +185,6 @@ class HostPeers:
         has_come = self._adapter.will_keep(order.job, order.checkpoint) and copy.in_memory <= order.in_memory
         if has_come and not session.sending:
             self._tell(TransferEnded(order.job, order.id, None, copy))
-            if fault is None:
-                self._spawn(self._adapter.read_ahead(order.job, order.checkpoint))
         elif current and fault is None and not session.sending:  # it came, and is already being deleted
             self._tell(TransferEnded(order.job, order.id, TransferFault.BROKEN))
         elif current and fault is TransferFault.BAD_SOURCE and session.is_relay:

@@ -86,16 +86,11 @@ class StoreAdapter:
                 log.warning("Job %s: cannot write checkpoint %d: %s", job, checkpoint.number, error)
         is_kept = self.will_keep(job, checkpoint) and checkpoint in self.store.versions(job)
         self._tell(Persisted(job, checkpoint, self.describe(job, checkpoint) if is_kept else None))
-        await self.read_ahead(job, checkpoint)
 
     def keep_to_limits(self) -> None:
         if not self._is_trimming and self.store.needs_trim():
             self._is_trimming = True
             self._spawn(self._trim())
-
-    async def read_ahead(self, job: JobId, checkpoint: Checkpoint) -> None:
-        with self.mishaps.containing(job, "reading a copy back"), self.noticing_damage(job):
-            await in_thread(self.store.read_ahead, job, checkpoint)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         if self._has_use_for(job):

@@ -67,7 +67,7 @@ class Heap:
             masks = np.zeros(groups[-1] + 1, "<u2")
             masks[groups] = _ALL
             self._add(claim, masks)
-            self.read_back.forget(groups)
+            self.read_back.forget_sums(groups)
         return np.asarray(groups + self._first_slot // BLOCK_PAGES)
 
     def release(self, claim: SlotSet, *, sweep: bool) -> None:

@@ -17,7 +17,7 @@ from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
-from tidepool.checkpoint.disk import compaction, pages, read_back
+from tidepool.checkpoint.disk import compaction, pages
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
 from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import Table, read_record, record_bytes, write_record
@@ -53,7 +53,6 @@ class Version:
     claim: SlotSet = field(default_factory=SlotSet)
     size: int = 0  # on the disk, if it were the only one
     added: int = 0  # to the disk, when it was written
-    is_first: bool = False  # there was no other then
     delta: Delta | None = None
     held: tuple[Manifest, Table, spill.Watch] | None = None  # in place of a record
 
@@ -151,7 +150,6 @@ class JobStore:
                 version = Version(Standing.IN_MEMORY, delta=delta, held=(manifest, table, draft.watch))
             else:
                 version = Version(Standing.VERIFIED, added=draft.written_bytes, delta=delta)
-                version.is_first = not self.listed(Standing.VERIFIED)
             self._list(version, draft, manifest, table)
             for bad in self.listed(Standing.SET_ASIDE):
                 if bad.number <= checkpoint.number and not draft.in_memory:
@@ -189,15 +187,6 @@ class JobStore:
             reader.read(np.array([row for row in rows if row >= 0], np.int64))
             return True
         return False
-
-    def read_ahead(self, checkpoint: Checkpoint) -> None:
-        """Does now the reading back that the next save would wait for, if that is likely to share much."""
-        version = self.versions.get(checkpoint)
-        if not version or version.held or version.size <= read_back.SMALL_COPY_BYTES:
-            return
-        if version.is_first or version.added < version.size * 3 // 4:
-            with self.open(checkpoint) as reader, self.guarding(checkpoint):
-                reader.read_back(reader.manifest, reader.table, reader.is_stale(reader.manifest))
 
     def credit(self, checkpoint: Checkpoint) -> bool:
         """Call once a version has been read whole. Says whether it is listed."""
@@ -303,10 +292,9 @@ class JobStore:
 
     def _secure(self, draft: PendingVersion, manifest: Manifest, table: Table) -> None:
         """Brings to the disk what a new version shares with drafts, and reads back the rest (rule 4)."""
-        is_stale = draft.is_stale(manifest)
         try:
             draft.rewrite(manifest, table, lambda slots: slots >= IN_MEMORY)
-            draft.read_back(manifest, table, lambda slots: is_stale(slots) & ~draft.has_written(slots))
+            draft.read_back(manifest, table, lambda slots: (slots < IN_MEMORY) & ~draft.has_written(slots))
         except BadCopy as error:
             draft.watch.check()
             self._verify_all(error)

@@ -1,4 +1,4 @@
-"""When each slot was last read back from the disk and found right (rule 4).
+"""Reads a copy back from the disk quickly, as every save must (rule 4).
 
 A block's pages may lie far apart, so checking it against its name takes many small reads. But each group that
 this run has written has a *sum* of its own, and those can be checked in the disk's order.
@@ -7,7 +7,6 @@ this run has written has a *sum* of its own, and those can be checked in the dis
 from __future__ import annotations
 
 import threading
-import time
 from functools import cache
 
 from tidepool.checkpoint.capture.native import Key
@@ -16,20 +15,7 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
 
-SMALL_COPY_BYTES = 128 * 2**20
-# Rule 4 allows a minute and half an hour. The rest is for the save to be committed in.
-SMALL_COPY_SECONDS = 30.0
-ANY_COPY_SECONDS = 27 * 60.0
 _READ_GROUPS = 48  # at a time
-
-
-def trusted_seconds(copy_bytes: int) -> float:
-    return SMALL_COPY_SECONDS if copy_bytes <= SMALL_COPY_BYTES else ANY_COPY_SECONDS
-
-
-def now() -> float:
-    """Counts the time for which the machine was suspended too."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 @cache
@@ -53,7 +39,6 @@ class ReadBack:
         self._lock = threading.Lock()
         _key()  # now, or two threads might each make one
         # For each group:
-        self._seconds: Array = np.zeros((0, BLOCK_PAGES), np.uint32)  # of each slot; 0 for never
         self._sums: Array = np.zeros(0, np.uint64)
         self._summed_pages: Array = np.zeros(0, np.uint8)  # 0 if it has no sum
 
@@ -66,26 +51,9 @@ class ReadBack:
                 sums[:1] += self._sums[groups[:1]]
             self._sums[groups], self._summed_pages[groups] = sums, counts
 
-    def note(self, slots: Array, moment: float) -> None:
-        with self._lock:
-            self._reach(slots // BLOCK_PAGES)
-            self._seconds.reshape(-1)[slots] = int(moment)
-
-    def forget(self, groups: Array) -> None:
-        with self._lock:
-            groups = groups[groups < len(self._sums)]
-            self._seconds[groups] = self._summed_pages[groups] = 0
-
     def forget_sums(self, groups: Array) -> None:
         with self._lock:
             self._summed_pages[groups[groups < len(self._sums)]] = 0
-
-    def are_since(self, slots: Array, moment: float) -> Array:
-        with self._lock:
-            known = slots < self._seconds.size
-            fresh = np.zeros(slots.shape, bool)
-            fresh[known] = self._seconds.reshape(-1)[slots[known]] >= max(moment, 1)
-            return fresh
 
     def check_sums(self, disk: PageFile, groups: Array) -> Array:
         """Reads those groups, which the caller has claims in. Returns the ones that it found right.
@@ -98,20 +66,19 @@ class ReadBack:
             sums, counts = self._sums[groups], self._summed_pages[groups]
         is_right, buffer = np.zeros(len(groups), bool), aligned_pages(_READ_GROUPS * BLOCK_PAGES)
         for start in range(0, len(groups), _READ_GROUPS):
-            some, moment = slice(start, start + _READ_GROUPS), now()
+            some = slice(start, start + _READ_GROUPS)
             slots, summed = block_pages(groups[some]), np.arange(BLOCK_PAGES) < counts[some, None]
             try:
                 found = _sums_of(slots[summed], disk.read(slots[summed], buffer))[1]
             except BadCopy:
                 continue
             is_right[some] = found == sums[some]
-            self.note(slots[summed & is_right[some, None]], moment)
         right: Array = groups[is_right]
         return right
 
     def _reach(self, groups: Array) -> None:
         if len(groups) and (needed := int(groups.max()) + 1) > len(self._sums):
-            self._seconds, self._sums, self._summed_pages = (
-                spill.joined([column, np.zeros((2 * needed - len(column), *column.shape[1:]), column.dtype)])
-                for column in (self._seconds, self._sums, self._summed_pages)
+            self._sums, self._summed_pages = (
+                spill.joined([column, np.zeros(2 * needed - len(column), column.dtype)])
+                for column in (self._sums, self._summed_pages)
             )

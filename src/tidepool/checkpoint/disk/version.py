@@ -8,9 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing
 from typing import Self
 
-from tidepool.checkpoint.disk import read_back
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
-from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
+from tidepool.checkpoint.disk.pages import PageFile, aligned_pages
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.errors import BadCopy, NoCopy
@@ -58,24 +57,17 @@ class Lease:
 
     def read_back(self, manifest: Manifest, table: Table, is_wanted: Callable[[Array], Array]) -> None:
         """Reads the wanted slots from the disk itself, and raises `BadCopy` unless they are right."""
-        ledger, buffer = self.heaps.disk.read_back, aligned_pages(READ_PAGES + BLOCK_PAGES)
+        sums, buffer = self.heaps.disk.read_back, aligned_pages(READ_PAGES + BLOCK_PAGES)
         spans = [(span, (table.slots[span] != 0) & is_wanted(table.slots[span])) for span in _spans(table)]
         groups = [np.unique(table.slots[span][wanted] // BLOCK_PAGES) for span, wanted in spans]
         if not sum(map(len, groups)):
             return
         with closing(self.file.uncached()) as disk:
-            sound = ledger.check_sums(disk, np.unique(np.concatenate(groups)))
+            sound = sums.check_sums(disk, np.unique(np.concatenate(groups)))
             for span, wanted in spans:
                 wanted[wanted] = ~np.isin(table.slots[span][wanted] // BLOCK_PAGES, sound)
                 for rows in batches_of(manifest, np.flatnonzero(wanted.any(axis=1)) + span.start):
-                    slots, moment = table.slots[rows][manifest.present(rows)], read_back.now()
-                    _verified(disk, manifest, rows, slots, buffer)
-                    ledger.note(slots[slots < IN_MEMORY], moment)
-
-    def is_stale(self, manifest: Manifest) -> Callable[[Array], Array]:
-        """Flags the slots on the disk that must be read back before a new version may share them."""
-        since = read_back.now() - read_back.trusted_seconds(manifest.page_bytes)
-        return lambda slots: (slots < IN_MEMORY) & ~self.heaps.disk.read_back.are_since(slots, since)
+                    _verified(disk, manifest, rows, table.slots[rows][manifest.present(rows)], buffer)
 
 
 class Reader(Lease):

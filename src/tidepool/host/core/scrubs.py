@@ -7,7 +7,7 @@ from tidepool.host.core.share import Share
 from tidepool.model.ids import JobId
 
 SCRUB_EVERY_SECONDS = 6 * 3600.0
-# A save would otherwise stop to read a large copy back (rule 4). It is read ahead of that, out of its way.
+# A save reads back what it shares (rule 4), but its own pages would wait for the next, which may not come.
 SCRUB_GROWING_EVERY_SECONDS = 25 * 60.0
 SCRUB_PAUSE_SECONDS = 60.0  # between two jobs' copies, or while the host is busy
 
