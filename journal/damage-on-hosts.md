@@ -13,7 +13,7 @@ runner's spool of output was committed, and one in unpacked software was run.
 | A time for each block | A block with one changed page is new at every save, so its other fifteen would never be read. |
 | **A time for each place on the disk, looked at before a version is listed** | A save may have to wait for the reading. A scrub every 20 minutes usually spares it that. |
 
-The limits are 30 s and 25 minutes, which leaves time for the commit within rule 4's. Reads use `O_DIRECT`. Evicting the file would work too, but
+The limits were 30 s and 25 minutes, until [316](bugs/316-fresh-rot-in-large-copies.md) chose the first option. Reads use `O_DIRECT`. Evicting the file would work too, but
 would throw away the cache that makes a restore quick. The clock counts suspended time. Safety does not rest on it: a restore verifies everything anyway.
 
 ## The rest
