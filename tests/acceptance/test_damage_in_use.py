@@ -1,11 +1,6 @@
 """Damage to a host's files while a job uses them."""
 
-import pytest
 
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 224: software that is damaged while in use"
-)
 def test_a_job_does_not_succeed_on_software_that_was_damaged_under_it(up, tmp_path):
     (tmp_path / "tools").mkdir()
     (tmp_path / "tools" / "table").write_text("right")
@@ -18,4 +13,21 @@ def test_a_job_does_not_succeed_on_software_that_was_damaged_under_it(up, tmp_pa
     next(world.node(host).glob("data/work/inputs/*/files/table")).write_text("wrong")
     world.tell_to_finish(job, host)
     world.status(job, lambda view: view.is_over)
+    assert world.run("logs", job).stdout == "right"
+
+
+def test_no_checkpoint_counts_after_a_job_has_read_damaged_data(up, tmp_path):
+    (tmp_path / "table").write_text("right")
+    world = up()
+    script = "[ $TIDEPOOL_EPOCH = 1 ] && until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; "
+    script += "[ -e read ] || cp /data/table read; "
+    script += (
+        "while [ $TIDEPOOL_EPOCH = 1 ]; do cat $TIDEPOOL_SAFE_POINT >/dev/null; sleep 0.1; done; cat read"
+    )
+    job = world.submit("--data", tmp_path / "table", "--checkpoint-every", "1s", "--", "sh", "-c", script)
+    host = world.status(job, lambda view: view.state == "running").host
+    world.until(lambda: list(world.node(host).glob("data/work/*/scratch/tmp")))
+    next(world.node(host).glob("data/work/inputs/*/files/data")).write_text("wrong")
+    world.tell_to_finish(job, host)
+    assert world.status(job, lambda view: view.is_over or view.saved_checkpoint).is_over
     assert world.run("logs", job).stdout == "right"

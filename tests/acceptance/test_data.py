@@ -72,3 +72,25 @@ def test_check_gives_a_job_its_data_and_a_flag_replaces_that_of_the_same_name(ti
         "echo $((n + 1)) > n; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
     )
     assert "resumes properly: 9 lines" in tidepool("check", job_file).stdout
+
+
+@pytest.mark.parametrize("option", ["--data", "--input"])
+def test_small_files_are_not_unpacked_beyond_the_room_that_a_job_has(up, tmp_path, option):
+    (samples := tmp_path / "samples").mkdir()
+    for number in range(2000):
+        (samples / str(number)).write_text("1")
+    world = up(labs=1)
+    job = world.submit("--disk", "4MB", option, samples, "--", "true")
+    view = world.status(job, lambda view: view.is_over or view.state == "held")
+    assert "small files" in view.reason
+    world.run("release", job, "--disk", "16MB")
+    world.run("wait", job)
+
+
+def test_small_files_of_data_leave_a_job_less_of_its_disk(up, tmp_path):
+    (samples := tmp_path / "samples").mkdir()
+    for number in range(2000):
+        (samples / str(number)).write_text("1")
+    world = up(labs=1)
+    job = world.submit("--disk", "10MB", "--data", samples, "--", "sh", "-c", "yes | head -c 5M >large")
+    assert world.status(job, lambda view: view.is_over or view.state == "held").state == "held"

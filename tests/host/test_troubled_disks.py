@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from tests.checkpoint.copy_helpers import JOB, lend, new_store, push
 from tests.files.test_bundles import contents_of, write
 from tests.host.test_host_agent import pool, saved_on  # noqa: F401
 from tidepool.checkpoint.disk import job_store
-from tidepool.host import inputs, memory_folders, store_adapter
+from tidepool.host import memory_folders, store_adapter, unpacked
 from tidepool.host.lending.leaving import leave
 from tidepool.model.host_messages import Holding, Transfer
 from tidepool.net.identity import Role
@@ -112,11 +113,28 @@ def test_a_cleaner_of_old_files_is_noticed(tmp_path, monkeypatch, test):
 def test_unpacked_software_is_checked_for_more_than_its_content(tmp_path, harm):
     (write(tmp_path / "source", {"bin/tool": b"1"}) / "bin/tool").chmod(0o755)
     packed = contents_of(tmp_path / "source")
-    blobs = type("Blobs", (), {"get": staticmethod(packed.blob)})
-    inputs._unpack_software(packed.bundle, blobs, files := tmp_path / "files")
-    assert inputs._is_intact(packed.bundle, blobs, files)
-    harm(files)
-    assert not inputs._is_intact(packed.bundle, blobs, files)
+    files = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+    files.check(time.monotonic())
+    assert not files.is_damaged
+    harm(files.folder)
+    files.check(time.monotonic())
+    assert files.is_damaged
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_software_in_use_is_checked_for_changes_and_unless_it_is_large_for_rot(
+    tmp_path, monkeypatch, is_large
+):
+    packed = contents_of(write(tmp_path / "source", {"table": b"right"}))
+    if is_large:
+        monkeypatch.setattr(unpacked, "LARGE_BYTES", 0)
+    else:
+        monkeypatch.setattr(unpacked.Unpacked, "_stamps_now", lambda _: b"")  # rot changes no time
+    files = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+    time.sleep(0.02)  # a tick of the file system's clock
+    (files.folder / "table").write_bytes(b"wrong")
+    files.check(time.monotonic(), is_in_use=True)
+    assert files.is_damaged
 
 
 async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, monkeypatch):

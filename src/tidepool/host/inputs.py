@@ -1,7 +1,7 @@
 """A cache of jobs' inputs, software and data, filled from nearby hosts or else from the vault."""
 
 import asyncio
-import os
+import errno
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
@@ -16,15 +16,13 @@ from aiohttp import web
 
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.files import tree
 from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
-from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
-from tidepool.files.cursor import Cursor
-from tidepool.files.unpack import survey, unpack
+from tidepool.files.bundle import Entry, read_index
+from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.retry import with_retries
-from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.tasks import Spawn, in_thread
+from tidepool.host.unpacked import Unpacked, disk_for
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
@@ -42,15 +40,18 @@ MAX_BUNDLES = 256
 KEEP_SECONDS = 600.0
 KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
 PERMISSION_WAIT_SECONDS = 1.0
-# Unpacked software is read again for each job. If it is large, jobs that start together share one reading.
-LARGE_SOFTWARE_BYTES = 128 * 2**20
-TRUST_LARGE_SOFTWARE_SECONDS = 60.0
 _PEER_DEADLINE = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0, total=120.0)
+
+
+class OverDiskLimit(TidepoolError):
+    """A job's files cannot be unpacked within its `disk`."""
 
 
 class Mounts(NamedTuple):
     software: Path | None
     data: dict[str, Path]
+    excess: int = 0  # what their files take beyond the spec's `extra_disk`
+    folders: tuple[tuple[Bundle, Unpacked], ...] = ()
 
 
 @dataclass
@@ -59,17 +60,13 @@ class _Cached:
     blobs: BlobFolder
     users: int = 0
     kept_until: float = 0.0
-    files: Path | None = None  # software or data, once it has been unpacked whole
+    files: Unpacked | None = None  # software or data, once it has been unpacked whole
     mounted_by: set[JobId] = field(default_factory=set)
-    trusted_until: float = 0.0
+    excess: int = 0  # as in `Mounts`
     unpacked: int = 0  # how often; a damaged folder stays, for the jobs that are using it
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
     guests: OrderedDict[HostName, None] = field(default_factory=OrderedDict)
-
-    def trust(self, bundle: Bundle, read_at: float) -> None:
-        is_large = bundle.size > LARGE_SOFTWARE_BYTES
-        self.trusted_until = read_at + (TRUST_LARGE_SOFTWARE_SECONDS if is_large else 0.0)
 
 
 class Inputs:
@@ -95,41 +92,59 @@ class Inputs:
         if bundle := order.spec.first_files:
             async with self._using(bundle) as cached:
                 await self._download(order, bundle, cached)
+                if not order.spec.resume:  # which has fitted before, and may be an end that never starts
+                    taken = await in_thread(disk_for, bundle, cached.blobs.get)
+                    _require_room(order, taken - bundle.size, "inputs")
                 await in_thread(unpack, bundle, cached.blobs.get, directory)
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
         """Lends the job's software and data, each unpacked once for all the jobs that name it."""
-        spec = order.spec
+        spec, excess, folders = order.spec, 0, {}
         async with AsyncExitStack() as lent:
-            folders = {
-                each: await lent.enter_async_context(self._unpacked(order, each)) for each in spec.mounted
-            }
-            data = {name: data_in(folders[bundle]) for name, bundle in spec.data.items()}
-            yield Mounts(folders[spec.software] if spec.software else None, data)
+            for bundle in spec.mounted:
+                cached = await lent.enter_async_context(self._using(bundle))
+                folders[bundle] = await self._unpacked(order, bundle, cached, excess)
+                excess += cached.excess
+            data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
+            software = folders[spec.software].folder if spec.software else None
+            yield Mounts(software, data, excess, tuple(folders.items()))
 
-    @asynccontextmanager
-    async def _unpacked(self, order: Prepare, bundle: Bundle) -> AsyncIterator[Path]:
+    async def require_intact(self, job: JobId, mounts: Mounts) -> None:
+        """Call after a capture or the job's end, and before believing either."""
         asked_at = time.monotonic()
-        async with self._using(bundle) as cached:
-            async with cached.unpacking:
-                began = time.monotonic()
-                if cached.files and asked_at > cached.trusted_until:
+        for bundle, files in mounts.folders:
+            async with self._cached[bundle.digest].unpacking:
+                if not await self._is_intact(job, files, asked_at, is_in_use=True):
+                    raise OSError(errno.EIO, "Its software or data was damaged on this host")
+
+    async def _is_intact(self, job: JobId, files: Unpacked, asked_at: float, is_in_use: bool = False) -> bool:
+        if not files.is_damaged:
+            await in_thread(files.check, asked_at, is_in_use)
+            if files.is_damaged:
+                self._on_damage(f"the unpacked software or data of job {job}")
+        return not files.is_damaged
+
+    async def _unpacked(self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int) -> Unpacked:
+        asked_at = time.monotonic()
+        async with cached.unpacking:
+            if files := cached.files:
+                if not files.is_trusted(asked_at):
                     await self._download(order, bundle, cached, only_index=True)
-                    if await in_thread(_is_intact, bundle, cached.blobs, cached.files):
-                        cached.trust(bundle, began)
-                    else:
-                        self._on_damage(f"the unpacked software or data of job {order.job}")
-                        cached.files = None
-                if cached.files is None:
-                    await self._download(order, bundle, cached)
-                    files = cached.blobs.path / f"files{cached.unpacked or ''}"
-                    await in_thread(_unpack_software, bundle, cached.blobs, files)
-                    cached.unpacked += 1
-                    cached.files, cached.size = files, (1 + cached.unpacked) * bundle.size
-                    cached.trust(bundle, began)
+                if not (files.can_be_read and await self._is_intact(order.job, files, asked_at)):
+                    cached.files = None
+            if cached.files is None:
+                await self._download(order, bundle, cached)
+                taken = await in_thread(disk_for, bundle, cached.blobs.get)
+                cached.excess = max(taken + await in_thread(_packed_bytes, cached.blobs) - 2 * bundle.size, 0)
+            _require_room(order, excess + cached.excess, "software and data")
+            if cached.files is None:
+                folder = cached.blobs.path / f"files{cached.unpacked or ''}"
+                cached.files = await in_thread(Unpacked, bundle, cached.blobs.get, folder)
+                cached.unpacked += 1
+                cached.size = bundle.size + cached.unpacked * (bundle.size + cached.excess)
             cached.mounted_by.add(order.job)
-            yield cached.files
+            return cached.files
 
     async def index(self, order: Prepare) -> list[Entry]:
         """What the job was given, to tell what it has changed."""
@@ -247,32 +262,14 @@ def data_in(folder: Path) -> Path:
     return path
 
 
-def _unpack_software(bundle: Bundle, blobs: BlobFolder, files: Path) -> None:
-    remove_tree(files)  # whatever a broken attempt left
-    unpack(bundle, blobs.get, files)
-    give_to_jobs(files)
+def _require_room(order: Prepare, needed: int, what: str) -> None:
+    if needed > (limit := order.record.needs.disk):
+        sizes = f"{needed >> 20} MB of its disk, over its limit of {limit >> 20} MB"
+        raise OverDiskLimit(Code.TOO_LARGE, f"the many small files of its {what} would take {sizes}")
 
 
-def _is_intact(bundle: Bundle, blobs: BlobFolder, files: Path) -> bool:
-    try:
-        entries = read_index(bundle, blobs.get)
-        with Cursor() as cursor:
-            found = {each.place.path: each.status for each in tree.walk(cursor, files, fifos=True)}
-        owner = files.stat().st_uid
-        return (
-            found.keys() == {entry.path for entry in entries}
-            and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
-            and survey(entries, files, overwrite=True) >= found.keys()
-        )
-    except (TidepoolError, OSError):
-        return False
-
-
-def _has_rights(status: os.stat_result, entry: Entry, owner: int) -> bool:
-    has_own_mode = entry.kind not in (Kind.SYMLINK, Kind.HARD_LINK)
-    return status.st_uid == owner and (
-        not has_own_mode or status.st_mode & PERMISSIONS == entry.mode & PERMISSIONS
-    )
+def _packed_bytes(blobs: BlobFolder) -> int:
+    return sum(path.stat().st_size for path in blobs.path.iterdir() if path.is_file())
 
 
 def _discard_damaged(blobs: BlobFolder) -> bool:

@@ -16,6 +16,7 @@ from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
+from tidepool.host.inputs import OverDiskLimit
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
@@ -30,6 +31,7 @@ from tidepool.model.job import Cause, Outcome
 log = logging.getLogger(__name__)
 
 _HOST_IS_FULL = (errno.ENOSPC, errno.EDQUOT, errno.ENOMEM)
+_OWN_ENDS = (Cause.EXITED, Cause.CANNOT_START)
 _TOO_LONG = "a name or a link's target is too long for this host's file system (XFS takes 1,023 bytes)"
 FREQUENT_SECONDS = 0.25  # between offers
 PASSING_SECONDS = 2.0
@@ -53,6 +55,7 @@ class Worker:
         saved = place.order.record.saved
         self._meter = CostMeter(place.looks, place.order.spec, saved.cost if saved else None)
         self._timing: asyncio.Task[None] | None = None
+        self._refusal: Outcome | None = None
         self._point = SafePoint()
         self._saving: tuple[SaveAttempt, asyncio.Task[object]] | None = None
         self._may_go_on = asyncio.Event()
@@ -124,22 +127,32 @@ class Worker:
         place, services = self.place, self._services
         await services.adapter.open_for(place.job)
         await place.make_directory(memory_room)
-        place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
+        with self._keeping_refusal():
+            place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
         manifest = None
         if origin := place.order.record.checkpoint:
             manifest = await restore(place, origin)
         elif place.order.spec.resume:  # already a state, whatever the runtime
             await services.inputs.unpack(place.order, place.directory)
         else:
-            await services.runtime.lay_inputs(
-                place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)
-            )
+            with self._keeping_refusal():
+                await services.runtime.lay_inputs(
+                    place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)
+                )
         if manifest:
             await self._track(manifest)
         else:  # the job need not wait for that
             self._tracking = self._begin(self._track)
         self._prepared = True
         services.tell(events.Prepared(place.job, place.ticket))
+
+    @contextmanager
+    def _keeping_refusal(self) -> Iterator[None]:
+        """For the start, since only an instance that has started can have its job held."""
+        try:
+            yield
+        except OverDiskLimit as error:
+            self._refusal = Outcome(Cause.DISK_LIMIT, detail=error.message)
 
     async def _track(self, origin: Manifest | None = None) -> None:
         self._tracker = await in_thread(begin_tracking, self.place, origin)
@@ -152,12 +165,17 @@ class Worker:
         return SaveAttempt(self.place, self._tracker, order)
 
     async def _run(self, epoch: int) -> None:
+        if self._refusal:
+            self._stop(self._refusal)
+            return
         sandbox = await uninterrupted(self._start(epoch))
         self._paused_at = time.monotonic()
         self._begin(self._watch_output)
         self._begin(lambda: watch_writes(self.place, self._meter))
         while not self._killed:
             event = await sandbox.next_event()
+            if isinstance(event, Outcome) and event.cause in _OWN_ENDS and not self._killed:
+                await self.place.require_sound_mounts()
             if self._killed:
                 break
             if isinstance(event, Outcome):

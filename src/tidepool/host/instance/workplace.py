@@ -71,6 +71,10 @@ class Workplace:
         if self._in_memory:
             self._in_memory.require_intact()
 
+    async def require_sound_mounts(self) -> None:
+        """Damage stays, so what is sound now was sound for all that the job has done. It may take long."""
+        await self.services.inputs.require_intact(self.job, self.mounts)
+
     def launch(self, epoch: int) -> Launch:
         record = self.order.record
         origin = record.checkpoint or self.order.spec.resume
@@ -87,6 +91,7 @@ class Workplace:
             stderr=self.spool.path(Stream.STDERR),
             software=self.mounts.software,
             data=self.mounts.data,
+            mounted_excess=self.mounts.excess,
             use=self.use,
             looks=self.looks,
             memory_room=self.memory_room,

@@ -155,7 +155,7 @@ def _entry(status: os.stat_result, path: str) -> Entry:
 
 def _bytes_of(launch: Launch, entries: list[Entry]) -> int:
     distinct = {entry[:2]: entry for entry in entries}.values()
-    used = 512 * sum(blocks for _, _, blocks, _ in distinct)
+    used = launch.mounted_excess + 512 * sum(blocks for _, _, blocks, _ in distinct)
     home = entries[0][0] if entries else None  # the directory is listed first
     launch.use.directory = 512 * sum(blocks for device, _, blocks, _ in distinct if device == home)
     on_disk = launch.scratch if launch.memory_room else launch.directory

@@ -1,0 +1,104 @@
+"""A folder of software or data that jobs share: what it takes of the disk, and whether it is still right."""
+
+import os
+import stat
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from blake3 import blake3
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.files import tree
+from tidepool.files.blobs import BlobSource
+from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
+from tidepool.files.cursor import READ_AND_SEARCH, Cursor
+from tidepool.files.unpack import survey, unpack
+from tidepool.host.runtime.bubblewrap import give_to_jobs
+from tidepool.model.errors import TidepoolError
+from tidepool.model.spec import Bundle
+
+BLOCK_BYTES = 4096  # on any file system, so that a job is judged alike on every host
+LONGEST_INLINE_LINK = 59
+# A large folder is read less often, or jobs that share it would keep the disk busy with nothing else.
+LARGE_BYTES = 128 * 2**20
+TRUST_LARGE_SECONDS = 60.0
+RESTS_FOR_A_READING = 10
+
+
+class Unpacked:
+    """Making one unpacks the bundle. All of it blocks, and is for one thread at a time."""
+
+    def __init__(self, bundle: Bundle, source: BlobSource, folder: Path) -> None:
+        self.folder = folder
+        self.is_damaged = False
+        self._bundle, self._source = bundle, source
+        self._read_at = time.monotonic()
+        remove_tree(folder)  # whatever a broken attempt left
+        unpack(bundle, source, folder)
+        give_to_jobs(folder)
+        self.can_be_read = os.geteuid() == 0 or all(map(_is_readable, read_index(bundle, source)))
+        self._stamps, self._reading_seconds = self._stamps_now(), 0.0
+
+    def is_trusted(self, moment: float) -> bool:
+        """Whether a reading is recent enough for a job that asked at that moment."""
+        return moment <= self._read_at + (TRUST_LARGE_SECONDS if self._bundle.size > LARGE_BYTES else 0.0)
+
+    def check(self, moment: float, is_in_use: bool = False) -> None:
+        """Any change through the file system is seen at once. Rot is seen only by reading."""
+        stamps = self._stamps_now()
+        if self._bundle.size > LARGE_BYTES and is_in_use:
+            moment -= RESTS_FOR_A_READING * self._reading_seconds
+        if stamps == self._stamps and (self.is_trusted(moment) or not self.can_be_read):
+            return
+        began = time.monotonic()
+        if self._is_intact():
+            self._stamps, self._read_at, self._reading_seconds = stamps, began, time.monotonic() - began
+        else:
+            self.is_damaged = True
+
+    def _stamps_now(self) -> bytes:
+        """No program can change a file and keep its change time."""
+        hasher = blake3()
+        with suppress(TidepoolError, OSError), Cursor() as cursor:
+            for place, status in tree.walk(cursor, self.folder, fifos=True):
+                hasher.update(b"%s\0%d %d\0" % (place.path, status.st_ino, status.st_ctime_ns))
+        return hasher.digest()
+
+    def _is_intact(self) -> bool:
+        try:
+            entries = read_index(self._bundle, self._source)
+            with Cursor() as cursor:
+                found = {each.place.path: each.status for each in tree.walk(cursor, self.folder, fifos=True)}
+            owner = self.folder.stat().st_uid
+            return (
+                found.keys() == {entry.path for entry in entries}
+                and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
+                and survey(entries, self.folder, overwrite=True) >= found.keys()
+            )
+        except (TidepoolError, OSError):
+            return False
+
+
+def disk_for(bundle: Bundle, source: BlobSource) -> int:
+    """What its files will take. Each takes whole blocks, which a bundle's size leaves out."""
+    return BLOCK_BYTES * sum(map(_blocks_of, read_index(bundle, source)))
+
+
+def _blocks_of(entry: Entry) -> int:
+    has_block = entry.kind is Kind.DIRECTORY or (
+        entry.kind is Kind.SYMLINK and len(entry.target) > LONGEST_INLINE_LINK
+    )
+    return has_block + sum(-(-length // BLOCK_BYTES) for _, length in entry.extents)
+
+
+def _is_readable(entry: Entry) -> bool:
+    needed = {Kind.DIRECTORY: READ_AND_SEARCH, Kind.FILE: stat.S_IRUSR}.get(entry.kind, 0)
+    return entry.mode & needed == needed
+
+
+def _has_rights(status: os.stat_result, entry: Entry, owner: int) -> bool:
+    has_own_mode = entry.kind not in (Kind.SYMLINK, Kind.HARD_LINK)
+    return status.st_uid == owner and (
+        not has_own_mode or status.st_mode & PERMISSIONS == entry.mode & PERMISSIONS
+    )
