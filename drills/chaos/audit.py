@@ -51,7 +51,7 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
             continue
         if record.state is not JobState.RUNNING:
             found.append(f"{record.id} runs, and is said to be {record.state}")
-        roomy = _with_room(world, record.id, run.program.size)
+        roomy = with_room(world, record.id, run.program.size)
         labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
         can_save = run.program.safe_every and run.machine in roomy and len(labs) > 1
         if can_save and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
@@ -73,7 +73,7 @@ def unrepaired(world: World, users: Users) -> list[str]:
                 if key in each.disk.written and key in each.disk.synced and not each.is_revoked
             ]
             possible = [
-                each for each in _with_room(world, record.id, record.saved.size) if each.desktop.dialable
+                each for each in with_room(world, record.id, record.saved.size) if each.desktop.dialable
             ]
             if (
                 len({each.desktop.lab for each in keepers})
@@ -106,7 +106,7 @@ def leaks(world: World) -> Iterator[str]:
             yield f"{view.name} has no openings"
 
 
-def _with_room(world: World, job: str, size: int) -> list[Machine]:
+def with_room(world: World, job: str, size: int) -> list[Machine]:
     """A copy that the ledger has outlived is no excuse, since the pool is free to delete it."""
 
     def is_needed(key: Key) -> bool:

@@ -25,9 +25,11 @@ from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobSt
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
 from tidepool.model.spec import Origin
+from tidepool.policy.links import Plans
 from tidepool.site.controller import CLONE
 
 SHUNNED_SECONDS = 70.0
+FAR_NOTICE_SECONDS = 15.0
 BROKEN_LAB_HOSTS = 3  # after so many, the rest of a lab may be set aside too
 UNREAD_SECONDS = 60.0  # rule 4, for copies as small as these
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
@@ -339,12 +341,21 @@ class Oracle:
         """Only once no host can still be shunned for a fault."""
         now = self._world.clock.now
         for other in self.records.values() if now > self.faults_stopped_at + SHUNNED_SECONDS else ():
+            notice = 5.0 if other.campus == host.campus else self._seconds_to_cross(other, host)
             waits = (
-                other.reason_code == Reason.RESTORE_WAITS_FOR_SLOT and now > self._changed_at[other.id] + 5.0
+                other.reason_code == Reason.RESTORE_WAITS_FOR_SLOT
+                and now > self._changed_at[other.id] + notice
             )
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
-            passed_over = fits and host.dialable and not other.faults and other.campus == host.campus
+            is_ahead = other.campus == host.campus or other.epoch > 0
+            passed_over = fits and host.dialable and not other.faults and is_ahead
             require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
+
+    def _seconds_to_cross(self, record: JobRecord, host: Desktop) -> float:
+        """A restore takes a far slot at the latest once it has waited as long as its copy would take."""
+        plans = Plans(self._world.layout.plans)
+        rate = min(plans.campus(each).uplink for each in (record.campus or "", host.campus)) / 4
+        return FAR_NOTICE_SECONDS + (record.saved.size / rate if record.saved else 0.0)
 
     def _check_close(self, old: JobRecord, new: JobRecord, run: Run) -> None:
         job, fate = new.id, run.fate

@@ -29,6 +29,7 @@ class Program(Struct, frozen=True):
     memory: int = MIB  # that it needs from half way
     results_seconds: float = 0.1  # to upload
     results_size: int = 1000
+    grows_to: int = 0  # its size from half way
 
     def spec(self, **options: Any) -> JobSpec:
         sizes: dict[str, Any] = {"memory": SLOT.memory, "disk": SLOT.disk}

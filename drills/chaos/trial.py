@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from random import Random
 
 from drills.chaos import audit, rollback
+from drills.chaos.crowd import WATCHED_SECONDS, Crowd, demanding_spec, with_late_closings
 from drills.chaos.damage import Damage, with_a_large_lab
+from drills.chaos.duties import Duties
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
 from drills.chaos.upkeep import Upkeep
@@ -42,6 +44,7 @@ def run_seed(
     upkeep: bool = False,
     damage: bool = False,
     streams: bool = False,
+    crowd: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -51,6 +54,8 @@ def run_seed(
     random = Random(f"chaos {seed}")
     only_servers = seed % 10 in (0, 5)
     layout = random_layout(random, may_move_jobs=not only_servers)
+    if crowd:
+        only_servers, layout = False, with_late_closings(layout, random)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
     world.streaming_share = (1.0 if seed % 3 else 0.5) if streams else 0.0
@@ -58,8 +63,8 @@ def run_seed(
     promise = how = ""
     try:
         with watchdog(SEED_CPU_SECONDS):
-            mix = Damage if damage else Upkeep if upkeep else Faults
-            _run(world, random, mix, old_ledger=seed % 10 == 9 and not damage)
+            mix = Crowd if crowd else Damage if damage else Upkeep if upkeep else Faults
+            _run(world, random, mix, old_ledger=seed % 10 == 9 and not (damage or crowd))
     except Broken as broken:
         promise, how = broken.promise, str(broken)
     except Exception:
@@ -69,6 +74,8 @@ def run_seed(
 
 def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -> None:
     users = Users(world, Random(random.random()), brings_software=mix is Upkeep)
+    if mix is Crowd:
+        users.new_spec = demanding_spec
     faults, usage = mix(world, Random(random.random())), Usage(world)
     kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
     users.begin(FAULT_SECONDS)
@@ -77,19 +84,33 @@ def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -
         world.clients.spawn(rollback.bring_back_old_ledger, world, random, FAULT_SECONDS)
     world.run(FAULT_SECONDS)
     faults.stop()
+    duties = Duties(world, users)
+
+    def expect_none(promise: str, find: Callable[[], Iterable[str]], seconds: float) -> None:
+        def is_done() -> bool:
+            duties.check()
+            return not any(find())
+
+        if not world.run_until(is_done, seconds, step=2.0):
+            raise Broken(promise, "; ".join(list(find())[:3]))
+
     if old_ledger:
         rollback.expect_halt_and_recover(world)
         faults.repeat_revocations()
         if isinstance(faults, Upkeep):
             faults.end_revived_drains()
     else:
-        _expect_none(world, "repair", lambda: audit.unrepaired(world, users), REPAIR_SECONDS)
+        expect_none("repair", lambda: audit.unrepaired(world, users), REPAIR_SECONDS)
         lines = {ticket: len(run.lines) for ticket, run in world.oracle.runs.items()}
-        _expect_none(world, "saving", lambda: audit.unsaved(world, users, lines), SAVE_SECONDS)
+        expect_none("saving", lambda: audit.unsaved(world, users, lines), SAVE_SECONDS)
+    if isinstance(faults, Crowd):
+        faults.drain_a_busy_host()
+        world.run_until(duties.check, WATCHED_SECONDS, step=2.0)
+        faults.end_that_drain()
     world.jobs_linger = False
     world.clients.spawn(users.see_jobs_through)
     world.clients.spawn(audit.watch_for_stalls, world, users)
-    _expect_none(world, "progress", lambda: audit.unfinished(world, users), FINISH_SECONDS)
+    expect_none("progress", lambda: audit.unfinished(world, users), FINISH_SECONDS)
     if old_ledger:
         return
     users.check_the_ledger_has_their_jobs()
@@ -98,13 +119,8 @@ def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -
         faults.mend_lab()
     if not world.run_until(lambda: not any(audit.leaks(world)), 60.0, step=2.0):
         world.note("something was left until the next resync", next(audit.leaks(world)))
-    _expect_none(world, "leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)
+    expect_none("leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)
     require(any(_is_quiet(world) for _ in range(6)), "spin", "an idle pool does not fall quiet")
-
-
-def _expect_none(world: World, promise: str, find: Callable[[], Iterable[str]], seconds: float) -> None:
-    if not world.run_until(lambda: not any(find()), seconds, step=2.0):
-        raise Broken(promise, "; ".join(list(find())[:3]))
 
 
 def _is_quiet(world: World) -> bool:

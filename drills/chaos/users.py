@@ -27,6 +27,7 @@ AMPLE_QUOTA = 1 << 40
 
 class Users:
     def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
+        self.new_spec: Callable[[Random, World], JobSpec] = random_spec
         self.owners: dict[JobId, str] = {}  # of every acknowledged job that nobody has asked to remove
         self.specs: dict[JobId, JobSpec] = {}
         self.busy = 0
@@ -94,7 +95,7 @@ class Users:
 
     async def _submit(self) -> None:
         world, random = self._world, self._random
-        user, spec = random.choice(USERS), random_spec(random, world)
+        user, spec = random.choice(USERS), self.new_spec(random, world)
         if self._brings_software and random.random() < 0.5:
             spec = replace(spec, software=Bundle(digest_of(f"software {random.randrange(2)}"), 2 * MIB))
         self._keys += 1
@@ -202,7 +203,11 @@ class Users:
         if view.reason_code == Reason.ALL_COPIES_GONE:
             await self.call(lambda core: core.control.cancel(user, view.id))
         else:
-            await self.call(lambda core: core.control.release(user, view.id, ReleaseRequest(SLOT.memory)))
+            await self.call(
+                lambda core: core.control.release(
+                    user, view.id, ReleaseRequest(max(SLOT.memory, view.needs.memory))
+                )
+            )
 
 
 def random_spec(random: Random, world: World) -> JobSpec:

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from msgspec.structs import replace
+
 from drills.chaos.process import Reply, Task, sleep
 from drills.chaos.program import LINE_BYTES, Lines, Program, State, digest_of
 from drills.chaos.run import Run
@@ -125,6 +127,8 @@ class Worker:
                 return self._exit(Outcome(Cause.EXITED, 1))
             if 2 * len(run.lines) > program.steps and program.memory > self._order.record.needs.memory:
                 return self._exit(Outcome(Cause.MEMORY_LIMIT))
+            if 2 * len(run.lines) > program.steps and program.grows_to:
+                run.program = replace(program, size=program.grows_to)
             if program.safe_every and len(run.lines) % program.safe_every == 0:
                 self._may_go_on = Reply()
                 agent.process.run(agent.tell, events.SafePoint(*self._names))

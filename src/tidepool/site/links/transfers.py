@@ -98,6 +98,16 @@ class Transfers:
             if each.checkpoint == checkpoint and each.may_relay and each.rate
         ]
 
+    def is_far_off(self, job: Job, far: Host, size: int) -> bool:
+        """Whether what is left of so many bytes takes longer to another campus than a whole copy at home."""
+        state, shipment = self._state, self.of(job).get(far)
+        left = size - sum(leg.sent_by(state.clock.now) for leg in (shipment.legs if shipment else ()))
+        at_home = (
+            state.tuning.quick_move_seconds
+            + 2 * job.size / state.fleet.plans.campus(state.fleet.campus).host_link
+        )
+        return left > at_home * min(state.fleet.uplink.outward.budget, far.lab.uplink.inward.budget)
+
     def has_set_out(self, shipment: Shipment) -> bool:
         """One that began in a lull, and soon had to make way again, is as good as still queued."""
         trickle = self._state.tuning.trickle_rate

@@ -156,14 +156,9 @@ class Candidates:
         is_crossing = campus is not None and job.id in campus.expects and job.run.phase is RunPhase.PREPARING
         if not is_crossing or state.health.last_failure(job) or not any(h.local for h in holders):
             return None
-        shipment, now = self._transfers.of(job).get(far), state.clock.now
-        legs = shipment.legs if shipment else ()
-        left = float(job.size)
-        for leg in legs:
-            left -= leg.sent_by(now)
-        at_home = state.tuning.quick_move_seconds + 2 * job.size / holders[0].links[0].outward.budget
-        is_far_off = left > at_home * min(state.fleet.uplink.outward.budget, far.lab.uplink.inward.budget)
-        has_slot = is_far_off and any(lab.free for lab in state.fleet.home_labs)
+        has_slot = self._transfers.is_far_off(job, far, job.size) and any(
+            lab.free for lab in state.fleet.home_labs
+        )
         return self._pick(job, holders, 0.0, lambda host: not host.local) if has_slot else None
 
     def _another_may_run(self, job: Job, failed: InstanceReport) -> bool:

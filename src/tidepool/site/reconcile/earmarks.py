@@ -81,7 +81,6 @@ class Earmarks:
         if not suitable:
             return
         holders = state.holders(job, saved) if saved else []
-        failed = state.health.failed_on(job)
 
         def nearness(host: Host) -> float:
             room = host.room_for(job.id)
@@ -90,7 +89,7 @@ class Earmarks:
         shortfalls = {
             host: self._disk_short(host, wanted)
             for host in suitable
-            if host not in failed
+            if not state.health.avoids(job, host)
             and not job.instance_on(host)
             and (wanted := room_wanted(job, host, holders))
             and _has_place(host, wanted)

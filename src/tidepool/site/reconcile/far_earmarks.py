@@ -17,11 +17,11 @@ def gather_afar(job: Job, waited: float, patience: float, open_past: float, stat
         run.asked_afar_at + state.tuning.retry_seconds / 2
     ):
         return
-    holders, failed = state.holders(job, saved) if saved else [], state.health.failed_on(job)
+    holders = state.holders(job, saved) if saved else []
     placement = Placement(state)
 
     def will_do(host: Host) -> bool:
-        is_able = host.takes_more and host not in failed and host.lab.closes > open_past
+        is_able = host.takes_more and not state.health.avoids(job, host) and host.lab.closes > open_past
         return is_able and not job.instance_on(host) and placement.journey(job, holders, host.lab) < patience
 
     kept = {

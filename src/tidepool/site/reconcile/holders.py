@@ -97,9 +97,14 @@ class Holders:
             shipment = shipments.get(host)
             if not shipment or shipment.legs[0].flow.priority is Priority.SPARE:
                 continue  # nothing waits for it, and `_improve` would choose that host again
-            if not (shipment.rate or host.has_base(job.id) or job.is_prepared_on(host)):
+            others = kept[:index] + kept[index + 1 :]
+            if job.is_prepared_on(host):
+                continue
+            if not host.local and self._transfers.is_far_off(job, host, shipment.legs[0].flow.size):
                 state.clock.again_in(state.tuning.retry_seconds)
-                others = kept[:index] + kept[index + 1 :]
+                kept[index] = self._placement.holder(job, runner, others, better_than=Place.REMOTE) or host
+            if kept[index] is host and not (shipment.rate or host.has_base(job.id)):
+                state.clock.again_in(state.tuning.retry_seconds)
                 kept[index] = self._placement.holder_sooner(job, runner, others, host) or host
 
     def _bring_home(self, job: Job, runner: Host | None, kept: list[Host]) -> None:

@@ -46,7 +46,8 @@ class SlotQueue:
         last = health.last_failure(job)
         # One that hosts refuse must not keep their slots from the jobs behind it.
         is_refused = last is not None and last.outcome.cause is Cause.NO_ROOM
-        waiter.claims_slot = not is_refused and health.has_untried_host(job)
+        is_rested = last is not None and health.retry_at(job) == inf  # and so it would try them again
+        waiter.claims_slot = is_rested or (not is_refused and health.has_untried_host(job))
         if job.is_restore and waiter.claims_slot:
             gather_afar(job, self._state.clock.now - waiter.since, self.patience(job), -inf, self._state)
         return waiter.since

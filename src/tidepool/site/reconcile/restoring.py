@@ -107,7 +107,7 @@ class Restoring:
         state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
         state.clock.reached(state.health.retry_at(job))
         stay = tuning.recheck_seconds if has_failed else tuning.hand_back_seconds
-        if not (job.is_restore or has_failed) and self._queue.makes_room_for(job):
+        if not job.is_restore and state.health.retry_at(job) == inf and self._queue.makes_room_for(job):
             state.note(job, JobState.QUEUED, *reasons.making_room(state))
         elif not job.is_restore and state.clock.reached(since + stay):
             state.change(job, HandBack())

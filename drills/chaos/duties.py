@@ -1,0 +1,164 @@
+"""Once the faults stop, whatever the pool could start, restore, move, save or repair must soon have been.
+
+What is possible is read from the machines themselves, and not from anything that a server believes.
+"""
+
+from collections.abc import Iterator
+
+from drills.chaos import audit
+from drills.chaos.machine import Machine
+from drills.chaos.run import Run
+from drills.chaos.users import Users
+from drills.chaos.verdict import require
+from drills.chaos.world import World
+from tidepool.broker.core import BrokerCore
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.spec import JobSpec
+from tidepool.policy.links import Plans
+from tidepool.policy.timetable import closes_in
+
+SOON_SECONDS = 130.0  # as `audit.STALL_SECONDS`
+
+
+class Duties:
+    def __init__(self, world: World, users: Users) -> None:
+        self._world = world
+        self._users = users
+        self._since: dict[str, float] = {}
+
+    def check(self) -> None:
+        """Call it every few seconds."""
+        now, leader = self._world.clock.now, self._world.leader
+        owed = self._owed(leader) if leader and not leader.halted else ()
+        self._since = {duty: self._since.get(duty, now) for duty in owed}
+        for duty, since in self._since.items():
+            require(now < since + SOON_SECONDS, "duty", f"for {now - since:.0f} s, {duty}")
+
+    def _owed(self, leader: BrokerCore) -> Iterator[str]:
+        world, specs = self._world, self._users.specs
+        active = [each for each in audit.records(world, self._users) if each.state not in FINAL_STATES]
+        drained = {view.name for view in leader.drainer.views()}
+        hosts = [
+            each
+            for each in world.machines.values()
+            if each.agent and not (each.is_revoked or each.trouble or {each.node, each.desktop.lab} & drained)
+        ]
+        runs = {each.id: self._live_run(each) for each in active}
+        unplaced = [
+            each
+            for each in active
+            if each.state is not JobState.HELD
+            and ((run := runs[each.id]) is None or not self._may_stay(run, hosts))
+        ]
+        # A host that could run some waiting job, and has not the room for it yet, may be kept for it.
+        idle = [
+            host
+            for host in hosts
+            if all(
+                _fits(host, each)
+                for each in unplaced
+                if _suits(host, each, specs[each.id]) and _is_in_use(host)
+            )
+        ]
+        for record in active:
+            run = runs[record.id]
+            if record in unplaced and not record.faults:
+                yield from self._unplaced(record, specs[record.id], run, idle, hosts)
+            if record.saved:
+                yield from self._unrepaired(record, run, hosts)
+            if (
+                run
+                and run.is_executing
+                and specs[record.id].checkpoint_every
+                and self._can_save(record, run, hosts)
+            ):
+                yield f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
+
+    def _live_run(self, record: JobRecord) -> Run | None:
+        run = self._world.oracle.runs.get(record.runner.ticket) if record.runner else None
+        agent = self._world.machines[run.machine.node].agent if run else None
+        return run if run and agent and run.ticket in agent.workers else None
+
+    def _may_stay(self, run: Run, hosts: list[Machine]) -> bool:
+        """A job's time to leave a closing lab is at the latest when three tenths of the notice are left."""
+        notice = self._world.layout.tuning.evacuate_seconds
+        return any(run.machine is each for each in hosts) and self._closes_in(run.machine.node) > 0.3 * notice
+
+    def _closes_in(self, node: str) -> float:
+        world, desktop = self._world, self._world.machines[node].desktop
+        return closes_in(Plans(world.layout.plans), desktop.campus, desktop.lab, world.wall(""))
+
+    def _unplaced(
+        self, record: JobRecord, spec: JobSpec, run: Run | None, idle: list[Machine], hosts: list[Machine]
+    ) -> Iterator[str]:
+        if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
+            return  # a move begins with a save, and a job with nothing saved runs to its end
+        keepers = self._keepers(record)
+        for host in idle:
+            can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
+            is_better = run is None or self._closes_in(host.node) > 3600
+            if (
+                _suits(host, record, spec)
+                and _fits(host, record)
+                and is_better
+                and (can_fetch or not record.saved)
+            ):
+                what = "moved" if run else "started"
+                yield f"{record.id} could have been {what} on {host.node} after epoch {record.epoch}"
+
+    def _unrepaired(self, record: JobRecord, run: Run | None, hosts: list[Machine]) -> Iterator[str]:
+        assert record.saved is not None
+        keepers = self._keepers(record)
+        labs = {each.desktop.lab for each in keepers if not (run and each is run.machine)}
+        if keepers and len(labs) < 2 <= len(
+            labs | self._labs_with_room(record, record.saved.size, run, hosts)
+        ):
+            yield f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired"
+
+    def _can_save(self, record: JobRecord, run: Run, hosts: list[Machine]) -> bool:
+        size = run.program.size
+        can_capture = run.program.safe_every and run.machine in audit.with_room(self._world, record.id, size)
+        return bool(can_capture) and len(self._labs_with_room(record, size, run, hosts)) > 1
+
+    def _is_any_crossing(self) -> bool:
+        machines = self._world.machines
+        orders = (
+            each.order
+            for host in machines.values()
+            if host.agent
+            for each in host.agent.peers.sessions.values()
+        )
+        return any(
+            machines[each.source.name].desktop.campus != machines[each.target.name].desktop.campus
+            for each in orders
+        )
+
+    def _keepers(self, record: JobRecord) -> list[Machine]:
+        key, machines = (record.id, record.checkpoint), self._world.machines.values()
+        return [each for each in machines if each.agent and key in each.disk.written and not each.is_revoked]
+
+    def _labs_with_room(
+        self, record: JobRecord, size: int, run: Run | None, hosts: list[Machine]
+    ) -> set[str]:
+        """A copy that must cross an uplink may wait for as long as others are crossing."""
+        roomy = [each for each in audit.with_room(self._world, record.id, size) if each in hosts]
+        if self._is_any_crossing():
+            roomy = [each for each in roomy if each.desktop.campus == record.campus]
+            roomy = [each for each in roomy if not run or each.desktop.lab != run.machine.desktop.lab]
+        return {each.desktop.lab for each in roomy if each.is_dialable and not (run and each is run.machine)}
+
+
+def _suits(host: Machine, record: JobRecord, spec: JobSpec) -> bool:
+    return host.desktop.offer.suits(spec) and record.needs.within(host.desktop.offer.total)
+
+
+def _is_in_use(host: Machine) -> bool:
+    return host.agent is not None and bool(host.agent.workers)
+
+
+def _fits(host: Machine, record: JobRecord) -> bool:
+    """With its copy, beside all that the host has."""
+    assert host.agent is not None
+    room, has_copy = host.agent.core._capacity.room(), (record.id, record.checkpoint) in host.disk.written
+    copy = record.saved.size if record.saved and not has_copy else 0
+    return room.fits(record.needs) and record.needs.disk + copy <= room.free.disk
