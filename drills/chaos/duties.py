@@ -84,6 +84,9 @@ class Duties:
         notice = self._world.layout.tuning.evacuate_seconds
         return any(run.machine is each for each in hosts) and self._closes_in(run.machine.node) > 0.3 * notice
 
+    def _is_closing(self, node: str) -> bool:
+        return self._closes_in(node) < self._world.layout.tuning.closing_seconds
+
     def _closes_in(self, node: str) -> float:
         world, desktop = self._world, self._world.machines[node].desktop
         return closes_in(Plans(world.layout.plans), desktop.campus, desktop.lab, world.wall(""))
@@ -96,7 +99,7 @@ class Duties:
         keepers = self._keepers(record)
         for host in idle:
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
-            is_better = run is None or self._closes_in(host.node) > 3600
+            is_better = run is None or not self._is_closing(host.node)
             if (
                 _suits(host, record, spec)
                 and _fits(host, record)
@@ -144,6 +147,7 @@ class Duties:
         roomy = [each for each in audit.with_room(self._world, record.id, size) if each in hosts]
         if self._is_any_crossing():
             roomy = [each for each in roomy if each.desktop.campus == record.campus]
+            roomy = [each for each in roomy if not self._is_closing(each.node)]  # which comes after a far lab
             roomy = [each for each in roomy if not run or each.desktop.lab != run.machine.desktop.lab]
         return {each.desktop.lab for each in roomy if each.is_dialable and not (run and each is run.machine)}
 

@@ -393,7 +393,8 @@ class Oracle:
         """Or in the only one that could run it."""
         runs = [run for run in self.runs.values() if run.job == job and run.met_a_broken_host]
         desktops = (each.desktop for each in self._world.machines.values() if not each.is_revoked)
-        possible = {each.lab for each in desktops if self._labels[job] <= set(each.labels)}
+        large = (each for each in desktops if self.records[job].needs.within(each.offer.total))
+        possible = {each.lab for each in large if self._labels[job] <= set(each.labels)}
         failed = {run.machine.desktop.lab for run in runs}
         return len(failed) > 1 or possible <= failed
 

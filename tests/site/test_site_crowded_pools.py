@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
-from tests.site.test_site_misfits import SMALL
+from tests.site.test_site_misfits import FAR_STORES, SMALL
 from tests.site.test_site_replicas import SOUTH, plans, start_on_north
 from tests.site.test_site_room import grown
 from tests.site.test_site_turns import STORES, large_hosts
@@ -49,3 +49,13 @@ def test_cores_are_gathered_on_a_host_that_once_took_the_job_back():
     pool.call(lambda core: core.control.release("ada", job))
     pool.submit(SMALL, array=500)
     pool.until_state(job, "running", 300)
+
+
+def test_idle_hosts_that_suit_no_job_do_not_hurry_a_far_slot_past_a_restore():
+    pool = Pool((*grid("north", 1, 1), *STORES, *grid("south", 1, 1), *FAR_STORES))
+    [job] = start_on_north(pool, LONG)
+    pool.until_state(pool.submit(replace(SMALL, steps=30)), "running")
+    backlog = pool.submit(SMALL, array=50)
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).epoch == 2, 45)
+    assert pool.status(backlog).counts == {"queued": 50}

@@ -67,10 +67,10 @@ def test_no_save_waits_for_a_replica_and_none_costs_a_second_write():
     [job] = start_on_north(pool, LONG)
     pool.until(lambda: has_replica(pool, job))
     pool.until_saved(job)
-    before = pool.oracle.records[job].version
+    before = pool.leader.storage.record(job).version
     for _ in range(3):
         pool.until_saved(job, 7)
-    assert pool.oracle.records[job].version == before + 3
+    assert pool.leader.storage.record(job).version == before + 3
     pool.cut([each.name for each in SOUTH])
     for _ in range(3):
         pool.until_saved(job, 7)

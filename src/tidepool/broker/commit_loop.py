@@ -88,6 +88,10 @@ class CommitLoop:
             if time.monotonic() > due + LAG_SECONDS:
                 self.apply(lambda core: core.note_lag())
 
+    @property
+    def seconds_deserted(self) -> float:
+        return self._core.seconds_deserted
+
     def apply(self, use: Callable[[BrokerCore], T]) -> T:
         """What it returns is not yet durable, and must not leave this process."""
         if self.over or self._broken:

@@ -29,9 +29,15 @@ RETAKE_SECONDS = 0.2
 CHECK_SECONDS = 0.25
 TAIL_SECONDS = 1.5
 TRIM_SECONDS = 5.0
+DESERTED_SECONDS = 30.0
+STAND_BACK_SECONDS = 5.0  # for another broker to see that the term is vacant
 LINGER_SECONDS = 1.0  # within the patience of a controller's dial and of a vault's question
 
 log = logging.getLogger(__name__)
+
+
+class _Deserted(TermLost):
+    pass
 
 
 class Leadership:
@@ -42,6 +48,7 @@ class Leadership:
         self._build_core = build_core
         self._notes = notes
         self._store = store
+        self._patience = DESERTED_SECONDS
         self._commit_loop: CommitLoop | None = None
         self._began = asyncio.Event()  # set while there is a commit loop
 
@@ -129,6 +136,8 @@ class Leadership:
                 await first_of(term.hold(), self._lead(term, prepare, on_durable))
             except TermLost as why:
                 log.warning("Not leading: %s", why)
+                if isinstance(why, _Deserted):
+                    await asyncio.sleep(STAND_BACK_SECONDS)
             await asyncio.sleep(RETAKE_SECONDS)
 
     async def _lead(
@@ -163,6 +172,7 @@ class Leadership:
                 commit_loop.run(),
                 commit_loop.keep_time(),
                 _report_halt(commit_loop),
+                self._yield_if_deserted(commit_loop),
                 _trim_heap(),
                 term.keep_tending(CoreLeader(commit_loop)),
                 until(self._notes.wants_recovery),
@@ -170,6 +180,15 @@ class Leadership:
         finally:
             self._commit_loop = None
             self._began.clear()
+
+    async def _yield_if_deserted(self, commit_loop: CommitLoop) -> NoReturn:
+        """Controllers may be able to reach another broker. Or they are down, so it waits longer each time."""
+        while commit_loop.seconds_deserted < self._patience:
+            if commit_loop.links:
+                self._patience = DESERTED_SECONDS
+            await asyncio.sleep(CHECK_SECONDS)
+        self._patience *= 2
+        raise _Deserted(f"no controller has connected for {commit_loop.seconds_deserted:.0f} s")
 
 
 async def _recover(term: Term, *, has_halted: bool) -> None:

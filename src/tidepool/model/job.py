@@ -188,6 +188,7 @@ class Proposal(Struct, frozen=True):
     base: Checkpoint | None = None
     changed: int = 0  # bytes of pages since the saved checkpoint, not compressed; what a holder writes
     stored: int = 0  # what a whole copy takes of a holder's disk. Older hosts do not say.
+    must_be_saved: bool = False  # its runner waits for that, so a draft will not do
 
 
 class Ending(Struct, frozen=True):

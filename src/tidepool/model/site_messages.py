@@ -153,6 +153,7 @@ class Stranger(Message, frozen=True):
     host: HostName
     lab: LabName
     stamp: Stamp | None
+    is_astray: bool = False  # or rather, it has called on a controller that does not serve its campus
 
 
 class Load(Message, frozen=True):

@@ -5,6 +5,7 @@ Hand it events, each with the time, and then call `drain` for what to do. Call `
 
 from collections.abc import Callable
 from itertools import product
+from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
 
@@ -43,6 +44,7 @@ MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
 ONLY_ORPHAN_SECONDS = 120.0  # if there was no other, someone would first have to set one up
 STAMP_SECONDS = 60.0  # even an idle host is a witness of the ledger, at the price of a write to its disk
+ASTRAY_SECONDS = 2.0  # between reports that another controller's hosts call here
 CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting behind so many handshakes
 CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
@@ -85,6 +87,7 @@ class ControllerCore:
         self._open: dict[Connection, Session] = {}
         self._room = WaitingRoom()
         self._callers: set[HostName] = set()  # since the last check
+        self._astray_at: dict[CampusName, float] = {}
         self._liveness = Liveness(now)
         self._stamp: Stamp | None = None
         self._shown: Stamp | None = None  # by a host; kept apart, as a false one must not hide the brokers'
@@ -172,6 +175,9 @@ class ControllerCore:
         if refusal := self._refusal(campus, host, hello, now):
             if host is None and refusal.try_instead is None:
                 self._effects.append(FromCampus(campus, 0, (Stranger(name, lab, hello.stamp),)))
+            elif core is None and now >= self._astray_at.get(campus, -inf) + ASTRAY_SECONDS:
+                self._astray_at[campus] = now
+                self._effects.append(FromCampus(campus, 0, (Stranger(name, lab, None, is_astray=True),)))
             elif core and hello.stamp:
                 core.witness(hello.stamp)
             self._effects.append(ToConnection(connection, refusal))

@@ -70,7 +70,42 @@ class Assignments:
         self._awaited_since = 0.0
         self._reviewed_at = clock.now
         self._woke_at = -inf
+        self._left_at = clock.now
+        self._astray: dict[
+            CampusName, tuple[float, float]
+        ] = {}  # the first and last calls of its hosts elsewhere
+        self._out_of_reach: dict[
+            CampusName, tuple[LinkId, float]
+        ] = {}  # whom they could not reach, and until when
         self._reserved: dict[CampusName, tuple[int, int]] = {}
+
+    @property
+    def seconds_deserted(self) -> float:
+        """For which no controller has been connected, in a pool that has had one."""
+        return self._clock.now - self._left_at if self.appointments and not self.connected else 0.0
+
+    def hear_astray(self, campus: CampusName, name: str) -> None:
+        """Hosts that keep calling elsewhere, while their controller hears none of them, cannot reach it."""
+        now, appointment, patience = (
+            self._clock.now,
+            self.appointments.get(campus),
+            self._settings.astray_seconds,
+        )
+        current = self.connected.get(appointment.controller) if appointment else None
+        hosts = self._directory.campuses.get(campus)
+        if (
+            not (current and hosts)
+            or current.name == name
+            or any(state.in_touch for _, state, _ in hosts.census)
+        ):
+            self._astray.pop(campus, None)
+            return
+        first, last = self._astray.get(campus, (now, now))
+        self._astray[campus] = (first := first if now < last + patience else now), now
+        if now >= first + patience:
+            self._out_of_reach[campus] = current.link, now + self._settings.out_of_reach_seconds
+            self._appoint(campus, self.connected[name])
+            self.review(announce=True)
 
     def has_had_a_controller(self) -> bool:
         """Since the last recovery."""
@@ -92,6 +127,7 @@ class Assignments:
 
     def leave(self, name: str) -> None:
         del self.connected[name]
+        self._left_at = self._clock.now
         self._notice_pause()
         # After our own pause they all leave, one by one, and each would be given the others' campuses.
         if self._clock.now < (until := self._woke_at + self._settings.controller_grace_seconds):
@@ -151,8 +187,11 @@ class Assignments:
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
             wait += handshake_seconds(2 * self._size(campus)) if appointment.deputy and wait else 0.0
+            link, until = self._out_of_reach.get(campus, (None, -inf))
             for controller in local:
-                if self._clock.now >= controller.since + wait:
+                if self._clock.now >= max(
+                    controller.since + wait, until if controller.link == link else -inf
+                ):
                     return controller
         return current if current.address != appointment.address else None
 
@@ -191,6 +230,7 @@ class Assignments:
 
     def _appoint(self, campus: CampusName, controller: Controller) -> None:
         old = self.appointments.get(campus)
+        self._astray.pop(campus, None)
         generation = max(old.generation if old else 0, self._outbox.floors.generation) + 1
         has_been_home = controller.home == campus or (old is not None and old.has_been_home)
         self._post(campus, Appointment(controller.name, generation, controller.address, has_been_home))

@@ -164,6 +164,13 @@ class BrokerCore:
         """The shell is behind with its work, so a controller's absence may be our own fault."""
         self._assignments.note_lag()
 
+    @property
+    def seconds_deserted(self) -> float:
+        """For which no controller has come, though none is turned away, and another broker could lead."""
+        if self.halted or self.trust.is_grave or not (seconds := self._assignments.seconds_deserted):
+            return 0.0
+        return seconds if len(self.members.brokers()) > 2 else 0.0
+
     def tick(self) -> None:
         if not self.halted:
             self.trust.tick()

@@ -133,6 +133,7 @@ class Directory:
         self.lines: dict[HostName, HostInfo] = {}
         self.campuses: dict[CampusName, CampusHosts] = {}
         self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
+        self.freed: set[HostName] = set()  # where a slot has come free, since dispatch last emptied this
         offers = dict(snapshot.rows(Table.OFFER, Offer))
         for host in hosts:
             self.enrol(host, offers.get(host.name))
@@ -178,8 +179,10 @@ class Directory:
             self._count(line, +1)
 
     def _set(self, line: HostInfo) -> None:
-        if line.name in self.lines:
-            self._count(self.lines[line.name], -1)
+        if old := self.lines.get(line.name):
+            self._count(old, -1)
+            if _free_slots(line) > _free_slots(old):
+                self.freed.add(line.name)
         self.lines[line.name] = line
         self._count(line, +1)
 
@@ -190,6 +193,10 @@ class Directory:
         self.campuses[line.campus].count(line, change, self.is_drained(line))
         if line.offer and line.state is not HostState.REVOKED:
             tally(self.offers, line.offer, change)
+
+
+def _free_slots(line: HostInfo) -> int:
+    return line.room.slots if line.room and line.state is HostState.READY else 0
 
 
 def tally(counter: Counter[Counted], key: Counted, change: int) -> None:

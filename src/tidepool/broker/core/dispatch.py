@@ -66,6 +66,8 @@ class Dispatcher:
         self.intakes: dict[CampusName, Intake] = {}
         self._ripens_at: float | None = None  # set exactly while restores or moves wait
         self._worth_a_round = False
+        # Hosts that no job suits keep a campus's openings ripe, so a host where a slot came free waits too.
+        self._unripe: set[HostName] = set()
         self._sent_for: dict[JobId, Demand] = {}  # released jobs whose turn came with no slot at home
 
     @property
@@ -122,7 +124,8 @@ class Dispatcher:
         if not room or not self._queue.users_waiting:
             return
         self._sent_for = {job: demand for job, demand in self._sent_for.items() if self._lacks_slot(job)}
-        places = _Places(self._directory, self.intakes, self._sent_for.values())
+        unripe = set() if self._ripens_at is None else self._unripe | self._directory.freed
+        places = _Places(self._directory, self.intakes, self._sent_for.values(), unripe)
         turns = self._queue.turns(lambda demand: self._best_campus(demand, places) is not None)
         for count, (demand, place) in enumerate(islice(turns, min(room, MAX_DISPATCHES_PER_ROUND)), start=1):
             campus = self._best_campus(demand, places, split_place(place)[0])
@@ -136,6 +139,7 @@ class Dispatcher:
 
     def _begin_period(self, keep_ripened: bool) -> None:
         self._ripens_at = self._clock.now + self._settings.restore_grace_seconds
+        self._unripe, self._directory.freed = self._directory.freed if keep_ripened else set(), set()
         for intake in self.intakes.values():
             intake.ripe = intake.ripening if keep_ripened else 0
             intake.ripening = intake.openings
@@ -168,7 +172,8 @@ class Dispatcher:
             return False
         if demand in (*intake.misfits, *intake.unseen, *self._sent_for.values()):
             return False
-        return self._directory.campuses[campus].could_make_room(demand)
+        hosts = self._directory.campuses[campus]
+        return hosts.could_make_room(demand) and next(hosts.places_for(demand), None) is None
 
     def _can_take_one(self, campus: CampusName) -> bool:
         return campus in self.intakes and len(self.intakes[campus].unseen) < MOST_UNSEEN
@@ -205,9 +210,14 @@ class _Places:
     """One round's count of free places, so that a kind of job that few hosts suit takes few openings."""
 
     def __init__(
-        self, directory: Directory, intakes: dict[CampusName, Intake], sent_for: Iterable[Demand]
+        self,
+        directory: Directory,
+        intakes: dict[CampusName, Intake],
+        sent_for: Iterable[Demand],
+        unripe: set[HostName],
     ) -> None:
         self._directory = directory
+        self._unripe = unripe
         self._owed = Counter((campus, demand) for campus, each in intakes.items() for demand in each.unseen)
         self._owed.update(
             (campus, demand) for demand in sent_for for campus in intakes if campus != demand.home
@@ -218,7 +228,8 @@ class _Places:
     def has(self, campus: CampusName, demand: Demand) -> bool:
         key = (campus, demand)
         if key not in self._searches:
-            self._searches[key] = self._directory.campuses[campus].places_for(demand)
+            hosts = self._directory.campuses[campus].places_for(demand)
+            self._searches[key] = (host for host in hosts if host not in self._unripe)
         while self._found[key] <= self._owed[key]:
             if next(self._searches[key], None) is None:
                 return False

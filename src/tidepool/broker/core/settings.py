@@ -13,6 +13,10 @@ class Settings:
     last_controller_seconds: float = 0.5  # once all but one have; it may have died with the last leader
     lagging_grace_seconds: float = 10.0  # the longest that our own lag draws that out
     homecoming_seconds: float = 30.0  # before a campus returns to its own controller
+    astray_seconds: float = (
+        20.0  # before a campus goes to another controller, on which its hosts keep calling
+    )
+    out_of_reach_seconds: float = 3600.0  # before its own is tried again, unless that reconnects
     restore_grace_seconds: float = 3.0  # for a waiting restore to take an opening
     hand_back_seconds: float = 1.0  # before a campus is offered a kind of job that it handed back
     inputs_pin_seconds: float = 3600.0  # for an upload to be named by a submission

@@ -118,7 +118,11 @@ class Sites:
     def receive(self, link: LinkId, message: FromCampus) -> None:
         serves = self._outbox.routes.get(message.campus) == (link, message.generation)
         for item in message.items:
-            if link in self._names and not self._outbox.halt and (serves or isinstance(item, Stranger)):
+            if link not in self._names or self._outbox.halt:
+                return
+            if isinstance(item, Stranger) and item.is_astray:
+                self._assignments.hear_astray(message.campus, self._names[link])
+            elif serves or isinstance(item, Stranger):
                 self._handle(message.campus, item)
 
     def witness(self, stamp: Stamp | None) -> None:

@@ -7,6 +7,8 @@
 
 from math import inf
 
+from msgspec.structs import replace
+
 from tidepool.host.core.effects import (
     Capture,
     Continue,
@@ -72,8 +74,8 @@ class Instance:
         self.memory_room = self.unused_memory = self.used_disk = 0
         self.shared_disk = 0  # of its own, which the copy that it came from takes
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
-        self._move: Outcome | None = None  # how it is to end, once its next checkpoint is safe
-        self._may_move = False
+        self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
+        self._may_move = self._has_tried_to_move = self._lost_its_end = False
         self.proposal: Proposal | None = None
         self.draft: Proposal | None = None
         self.trouble = ""
@@ -153,9 +155,13 @@ class Instance:
                 self.epoch = placement.epoch
                 self.is_runner = placement is record.runner
         if self.proposal and self.proposal.checkpoint in (record.checkpoint, record.draft):
-            self._saved_end = self.proposal.end
+            # A draft may have only used up its number, with no copy anywhere.
+            is_saved = self.proposal.checkpoint == record.checkpoint
+            self._may_move = self._move is not None and is_saved
+            self._lost_its_end = self.proposal.end is not None and not is_saved
             self.draft, self.proposal = self.proposal, None
-            self._may_move = self._move is not None
+        if self.draft and self.draft.checkpoint == record.checkpoint:
+            self._saved_end = self.draft.end
         if self.draft and self.draft.checkpoint != record.draft:
             self.draft = None
 
@@ -205,13 +211,13 @@ class Instance:
         self._steady_bytes = proposal.size - 2 * proposal.changed
         self.trouble, self._retry_seconds = "", CAPTURE_RETRY_SECONDS
         if self.phase is not Phase.ENDED:
-            self.proposal = proposal
+            self.proposal = replace(proposal, must_be_saved=True) if self._move else proposal
 
     def capture_failed(self, reason: str, now: float) -> None:
         """With no reason, it gave way to a later safe point. Tries thin out, as each may cost the job."""
         self._number -= 1
         self._captured_at = -inf
-        self._capturing = False
+        self._capturing = self._has_tried_to_move = False
         self._owes_capture = True
         if reason:
             self.trouble, self._capture_after = reason, now + self._retry_seconds
@@ -336,7 +342,8 @@ class Instance:
             self._answer_seconds = max(self._answer_seconds, now - self._shown_at)
         self._owes_capture = self._due_shown = self._is_piled_up = False
         is_whole = self._due is not None and self._due.whole and self._due.number >= self._number
-        base = None if is_whole else record.checkpoint
+        self._has_tried_to_move = self._move is not None
+        base = None if is_whole or self._lost_its_end else record.checkpoint
         self._effects.append(
             Capture(
                 self.job,
@@ -351,7 +358,7 @@ class Instance:
         )
 
     def _wanted_at(self) -> float:
-        if self._is_piled_up or self._move:
+        if self._is_piled_up or (self._move and not self._has_tried_to_move):
             return -inf
         due = self._due
         ordered = self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf

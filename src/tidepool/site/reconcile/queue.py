@@ -79,7 +79,14 @@ class SlotQueue:
     def join_movers(self, job: Job, move: Move) -> None:
         mover = self._movers.setdefault(job, _Waiter(self._state.clock.now))
         mover.open_past = move.open_past
-        gather_afar(job, self._state.clock.now - mover.since, move.patience, move.open_past, self._state)
+        gather_afar(
+            job, self._state.clock.now - mover.since, self.patience_of(job, move), move.open_past, self._state
+        )
+
+    def patience_of(self, job: Job, move: Move) -> float:
+        """With no time by which to be gone, it waits for a near slot only as long as a far one would take."""
+        waited = self._state.clock.now - self._movers[job].since if job in self._movers else 0.0
+        return max(move.patience, waited) if move.open_past == -inf else move.patience
 
     def leave_movers(self, job: Job) -> None:
         if self._movers.pop(job, None):

@@ -47,8 +47,9 @@ class Restoring:
             self._candidates.give_up_berth(job)
         if move and not (run.berth or run.candidate or run.leaves_for):
             holders = state.holders(job, saved) if saved else []
+            patience = self._queue.patience_of(job, move)
             has_hope = run.kept_afar or state.fleet.last_closing > move.open_past
-            if not (has_hope and self._candidates.book_berth(job, holders, move.patience, move.no_better)):
+            if not (has_hope and self._candidates.book_berth(job, holders, patience, move.no_better)):
                 self._queue.join_movers(job, move)
                 return None
         self._queue.leave_movers(job)

@@ -119,6 +119,9 @@ class Saving:
     def rescue(self, job: Job, runner: Host) -> bool:
         """Save what got out before the runner went, while that is quicker than the work. True meanwhile."""
         state, save = self._state, job.save
+        if runner.is_revoked:  # the ledger takes nothing more of its work
+            save.stop()
+            return False
         restore_has_begun = job.run.candidate is not None or job.record.trial is not None
         if save.draft and not restore_has_begun and self._is_worth_rescuing(job, save.draft):
             save.begin(save.draft, SavePhase.REPLICATING)
@@ -239,4 +242,5 @@ def _neighbour_goes_first(job: Job) -> bool:
 
 
 def _is_staying(job: Job, capture: Capture, runner: Host) -> bool:
-    return runner.state is HostState.READY and job.run.move_after is None and not capture.proposal.end
+    is_last = capture.proposal.end or capture.proposal.must_be_saved
+    return runner.state is HostState.READY and job.run.move_after is None and not is_last

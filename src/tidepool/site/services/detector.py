@@ -35,6 +35,7 @@ class FailureDetector:
         self._restarted_at = -inf
         self._busy_until = -inf
         self._cut_off_until = -inf
+        self._is_deserted = False  # no host has been in touch since that was set
         self._back_at = -inf  # when the campus last came back from being wholly out of touch
         self._silences: deque[float] = deque()
         self._lab_silenced_at: dict[Lab, float] = {}
@@ -44,12 +45,16 @@ class FailureDetector:
     def begin_grace(self, *, is_busy: bool = False) -> None:
         """`is_busy`: the controller has lagged, or a crowd is connecting, so healthy hosts may go unheard."""
         now, tuning = self._clock.now, self._tuning
+        is_still_orphaned = not is_busy and now < self._grace_until
+        unlistening = now - self._restarted_at if is_still_orphaned and self._is_deserted else 0.0
         self._restarted_at = self._grace_from = now
         self._grace_until = now + tuning.grace_seconds
         if is_busy:
             self._busy_until = self._grace_until
-        if not any(lab.in_touch for lab in self._fleet.home_labs):
-            self._cut_off_until = now + tuning.cut_off_seconds
+        if self._is_deserted:  # its time goes on from where it was, but for while hosts were turned away
+            self._cut_off_until += unlistening
+        elif not any(lab.in_touch for lab in self._fleet.home_labs):
+            self._cut_off_until, self._is_deserted = now + tuning.cut_off_seconds, True
 
     def host_arrived(self) -> None:
         """While hosts are still arriving, the rest may be behind them."""
@@ -60,7 +65,7 @@ class FailureDetector:
 
     def host_spoke(self) -> bool:
         """Whether that ends a cut-off. The rest of the campus will follow."""
-        now = self._clock.now
+        now, self._is_deserted = self._clock.now, False
         if now >= self._cut_off_until:
             return False
         self._cut_off_until = self._back_at = self._grace_from = now
@@ -75,6 +80,7 @@ class FailureDetector:
         )
         if self._recent_silences() >= tuning.cut_off_silences and not some_remain:
             self._cut_off_until = now + tuning.cut_off_seconds
+            self._is_deserted = not any(lab.in_touch for lab in self._fleet.home_labs)
         self._silences.append(now)
 
     # Questions

@@ -1,0 +1,42 @@
+"""The fault simulation objects to a slot that is stolen across campuses, and to work that is left undone."""
+
+import pytest
+
+from drills.chaos.trial import run_seed
+from drills.chaos.verdict import Broken
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_replicas import NORTH, SOUTH, cancel, start_on_north, switch_off
+from tidepool.broker.core.dispatch import Dispatcher
+
+
+def free_far_slots_while_restores_wait():
+    pool = Pool((*NORTH, *SOUTH))
+    start_on_north(pool, *[LONG] * 6)
+    on_south = [pool.saved_job() for _ in SOUTH]
+    pool.submit(array=6)
+    switch_off(pool, "north-a")
+    pool.oracle.faults_stopped_at = pool.clock.now
+    pool.run(80)
+    cancel(pool, *on_south[:2])
+    pool.run(10)
+
+
+def test_the_oracle_objects_when_a_new_job_takes_a_far_slot_from_a_restore(monkeypatch):
+    free_far_slots_while_restores_wait()
+    monkeypatch.setattr(Dispatcher, "_allowance", lambda self, intake: intake.openings)
+    with pytest.raises(Broken, match="waited to be restored"):
+        free_far_slots_while_restores_wait()
+
+
+@pytest.mark.parametrize(
+    ("target", "duty"),
+    [
+        ("tidepool.site.reconcile.running.wanted_move", "moved"),
+        ("tidepool.site.reconcile.saving.Saving.order_next", "saved"),
+        ("tidepool.site.reconcile.candidates.Candidates.begin", "started"),
+    ],
+)
+def test_a_crowded_pool_that_leaves_a_duty_undone_is_caught(monkeypatch, target, duty):
+    monkeypatch.setattr(target, lambda *_, **__: None)
+    results = (run_seed(seed, crowd=True, streams=True) for seed in range(30))
+    assert any(result.promise == "duty" and f"been {duty}" in result.how for result in results)
