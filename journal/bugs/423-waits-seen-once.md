@@ -1,15 +1,24 @@
 # 423: several waits without an end, seen once or read in the code
 
-State: partly fixed.
+State: six of seven fixed.
 
-**Found by** reading the code, and single runs. The list had seven: a leader that reaches only etcd, a controller that reaches no host, a grace period that
-restarts a dead campus's 5 minutes, two holders cut off from each other, a drained job with a slow copy, a revoked runner's draft, and results behind a full
-uplink.
+**Found by** reading the code, and single runs. Each of the six was reproduced before it was fixed.
 
-**Cause.** For the holders, see [409](409-restore-sticks-to-one-holder.md). A drained job takes another campus's slot only if its copy would arrive within 120
-s, since it is not saved while it moves.
+| Wait | Cause | Fix |
+|---|---|---|
+| A leader that reaches only etcd keeps the lead | Nothing but etcd judged a leader. | With three brokers, one that no controller has reached for 30 s gives up the term for 5 s. The controllers may all be down, so each broker waits twice as long each time. |
+| A controller that reaches no host keeps its campus | A silent campus looks the same as one that is off. | Its hosts call on other controllers, which now say so. After 20 s of that, with none in touch, the campus goes there. It returns after an hour, or when its own controller reconnects. |
+| Each grace period restarts a dead campus's 5 minutes | `begin_grace` set the deadline afresh. | It is set once until a host speaks. Only time without a broker, in which hosts are turned away, is added. |
+| Two holders that are cut off from each other | See [409](409-restore-sticks-to-one-holder.md). | |
+| A drained job whose copy needs over 120 s never moves | A fixed patience. | It grows with the wait, as a restore's does. |
+| A revoked runner's draft is offered again and again | The ledger refuses its saves, and the rescue went on for as long as the draft's work had taken. | No rescue from a revoked runner. |
 
-**Fix.** The two holders are fixed with 409. The drained job was reproduced and is open: it needs a copy sent ahead while saves go on. The other five were not
-tried.
+**Wrong turns.** Moving any campus whose hosts are all silent would move each one all night. Moving it on the hosts' calls alone sent it home again after
+30 s. Sending a drained job's copy ahead while its saves go on was the first plan, and was not needed: the manual already says that a job is not saved while it moves.
 
-**Test.** `tests/site/test_site_second_tries.py` for the holders. The drained job is an expected failure in `tests/site/test_site_open_bugs.py`.
+**Cost.** While every controller is down, the lead changes now and then, and clients wait a few seconds each time. A slow move redoes as much work as its copy took.
+
+**Test.** `tests/site/test_site_endless_waits.py`, `tests/site/test_site_second_tries.py` and `tests/server/test_deserted_leader.py`.
+
+**Not reproduced.** 256 KB of results that waited 200 s on a full uplink. No record of that run was found. By reading, results have a restore's rank at the
+controller, but a vault on another campus may be down to a twentieth of the budget, which is a bound and no endless wait.
