@@ -44,7 +44,9 @@ _MID_TASK = {
     *(("queue", name) for name in ("put", "join")),
     *(("multiprocessing.pool", name) for name in ("get", "next", "mapstar", "starmapstar")),
     ("threading", "acquire"),
+    ("multiprocessing.process", "join"),
 }
+_RECEIVING = ("multiprocessing.connection", "recv")
 _QUEUES = {"_worker": "work_queue", "worker": "inqueue", "get": "self"}  # by function, where tasks wait
 
 
@@ -67,8 +69,12 @@ def safe_point() -> None:
     if is_passing:
         return
     _offers_made[thread] = made + 1
+    if not made:
+        _let_threads_write_their_own_lines()
     words = [str(thread), *_other_threads()[:_MOST_DESCRIBED]] if _KNOWS_THREADS else []
     words += ["background"] * (not made and _has_background_call())
+    if not made:
+        words += _queue_locks()
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(None)  # whatever default the program has set
         connection.connect(_OFFERS)
@@ -135,7 +141,7 @@ def _streams_on_output() -> Iterable[object]:
     found: weakref.WeakSet[object] = weakref.WeakSet()
     for each in gc.get_objects():
         if issubclass(type(each), io.TextIOWrapper):
-            with suppress(OSError, ValueError):
+            with suppress(Exception):  # it may wrap anything
                 if any(os.path.sameopenfile(each.fileno(), number) for number in (1, 2)):
                     found.add(each)
     return found
@@ -174,6 +180,23 @@ def _other_threads() -> list[str]:
     return words
 
 
+def _let_threads_write_their_own_lines() -> None:
+    """The host knows a thread in mid-step by what it has written, which a shared buffer would hide."""
+    threading = sys.modules.get("threading")
+    if threading and threading.active_count() > 1:
+        with suppress(AttributeError, ValueError):
+            sys.__stdout__.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+
+
+def _queue_locks() -> list[str]:
+    """For the host: `@ADDRESS` of each lock at which this process may wait for a task."""
+    queues = sys.modules.get("multiprocessing.queues")
+    kinds = (queues.Queue, queues.SimpleQueue) if queues else ()
+    values = (each for frame in _stack(sys._getframe(1)) for each in list(frame.f_locals.values()))
+    locks = {each._rlock._semlock.handle for each in values if issubclass(type(each), kinds)} if kinds else ()
+    return [f"@{address}" for address in locks][:_MOST_DESCRIBED]
+
+
 def _stack(frame: FrameType | None) -> Iterator[FrameType]:
     while frame:
         yield frame
@@ -207,6 +230,9 @@ def _is_idle(top: FrameType) -> bool:
     if places[top] not in _IDLING or _MID_TASK.intersection(places.values()):
         return False
     for frame, (module, function) in places.items():
+        caller = str(places.get(frame.f_back or frame, ("",))[0])
+        if (module, function) == _RECEIVING and not caller.startswith(("multiprocessing.", "concurrent.")):
+            return False  # it waits for an answer
         if module in _THREAD_POOLS and function in _QUEUES:
             queue = frame.f_locals.get(_QUEUES[function])
             if getattr(queue, "queue", None) if function == "get" else (queue and queue.qsize()):

@@ -117,6 +117,9 @@ MAPPED = (
 WAITS_FOR_TOOL = "import subprocess; {}; time.sleep(0.2)".format(
     THREAD.format("lambda: subprocess.run(['sleep', '600'], capture_output=True)")
 )
+WAITS_FOR_ANSWER = "import multiprocessing; ends = multiprocessing.Pipe(); {}; time.sleep(0.2)".format(
+    THREAD.format("lambda: ends[0].recv()")
+)
 WAITS_IN_TASK = (
     "from concurrent.futures import ThreadPoolExecutor; ThreadPoolExecutor().submit(threading.Event().wait); "
     "time.sleep(0.2)"
@@ -133,6 +136,7 @@ FAILURES = {
     "reads a file that it has mapped only to read": (program(MAPPED, "view[0]"), "reads shared memory"),
     "writes nothing": (program(write="return"), "wrote no file"),
     "has a thread that waits for a tool": (program(WAITS_FOR_TOOL), "was at work"),
+    "has a thread that waits for a process's answer": (program(WAITS_FOR_ANSWER), "was at work"),
     "has a task that waits for an event": (program(WAITS_IN_TASK), "was at work"),
     "has a thread at work": (program(AT_WORK), "the thread 'helper' was at work"),
 }

@@ -7,6 +7,9 @@ ELSEWHERE = "with contextlib.redirect_stdout(io.StringIO()): guest.safe_point()"
 BARE = "class Bare:\n    write = sys.stdout.write\n"
 WAYS = {
     "redirected": f"print('line')\n{ELSEWHERE}",
+    "beside a wrapper of something else": (
+        "class Raw(io.BytesIO): fileno = None\nkept = io.TextIOWrapper(Raw()); print('line')\n" + ELSEWHERE
+    ),
     "none": "print('line'); sys.stdout = None; guest.safe_point()",
     "reopened and redirected": f"sys.stdout = open(1, 'w', closefd=False); print('line')\n{ELSEWHERE}",
     "detached": "sys.stdout = io.TextIOWrapper(sys.stdout.detach()); print('line'); guest.safe_point()",

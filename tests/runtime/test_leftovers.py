@@ -45,6 +45,19 @@ async def test_a_slow_filter_that_takes_little_cpu_is_no_such_helper(start, impa
     assert (await job.finish(), len(job.stdout.split())) == (SUCCESS, 25)
 
 
+@pytest.mark.parametrize(
+    "helper",
+    [
+        "(while :; do :; done) <&-",
+        "python3 -c \"import os, time; r, w = os.pipe(); os.write(w, b'x'); os.close(w); "
+        'time.sleep(2); os.close(r)\nwhile 1: 0"',
+    ],
+)
+async def test_nor_does_a_busy_one_that_the_job_has_never_fed(start, monkeypatch, helper):
+    monkeypatch.setattr("tidepool.host.runtime.safe_points.lingering.LONGEST_SECONDS", 8.0)
+    assert await (await start(f"{helper} & sleep 3")).finish() == SUCCESS
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 216: a busy helper passes for a filter")
 async def test_nor_does_a_helper_that_computes(start, monkeypatch):
     monkeypatch.setattr("tidepool.host.runtime.safe_points.lingering.LONGEST_SECONDS", 1.5)

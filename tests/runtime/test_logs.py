@@ -7,6 +7,8 @@ import shutil
 import pytest
 
 from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.safe_points.logs import EARLIER
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -62,6 +64,9 @@ async def restored(start, tmp_path, script):
         (f"([ $n != 1 ] || echo done) | tee log; {AGAIN}", "done\n"),
         (f"([ $n != 1 ] || echo one) | tee log; (echo $n; {AGAIN}) | tee log", "1\n2\n3\n"),
         (f"echo $n >log; {AGAIN}", "3\n"),
+        ("seq $((n < 4)) | tee log; [ $n = 4 ] || exit 85", ""),
+        (f"([ $n = 3 ] || echo $n; sleep 1.5) >log; {AGAIN}", ""),
+        (f"touch part; cat part >>log; (echo $n; {AGAIN}) >part || exit; cat part >>log", "1\n2\n3\n"),
         (f"(seq $n; {AGAIN}) >log", "1\n2\n3\n"),
         (f"(echo $n; {AGAIN}) >part; code=$?; cat part >>log; exit $code", "1\n2\n3\n"),
         (f"[ $n = 1 ] || mv log log.$n; (echo $n; {AGAIN}) >log", "3\n"),
@@ -114,9 +119,8 @@ QUIET = [">log", "2>log >&2", "| tee log >/dev/null", "| tee log | cat", "| /usr
 
 @pytest.mark.parametrize("redirection", QUIET)
 async def test_a_job_whose_own_exit_85_empties_its_log_fails_and_says_why(start, redirection):
-    job = await start(
-        bash(f"{ROUND}(echo $n; until [ -s log ] && grep -q $n log; do :; done; {AGAIN}) {redirection}")
-    )
+    written = "until [ -s log -a log -nt rounds ] && grep -q $n log; do :; done"  # and it reads no earlier
+    job = await start(bash(f"{ROUND}sleep 0.05; (echo $n; {written}; {AGAIN}) {redirection}"))
     outcome = await job.finish()
     assert (outcome.cause, outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (
         Cause.EXITED,
@@ -196,7 +200,7 @@ def own_file(opening):
 @pytest.mark.parametrize(
     ("opening", "files"),
     [
-        ("log = open('log', 'w')", {"log": "1\n", "log.before-restore-7": "0\n"}),
+        ("log = open('log', 'w')", {"log": "1\n", EARLIER: "==> log, before epoch 7 <==\n0\n"}),
         ("open('log', 'a+').close(); open('log').read(); log = open('log', 'w')", {"log": "1\n"}),
         ("log = open('log', 'a' if guest.resumed_from() else 'w')", {"log": "0\n1\n"}),
     ],
@@ -218,3 +222,58 @@ async def test_a_log_that_its_program_opens_anew_is_whole_after_a_restore(start,
 async def test_a_wrappers_own_exit_85_does_not_silently_empty_its_programs_log(start):
     job = await start(bash(f"{ROUND}(echo $n) >log; {AGAIN}"))
     assert await job.finish() != SUCCESS or (job.work / "log").read_text() == "1\n2\n3\n"
+
+
+BY_SIGNAL = {  # each program notes that it is ready, and ends once the host has signalled
+    "stop file": ("trap 'touch stop' TERM; rm -f stop; {program} | tee log & wait || wait", "1\n2\n"),
+    "between rounds": ("trap : TERM; {program} | tee log", "2\n"),
+}
+STOPPER = """
+import os, signal, sys, time
+if sys.argv[2] == "between rounds": signal.signal(signal.SIGTERM, print)
+print(sys.argv[1], flush=True)
+open("ready", "w")
+while sys.argv[1] == "1" and not os.path.exists("stop"): time.sleep(0.01)
+"""
+
+
+@pytest.mark.parametrize("way", BY_SIGNAL)
+async def test_a_signal_cuts_a_tee_short_only_if_the_script_can_pass_it_on(start, way):
+    script, text = BY_SIGNAL[way]
+    script = ROUND + script.format(program=f'python3 -c "$0" $n "{way}"') + "; [ $n = 2 ] || exit 85"
+    job = await start(["bash", "-c", script, STOPPER], checkpoint_signal="SIGTERM")
+    await appears(job.work / "ready")
+    await asyncio.sleep(0.3)  # for tee to open its file
+    job.sandbox.set_due(True)
+    while not job.sandbox._signalled:
+        await asyncio.sleep(0.01)
+    if way == "between rounds":
+        (job.work / "stop").touch()
+    assert await job.sandbox.next_event() == SafePoint(exited=True)
+    job.sandbox.set_due(False)
+    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, text)
+
+
+async def test_nor_is_a_log_emptied_that_its_program_flushes_only_as_it_leaves(start, monkeypatch):
+    monkeypatch.setitem(globals(), "LEAVER", LEAVER.replace(", flush=True", ""))
+    _, outcome, saves = await answer_requests(start, "signal", ">log")
+    assert (outcome.cause, saves) == (Cause.LOST, 0)
+
+
+async def test_a_running_job_never_sees_its_earlier_lines_and_later_checkpoints_keep_them(start, tmp_path):
+    script = own_file("log = open('log', 'w')") + "; ls -A"
+    for number in range(3):
+        job = await start(bash(script), work=tmp_path / str(number) if number else None, checkpoint=number)
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze()
+        shutil.copytree(job.work, tmp_path / str(number + 1))
+        assert (await job.finish(), job.stdout) == (SUCCESS, "log\n")
+    assert (job.work / EARLIER).read_text().split("\n")[1::2] == ["0", "1"]
+
+
+async def test_output_that_a_parent_collects_in_a_temporary_file_is_not_saved(start):
+    child = f"subprocess.run('echo line; {OFFER}', shell=True, stdout=tempfile.TemporaryFile())"
+    job = await start(["python3", "-c", f"import subprocess, tempfile; {child}"])
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="temporary file"):
+        await job.sandbox.freeze()

@@ -21,6 +21,19 @@ async def test_the_last_step_is_in_the_checkpoint(start, way):
         assert way != "a removal at times" or step % 2 or f"s{step - 1}.cpt" not in files
 
 
+LATE = "put(f's{step}.cpt'); time.sleep(0.04); print('next step'); step > 1 and os.remove(f's{step - 1}.cpt')"
+FAILING = "os.makedirs(f'd/{step}'); put(f'd/{step}/a'); os.system('rmdir d 2>/dev/null')"
+
+
+async def test_a_removal_after_the_next_step_is_no_part_of_the_set(start):
+    for output, _ in await checkpoints(await start(program(LATE), restart_files=("*.cpt",)), 2):
+        assert output.splitlines()[-1].startswith("before")
+
+
+async def test_a_removal_that_fails_calls_off_no_checkpoint(start):
+    assert await checkpoints(await start(program(FAILING), restart_files=("d",)), 1)
+
+
 def test_a_pause_within_the_first_set_does_not_split_it():
     assert confirmed([(0, "a"), (8, "b"), (300, "a"), (8, "b"), (300, "a")]) == [1, 3]
 

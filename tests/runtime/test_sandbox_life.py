@@ -226,8 +226,10 @@ async def test_a_job_sees_a_checkpoint_fall_due_and_pass(start):
     job.sandbox.set_due(True)
     assert await job.sandbox.next_event() == SafePoint()
     job.sandbox.set_due(False)
-    await job.finish()
-    assert job.stdout == "passed\n"
+    assert ((await job.finish()).cause, job.stdout) == (
+        Cause.LOST,
+        "passed\n",
+    )  # it ends too soon after its answer
 
 
 async def test_the_checkpoint_signal_waits_for_a_handler(start):

@@ -64,9 +64,30 @@ def are_between_steps(outputs):
 
 
 THREADS = "threading.Thread(target=work, args=[0.3]).start(); work(0.01)"
+BARRIER = """
+import mmap
+barrier = multiprocessing.Barrier(2)
+def half(name, seconds):
+    file = open(name, "w+b", 0); file.write(b"0"); view = mmap.mmap(file.fileno(), 1)
+    while True:
+        offer(); {begin}; barrier.wait(); time.sleep(seconds); {end}
+{kind}(target=half, args=["fast", 0]).start(); half("slow", 0.2)"""
+TOOL = """
+import subprocess
+def tools(seconds):
+    tool = f"printf '(' >&2; sleep {seconds}; printf ')' >&2"
+    while True: offer(); subprocess.check_output(tool, shell=True, stderr=sys.stdout)
+threading.Thread(target=tools, args=[0.3]).start(); tools(0.01)"""
 FED = "beside(work, 0.01); beside(in_threes, {}); feed({})"
 TOGETHER = {
     **{f"threads by {way}": python(THREADS, way) for way in OFFERS},
+    **{
+        f"threads at a barrier, by {way}": python(
+            BARRIER.format(kind="threading.Thread", begin="say('(')", end="say(')')"), way
+        )
+        for way in ("guest", "path")
+    },
+    "threads that wait for tools": python(TOOL),
     "a pool of threads": python("[*ThreadPoolExecutor(3).map(work, [0.01, 0.3])]"),
     **{f"the main {name}": shell(name, "work 0.01 & work 0.3") for name in ("sh", "bash")},
     "a main shell that offers through a program": [
@@ -104,6 +125,11 @@ IDLE = {
     "a pool of threads": "[*ThreadPoolExecutor(3).map(task, [2, 2, 10**6])]",
     "a reader without input": (
         "r, w = os.pipe(); beside(lambda: (os.close(w), step(0), os.read(r, 1))); work(0.02)"
+    ),
+    "a driver that waits with a timeout": (
+        "import subprocess; offer(); time.sleep(0.1)\n"
+        "child = multiprocessing.Process(target=work, args=[0.02]); child.start()\n"
+        "while child.is_alive(): time.sleep(0.05)"
     ),
     "a parent that has done its share": "beside(work, 0.02); task(2); os.wait()",
 }
@@ -165,3 +191,46 @@ async def test_a_worker_is_waited_for_however_long_its_first_step_takes(start, m
             positions = await job.sandbox.freeze()
             assert are_between_steps([job.stdout[: positions.stdout]])
         await job.sandbox.resume()
+
+
+@pytest.mark.parametrize("kind", ["threading.Thread", "multiprocessing.Process"])
+async def test_workers_whose_state_is_mapped_are_saved_together_whichever_offers_first(start, kind):
+    job = await start(python(BARRIER.format(kind=kind, begin="view[0] = 49", end="view[0] = 48")))
+    await asyncio.sleep(1)
+    for _ in range(2):
+        job.sandbox.set_wanted(False)
+        while not (job.work / "fast").exists() or (job.work / "fast").read_text() != "1":
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.05)  # so the slow one is the next to offer
+        await job.reach_safe_point()
+        assert await job.sandbox.freeze()
+        assert [file.read_text() for file in job.work.iterdir()] == ["0", "0"]
+        await job.sandbox.resume()
+
+
+HOLDER = "offer(); lock.acquire(); os.mkfifo('go'); open('go').read(); offer(); time.sleep(600)"
+WAITER = "offer(); [time.sleep(0.01) for _ in iter(Path('go').exists, True)]; print('('); lock.acquire()"
+TASKS = f"from pathlib import Path\ndef holder(): {HOLDER}\ndef waiter(): {WAITER}; sys.stdout.flush()\n"
+MID_STEP = {
+    "a thread whose line is in a shared buffer": (
+        f"lock = threading.Lock()\n{TASKS}threading.Thread(target=waiter).start(); holder()"
+    ),
+    "a pool's worker beside an idle one": (
+        f"lock = multiprocessing.Lock(); sys.stdout.reconfigure(line_buffering=True)\n{TASKS}"
+        "pool = multiprocessing.Pool(3); pool.apply_async(holder); pool.apply(waiter)"
+    ),
+}
+
+
+@pytest.mark.parametrize("way", MID_STEP)
+async def test_nor_is_a_worker_idle_that_waits_for_the_offerers_lock(start, monkeypatch, way):
+    monkeypatch.setattr("tidepool.host.runtime.safe_points.settling.FIRST_PATIENCE_SECONDS", 0.2)
+    job = await start(python(MID_STEP[way]))
+    while not (job.work / "go").exists():
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.3)
+    job.sandbox.set_wanted(True)
+    await asyncio.to_thread((job.work / "go").write_text, "")
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="do not offer safe points together"):
+        await job.sandbox.freeze()

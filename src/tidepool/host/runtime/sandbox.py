@@ -242,6 +242,7 @@ class ProcessSandbox:
             self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
         finally:
             self._launch.looks.close()
+            self._logs.close()
         assert self._verdict is not None
         return self._verdict
 
@@ -290,10 +291,10 @@ class ProcessSandbox:
             return due_file.judge(self._signaller.judge(end) if self._signaller else end)
 
         self._logs.unlist()
-        judged = as_answer(outcome)
+        judged, lost = as_answer(outcome), self._judge_logs(self._logs.lost([]))
         if self._verdict or judged not in (_SUCCESS, RESTART):
             return judged
-        if lost := self._judge_logs(self._logs.lost([])):
+        if lost:
             return lost
         if judged == RESTART:
             going_back = as_answer(Outcome(Cause.EXITED, 1))  # which it can only if it was asked

@@ -244,7 +244,7 @@ class Server:
     def _link(
         self, call: int, thread: int, folder: int, address: int, to_folder: int, to: int, flags: int
     ) -> bool:
-        if not self._touches(call, thread, target := _path(thread, to_folder, to)):
+        if not self._makes(call, thread, target := _path(thread, to_folder, to)):
             return False
         source = _path(thread, folder, address)
         if not source.startswith(WORK) or libc.linkat(_AT_FDCWD, source, _AT_FDCWD, target, flags & 0xFFFF):
@@ -252,23 +252,20 @@ class Server:
         return self._hold(b"finished", call, thread, target)
 
     def _symlink(self, call: int, thread: int, text: int, folder: int, address: int) -> bool:
-        if not self._touches(call, thread, path := _path(thread, folder, address)):
+        if not self._makes(call, thread, path := _path(thread, folder, address)):
             return False
         os.symlink(_text(thread, text), path)
         return self._hold(b"finished", call, thread, path)
 
     def _remove(self, call: int, thread: int, folder: int, address: int, flags: int) -> bool:
         path = _path(thread, folder, address)
-        if not (os.path.lexists(path) and self._touches(call, thread, path)):
-            return False
-        return not libc.unlinkat(_AT_FDCWD, path, flags & 0xFFFF) and self._hold(
-            b"removed", call, thread, path
-        )
+        is_removed = self._matches(path) and not libc.unlinkat(_AT_FDCWD, path, flags & 0xFFFF)
+        return is_removed and self._hold(b"removed", call, thread, path)
 
-    def _touches(self, call: int, thread: int, path: bytes) -> bool:
-        if is_restart_file := self._matches(path):
+    def _makes(self, call: int, thread: int, path: bytes) -> bool:
+        if is_new_restart_file := self._matches(path) and not os.path.lexists(path):
             self._begin(call, thread, path)
-        return is_restart_file
+        return is_new_restart_file
 
     def _hold(self, kind: bytes, call: int, thread: int, path: bytes) -> bool:
         """A call that has been carried out here."""

@@ -13,15 +13,26 @@ from tidepool.model.job_paths import WORK
 _GONE_OR_HIDDEN = (FileNotFoundError, ProcessLookupError, PermissionError)
 
 
-def logs_of(pid: int, with_its_own: bool = False) -> Iterator[str]:
+def logs_of(pid: int, with_its_own: bool = False, with_empty: bool = False) -> Iterator[str]:
     """By their paths in the job's directory. Its own are any other files that it is writing so."""
     with suppress(*_GONE_OR_HIDDEN):
         for number in os.listdir(f"/proc/{pid}/fd") if with_its_own else _output_descriptors(pid):
             with suppress(*_GONE_OR_HIDDEN):
                 path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
-                is_filled = stat.S_ISREG(file.st_mode) and file.st_size and file.st_nlink
+                is_filled = stat.S_ISREG(file.st_mode) and (file.st_size or with_empty) and file.st_nlink
                 if path.startswith(f"{WORK}/") and is_filled and _overwrites(pid, number):
                     yield path.removeprefix(f"{WORK}/")
+
+
+def is_collected(pid: int) -> bool:
+    """Whether its output lies in a temporary file, for a program such as `parallel` to print later."""
+    for number in ("1", "2"):
+        with suppress(*_GONE_OR_HIDDEN):
+            path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
+            is_read_back = not path.startswith(f"{WORK}/") and _flags(pid, number) & os.O_RDWR
+            if stat.S_ISREG(file.st_mode) and file.st_size and (is_read_back or not file.st_nlink):
+                return True
+    return False
 
 
 def _output_descriptors(pid: int) -> list[str]:
@@ -35,5 +46,8 @@ def _output_descriptors(pid: int) -> list[str]:
 
 
 def _overwrites(pid: int, number: str) -> bool:
-    flags = int(process_tree.read_fields(f"/proc/{pid}/fdinfo/{number}").get("flags", "0"), 8)
-    return bool(flags & os.O_ACCMODE) and not flags & os.O_APPEND
+    return bool((flags := _flags(pid, number)) & os.O_ACCMODE) and not flags & os.O_APPEND
+
+
+def _flags(pid: int, number: str) -> int:
+    return int(process_tree.read_fields(f"/proc/{pid}/fdinfo/{number}").get("flags", "0"), 8)

@@ -52,7 +52,7 @@ class Gate:
         if offers.credit.is_overdrawn:
             raise Declined(_OVERDRAWN, drain())
         try:
-            reason = self._settling.settle(self._pids, offers.waiting, offers.history, drain, is_provisional)
+            reason = self._settling.settle(self._pids, offers, drain, is_provisional)
             forkers = offers.forkers()
             means_to = not forkers and not offers.history.background_callers.isdisjoint(offers.waiting())
             reason = reason or self._background.objection(offers.savers(but_forkers=True), means_to)

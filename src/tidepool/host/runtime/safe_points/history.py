@@ -1,7 +1,7 @@
 """Who in a job has offered a safe point, and how far each had got by its latest offer."""
 
 import os
-import signal
+import re
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.filters import SHELLS
-from tidepool.host.runtime.safe_points.processes import Traffic
+from tidepool.host.runtime.safe_points.processes import Traffic, is_in_background
 from tidepool.host.runtime.safe_points.ranks import Ranks, rank_of
 
 MAX_REMEMBERED = 4096
@@ -24,6 +24,8 @@ class ThreadOffers:
     mark: Traffic
     first_at: float = field(default_factory=time.monotonic)
     count: int = 0
+    latest: int = 0  # its number among all of the job's offers
+    children: set[int] = field(default_factory=set)  # at that offer
 
 
 @dataclass
@@ -33,6 +35,7 @@ class Threads:
     offered: dict[int, ThreadOffers] = field(default_factory=dict)
     held: set[int] = field(default_factory=set)
     alike: set[int] = field(default_factory=set)  # run the same function as one that has offered
+    between_tasks: set[int] = field(default_factory=set)
     are_described: bool = False  # by `tidepool.guest`, which also says which of them are between tasks
     misses: int = 0
 
@@ -45,10 +48,13 @@ class Offerers:
         self.suspects: set[int] = set()  # began while offers passed unseen, and so may have made some
         self.counts: dict[int, int] = {}
         self.first_at: dict[int, float] = {}
+        self.total = 0
+        self.latest: dict[int, int] = {}  # the total at each one's latest offer
         self.marks: dict[int, Traffic] = {}
         self.beside: dict[int, set[int]] = {}  # for each that an offer spoke for, its children then
         self.threads: dict[int, Threads] = {}
         self.background_callers: set[int] = set()  # whose programs have a call of `save_in_background`
+        self.queue_locks: dict[int, set[int]] = {}  # by their addresses, as `tidepool.guest` gives them
         self.ranks = Ranks(self.counts, self.first_at)
         self.has_ranks = False  # whose every offer must be counted
         self._workers: set[int] = set()  # without their tools
@@ -66,6 +72,7 @@ class Offerers:
         if is_held:
             self.beside |= {each: set(process_tree.children(each)) for each in speakers([pid])}
         passed, mark = set(), Traffic()
+        self.total += 1
         while pid and pid not in passed:
             passed.add(pid)
             if pid not in self._parents:
@@ -75,7 +82,7 @@ class Offerers:
                     0 if is_init else int(status["PPid"]),
                     time.monotonic(),
                 )
-            self.counts[pid] = self.counts.get(pid, 0) + 1
+            self.counts[pid], self.latest[pid] = self.counts.get(pid, 0) + 1, self.total
             if is_held:  # a process's counters gain its child's when it collects that
                 mark = self.marks[pid] = mark.plus(processes.traffic(pid))
             pid = self._parents[pid]
@@ -87,6 +94,8 @@ class Offerers:
         """
         if b"background" in description.split():
             self.background_callers.add(pid)
+        if locks := re.findall(rb" @(\d{1,19})", description):
+            self.queue_locks[pid] = set(map(int, locks))
         ids = process_tree.threads(pid)
         threads = self.threads.setdefault(pid, Threads())
         threads.offered = {each: threads.offered[each] for each in ids if each in threads.offered}
@@ -94,6 +103,7 @@ class Offerers:
         if thread := pid if is_known else _described(pid, threads, description) or _waiter(pid, threads):
             offers = threads.offered.setdefault(thread, ThreadOffers(Traffic()))
             offers.mark, offers.count = processes.traffic(pid, thread), offers.count + 1
+            offers.latest, offers.children = self.total, processes.children_of(pid, thread)
             threads.held = threads.held | {thread}
             self._holding.append(threads)
 
@@ -123,6 +133,8 @@ class Offerers:
         self.themselves &= alive
         self.background_callers &= alive
         for pid in self._parents.keys() - alive:
+            self.queue_locks.pop(pid, None)
+            self.latest.pop(pid, None)
             for table in (self._parents, self.counts, self.first_at, self.marks, self.beside, self.threads):
                 table.pop(pid, None)
 
@@ -147,23 +159,18 @@ def speakers(offerers: Iterable[int]) -> set[int]:
     return found
 
 
-def is_in_background(pid: int) -> bool:
-    """A script's shell has all that it starts with `&` ignore these signals."""
-    ignored = process_tree.read_fields(f"/proc/{pid}/status").get("SigIgn", "0")
-    return all(process_tree.has_signal(ignored, each) for each in (signal.SIGINT, signal.SIGQUIT))
-
-
 def _described(pid: int, threads: Threads, description: bytes) -> int:
     """Its words are `x`, the thread, `~ID` for each that is alike, and `ID=BYTES` for each between tasks."""
     words = description.decode(errors="replace").split()[1:]
     if not (words and words[0].isdecimal()):
         return 0
     ids = {each["NSpid"].split()[-1]: int(each["Pid"]) for each in process_tree.thread_statuses(pid)}
-    threads.are_described = True
+    threads.are_described, threads.between_tasks = True, set()
     threads.alike = {ids[word[1:]] for word in words if word[0] == "~" and word[1:] in ids}
     for name, _, written in (word.partition("=") for word in words):
         if written.isdecimal() and len(written) < 20 and (offers := threads.offered.get(ids.get(name, 0))):
             offers.mark = offers.mark._replace(written=int(written))
+            threads.between_tasks.add(ids[name])
     return ids.get(words[0], 0)
 
 

@@ -8,7 +8,8 @@ from pathlib import Path
 from typing import IO
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime.folders import open_under, reached
+from tidepool.host.runtime.folders import open_under
+from tidepool.host.runtime.safe_points.first_uses import FirstUses
 from tidepool.model.job_paths import WORK
 
 MAX_LOG_BYTES = 32 << 20
@@ -22,6 +23,7 @@ class KeptLogs:
     def __init__(self, directory: Path, folder: Path) -> None:
         self._directory, self._folder = directory, folder
         self._kept: dict[str, tuple[Path, os.stat_result]] = {}
+        self._uses = FirstUses()
 
     def status_of(self, log: str) -> os.stat_result | None:
         """If it is a file with something in it."""
@@ -36,7 +38,9 @@ class KeptLogs:
             return (tail := file.read(HEAD_BYTES)).endswith(b"\n") and b"\0" not in tail
         return False
 
-    def keep(self, logs: Iterable[str]) -> None:
+    def keep(self, logs: Iterable[str], watched: Container[str]) -> None:
+        """Those that are `watched` are dropped if the job reads them first. Call `forget_read` afterwards."""
+        self.forget_read()
         remove_tree(self._folder)
         self._folder.mkdir()
         self._kept, room = {}, MAX_BYTES
@@ -46,23 +50,26 @@ class KeptLogs:
                 with self._open(log) as file:
                     room -= (copy := self._folder / str(number)).write_bytes(file.read(size))
                     os.utime(file.fileno(), ns=(0, status.st_mtime_ns))  # any later read stamps it
+                    if log in watched:
+                        self._uses.watch(log, file.fileno())
                 self._kept[log] = copy, status
 
-    def mend(self, in_use: Container[str]) -> set[str]:
-        """Fills again those that were emptied and then left alone, and returns the others that lack lines."""
-        return {log for log in self._kept if not self._is_whole(log, log not in in_use)}
+    def forget_read(self) -> None:
+        for log in self._uses.read_first():
+            del self._kept[log]
 
-    def set_aside(self, log: str, suffix: str) -> None:
-        """Puts the lines that it has lost beside it, unless the job has read it, as it does its state."""
+    def mend(self, meant: Container[str]) -> set[str]:
+        """Fills again those that were emptied and then left alone, and returns the others that lack lines."""
+        self.forget_read()
+        return {log for log in self._kept if not self._is_whole(log, log not in meant)}
+
+    def give_up(self, log: str) -> bytes:
+        """The lines that it has lost, unless the job has read it, as it does its state."""
         copy, before = self._kept.pop(log)
-        text, (folder, name) = copy.read_bytes(), os.path.split(log.removeprefix(f"{WORK}/"))
-        if len(text) < before.st_size:
-            return
-        with suppress(OSError), self._open(log) as file, reached(self._directory, folder) as parent:
-            if not os.fstat(file.fileno()).st_atime_ns:
-                with (parent / (name + suffix)).open("xb") as aside:
-                    os.fchown(aside.fileno(), before.st_uid, before.st_gid)
-                    aside.write(text)
+        with suppress(OSError), self._open(log) as file:
+            if not os.fstat(file.fileno()).st_atime_ns and len(text := copy.read_bytes()) == before.st_size:
+                return text
+        return b""
 
     def _is_whole(self, log: str, may_fill: bool) -> bool:
         """One that the job has moved or removed is its own affair."""

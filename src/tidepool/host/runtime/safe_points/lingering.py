@@ -13,7 +13,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.safe_points.processes import Job, Process, reads_from
+from tidepool.host.runtime.folders import walk
+from tidepool.host.runtime.safe_points.processes import Job, Process, is_in_background, reads_from
+from tidepool.model.job_paths import TMP, WORK
 
 STARTING_SECONDS = 1.0  # for a process that is running: it may be a filter that has no input open yet
 IDLE_SECONDS = 15.0  # after which what neither runs nor has anything to read is taken for no filter
@@ -28,6 +30,7 @@ class Lingering:
     def __init__(self, pids: Callable[[], list[int]]) -> None:
         self._pids = pids
         self._filters: set[int] = set()  # have had an input, though they may have closed it
+        self._closed: set[int] = set()  # were found without a stdin
         self._readers: set[int] = set()  # were seen to take from the input that they still have
 
     def look(self) -> None:
@@ -78,8 +81,12 @@ class Lingering:
             pid for pid in fed if any(reads_from(each, job[pid].reading()) for each in job[pid].threads())
         }
         self._readers = (self._readers | reading) & fed
-        self._filters = (self._filters & job.keys()) | fed | {pid for pid in job if _had_input(job[pid])}
-        return self._filters
+        closed = {pid for pid in job.keys() - self._closed if _has_no_stdin(job[pid])}
+        self._closed = (self._closed & job.keys()) | closed
+        self._filters &= job.keys()
+        self._filters |= {pid for pid in fed if _has_input(job[pid], but_own_pipes=True)}
+        self._filters |= {pid for pid in job if _names_a_fifo(job[pid])} | set(filter(_could_be_fed, closed))
+        return self._filters | fed
 
 
 def _cpu_seconds(pid: int) -> float:
@@ -90,15 +97,23 @@ def _cpu_seconds(pid: int) -> float:
     return 0.0
 
 
-def _had_input(process: Process) -> bool:
-    """It has closed its stdin, or an argument names a FIFO that it does not write."""
+def _has_no_stdin(process: Process) -> bool:
     with suppress(OSError):
-        if (
-            process.ends is not None
-            and "0" not in (numbers := os.listdir(f"/proc/{process.pid}/fd"))
-            and numbers
-        ):
-            return True
+        numbers = os.listdir(f"/proc/{process.pid}/fd")
+        return process.ends is not None and bool(numbers) and "0" not in numbers
+    return False
+
+
+def _could_be_fed(pid: int) -> bool:
+    """A script gives its output to what it has started with `&` only through a FIFO."""
+    with suppress(OSError):
+        files = (file for folder in (TMP, WORK) for _, file in walk(Path(f"/proc/{pid}/root{folder}")))
+        return not is_in_background(pid) or any(stat.S_ISFIFO(file.st_mode) for file in files)
+    return True
+
+
+def _names_a_fifo(process: Process) -> bool:
+    """Among its arguments, and one that it does not write."""
     for word in process.command[1:]:
         with suppress(OSError):
             start = f"/proc/{process.pid}/{'root' if word.startswith('/') else 'cwd'}"
@@ -107,10 +122,11 @@ def _had_input(process: Process) -> bool:
     return False
 
 
-def _has_input(process: Process) -> bool:
+def _has_input(process: Process, but_own_pipes: bool = False) -> bool:
     """A pipe that it can also write never ends, as with the queue of a pool of workers."""
     own = set(process.writing().values())
     return any(
-        number == 0 or (channel not in own and (channel.kind != "pipe" or process.unread(number)))
+        number == 0
+        or (channel not in own and (channel.kind != "pipe" or (not but_own_pipes and process.unread(number))))
         for number, channel in process.reading().items()
     )

@@ -19,15 +19,17 @@ from tidepool.host.runtime.folders import open_under, unnoticed
 from tidepool.host.runtime.safe_points import processes, tee_records
 from tidepool.host.runtime.safe_points.emptied_logs import logs_of
 from tidepool.host.runtime.safe_points.filters import SHELLS
-from tidepool.host.runtime.safe_points.kept_logs import KeptLogs
+from tidepool.host.runtime.safe_points.kept_logs import MAX_LOG_BYTES, KeptLogs
 from tidepool.model.job_paths import WORK
 
 LIST = ".tidepool-tee"  # in the job's directory
+EARLIER = ".tidepool-earlier-lines"  # there too, but only once the job is stopped or over
 COPIES = "logs"  # in the scratch folder
 APPEND = "Append to it, with `>>`, `2>>` or `tee -a`."
 MAX_LIST_BYTES = 16 << 20
 MAX_SEEN = 10_000
 TRIAL_SECONDS = 2.0
+LONGEST_IDLE_STAGE = 100  # in tenths of a second, as all ages here
 # Besides the states of `tee_records`: the output of a program that exited with 85, that of any other, and a
 # file that a program was itself writing at the save.
 _LOGS = INTERRUPTED, SEEN, OWN = "interrupted", "seen", "own"
@@ -45,7 +47,8 @@ class Logs:
         self._kept = KeptLogs(directory, scratch / COPIES)
         self._lock = threading.RLock()
         self._writers: dict[str, set[int]] = {}  # of the logs that this start has been seen to write
-        self._seen: set[str] = set()  # by any start
+        self._ages: dict[str, int] = {}  # of those writers, when they were last seen
+        self._seen: dict[str, int] = {}  # by an earlier start, with those ages
         self._replaced: set[str] = set()  # within one start, so the job means them to be
         self._while_asked: set[str] = set()
         self._heeding: set[str] = set()  # the pipes that were open when the signal was heeded
@@ -54,6 +57,7 @@ class Logs:
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
+        self._earlier = b""  # the lines that the job has emptied from its files, under their names
 
     @property
     def is_on_trial(self) -> bool:
@@ -63,7 +67,8 @@ class Logs:
     def begin(self) -> None:
         """Before each start."""
         listed = _LISTED.findall(_read(self._directory, LIST))
-        self._is_listed = bool(listed)
+        self._earlier = os.fsencode(_read(self._directory, EARLIER, MAX_LOG_BYTES))
+        self._is_listed = bool(listed or self._earlier)
         self.unlist()
         folder, fresh = self._tmp / tee_records.FOLDER, self._scratch / "records"
         remove_tree(folder) if folder.is_dir() and not folder.is_symlink() else folder.unlink(missing_ok=True)
@@ -74,44 +79,50 @@ class Logs:
             self._give_to_job(fresh)
             fresh.rename(folder)
         self._interrupted = {path for state, _, path in listed if state == INTERRUPTED}
-        self._seen = {path for state, _, path in listed if state == SEEN}
-        self._writers, self._while_asked, self._heeding = {}, set(), set()
+        self._seen = {path: int(age) for state, age, path in listed if state == SEEN}
+        self._writers, self._ages, self._while_asked, self._heeding = {}, {}, set(), set()
         self._own = {path for state, _, path in listed if state == OWN}
-        self._kept.keep([*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen)])
+        logs = [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen)]
+        self._kept.keep(logs, watched=self._interrupted)
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""
         found: dict[str, set[int]] = {}
         for pid in pids[1:]:
-            for log in logs_of(pid):
+            for log in logs_of(pid, with_empty=True):  # its writer may flush only as it leaves
                 found.setdefault(f"{WORK}/{log}", set()).add(pid)
         with self._lock:
             for log, writers in found.items() if len(self._writers) < MAX_SEEN else ():
                 if writers.isdisjoint(self._writers.get(log, writers)):
                     self._replaced.add(log)
                 self._writers[log] = writers
+                self._ages[log] = max(self._ages.get(log, 0), int(10 * min(map(processes.age_of, writers))))
                 if is_asked:
                     self._while_asked.add(log)
 
     def signalled(self, pids: list[int], number: int) -> None:
-        """A program with a handler may leave on its wrapper's word, and end its `tee` before exit 85."""
+        """A program may leave on its wrapper's word, and end its `tee` before exit 85.
+
+        A shell has no word for one that it runs in the foreground, as it takes its signal only afterwards.
+        """
         self.look(pids, is_asked=True)
-        for pid in pids[2:]:
-            with suppress(OSError, KeyError):
-                caught = process_tree.read_fields(f"/proc/{pid}/status")["SigCgt"]
-                heeds = any(process_tree.has_signal(caught, each) for each in (number, signal.SIGTERM))
-                if heeds and processes.name_of(processes.command_of(pid)) not in SHELLS:
-                    self._heeding = processes.identities(pids)
+        if _is_shell(pids[1]):
+            self._heeding = processes.identities([pids[0], *filter(processes.is_in_background, pids[2:])])
+        elif any(_handles(pid, number) and not _is_shell(pid) for pid in pids[2:]):
+            self._heeding = processes.identities(pids)
 
     def lost(self, pids: list[int]) -> tuple[str, bool] | None:
         """A log that this start has emptied, and whether the checkpoint before it is free of that danger.
 
-        The job is frozen or gone. A log that it has only emptied gets its lines back.
+        The job is frozen or gone. A log gets its lines back if it was emptied by a stage with nothing to do.
         """
         with self._lock:
-            emptied = self._kept.mend({path for pid in pids[1:] for path in processes.written_by(pid)})
-            for log in emptied & self._own - self._interrupted:
-                self._kept.set_aside(log, f".before-restore-{self._epoch}")
+            in_use = {path for pid in pids[1:] for path in processes.written_by(pid)}
+            emptied = self._kept.mend(in_use | set(filter(self._has_worked_again, self._seen)))
+            for log in sorted(emptied & self._own - self._interrupted):
+                self._set_aside(log)
+            if not pids:
+                self._show(EARLIER, self._earlier)
             if log := min(emptied & self._on_trial - self._replaced, default=""):
                 return log, True
             return (log, False) if (log := min(emptied & self._interrupted, default="")) else None
@@ -152,7 +163,21 @@ class Logs:
             if self._is_listed:
                 self._is_listed = False
                 with unnoticed(self._directory):
-                    (self._directory / LIST).unlink(missing_ok=True)
+                    for name in (LIST, EARLIER):
+                        (self._directory / name).unlink(missing_ok=True)
+
+    def close(self) -> None:
+        with self._lock:
+            self._kept.forget_read()
+
+    def _has_worked_again(self, log: str) -> bool:
+        """Its writer has run too long for one that only finds its work done, so it may rightly be empty."""
+        return self._ages.get(log, 0) > min(self._seen[log] // 2, LONGEST_IDLE_STAGE)
+
+    def _set_aside(self, log: str) -> None:
+        heading = os.fsencode(f"==> {log.removeprefix(f'{WORK}/')}, before epoch {self._epoch} <==\n")
+        if (text := self._kept.give_up(log)) and len(self._earlier + heading + text) <= MAX_LOG_BYTES:
+            self._earlier += heading + text
 
     def _try_out(self, logs: set[str]) -> None:
         """Their programs ended after the request, so they may have been cut short, or may have finished."""
@@ -162,23 +187,39 @@ class Logs:
             self._on_trial, self._has_passed_trial = set(), True
 
     def _list(self, entries: list[tuple[str, int, str]], interrupted: set[str]) -> None:
-        seen = (self._seen | self._writers.keys()) - self._replaced - interrupted
+        ages = {log: max(self._ages.get(log, 0), self._seen.get(log, 0)) for log in self._seen | self._ages}
+        seen = ages.keys() - self._replaced - interrupted
         entries += [(INTERRUPTED, 1, log) for log in sorted(interrupted)]
-        entries += [(SEEN, 1, log) for log in sorted(seen) if self._kept.status_of(log)]
-        lines = (f"{state} {cut_at} {path}\n" for state, cut_at, path in entries if "\n" not in path)
-        if text := "".join(line.removeprefix("cut 1 ") for line in lines):
+        entries += [(SEEN, ages[log], log) for log in sorted(seen) if self._kept.status_of(log)]
+        lines = (f"{state} {number} {path}\n" for state, number, path in entries if "\n" not in path)
+        self._show(LIST, os.fsencode("".join(line.removeprefix("cut 1 ") for line in lines)))
+        self._show(EARLIER, self._earlier)
+
+    def _show(self, name: str, content: bytes) -> None:
+        if content:
             self._is_listed = True
             with unnoticed(self._directory):
-                (path := self._directory / LIST).unlink(missing_ok=True)
+                (path := self._directory / name).unlink(missing_ok=True)
                 with path.open("xb") as file:
-                    file.write(os.fsencode(text))
+                    file.write(content)
 
 
 def emptied_by_restart(log: str) -> str:
     return f"starting again after exit 85 emptied {log[-60:]!r}. {APPEND}"
 
 
-def _read(folder: Path, name: str) -> str:
+def _is_shell(pid: int) -> bool:
+    with suppress(OSError):
+        return processes.name_of(processes.command_of(pid)) in SHELLS
+    return False
+
+
+def _handles(pid: int, number: int) -> bool:
+    caught = process_tree.read_fields(f"/proc/{pid}/status").get("SigCgt", "0")
+    return any(process_tree.has_signal(caught, each) for each in (number, signal.SIGTERM))
+
+
+def _read(folder: Path, name: str, most: int = MAX_LIST_BYTES) -> str:
     with suppress(OSError), open_under(folder, name) as file:
-        return os.fsdecode(file.read(MAX_LIST_BYTES))
+        return os.fsdecode(file.read(most))
     return ""

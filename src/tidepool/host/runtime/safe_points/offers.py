@@ -22,6 +22,7 @@ from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.credit import Credit
 from tidepool.host.runtime.safe_points.history import Offerers, speaks_for
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
+from tidepool.host.runtime.safe_points.ranks import rank_of
 from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, OFFER_SOCKET, PASSING_FLAG
 
 READ_BYTES = 1 << 12
@@ -60,7 +61,7 @@ class Offers:
         self._paths: dict[str, OfferPath] = {}
         self._connections: dict[int, socket.socket] = {}
         self._rested_at = threading.local()
-        self._is_closing = self._has_had_readers = False
+        self._is_closing = self._has_had_readers = self._holds_the_next = False
         with ExitStack() as stack:
             self._inherited, theirs = map(stack.enter_context, socket.socketpair())
             self.job_end = theirs.fileno()
@@ -93,6 +94,15 @@ class Offers:
                 self.credit.observe(pid)
             self._answer()
             self._review()
+
+    def gather_anew(self) -> bool:
+        """Answers the plain offers of several workers, and holds their next ones in their place."""
+        with self._lock:
+            if self._others or BACKGROUND_PATH in self._writers.values() or not self.history.are_several():
+                return False
+            self._answer()
+            self._holds_the_next = True
+            return True
 
     def take(self, pid: int, release: Callable[[], object]) -> None:
         """An offer made for a process that is held by other means."""
@@ -156,7 +166,7 @@ class Offers:
 
     @property
     def _is_holding(self) -> bool:
-        return bool(self._unanswered or self._writers or self._others)
+        return bool(self._unanswered or self._writers or self._others or self._holds_the_next)
 
     def _awaiting_answers(self, pids: set[int]) -> set[int]:
         return {pid for pid in pids if processes.read_in_progress(pid, self.job_end)}
@@ -170,7 +180,7 @@ class Offers:
         for _, release in self._others:
             release()
         self._unanswered, self._senders, self._writers, self._others = {}, {}, {}, []
-        self._waiting_at = {}
+        self._waiting_at, self._holds_the_next = {}, False
 
     def _ranks_behind(self) -> set[int]:
         plain = (self._waiting_at[writer] for writer, name in self._writers.items() if name == OFFER_PATH)
@@ -324,6 +334,9 @@ class Offers:
                 return self._paths[name].release(writer)
             time.sleep(pause)
             pause *= 2
+        if any(map(rank_of, readers)):  # another may have opened it too, and must be counted
+            processes.let_run(self._pids()[1:], SWEEP_SECONDS)
+            readers |= processes.holders_of([os.fstat(writer)], self._pids())
         with self._lock:
             was_holding = self._is_holding
             for reader in readers:

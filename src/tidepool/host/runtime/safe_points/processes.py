@@ -4,10 +4,12 @@ import errno
 import fcntl
 import os
 import select
+import signal
 import socket
 import stat
 import struct
 import termios
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -121,6 +123,49 @@ def traffic(pid: int, thread: int = 0) -> Traffic:
     return Traffic()
 
 
+def age_of(pid: int) -> float:
+    with suppress(OSError):
+        began = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19])
+        return time.clock_gettime(time.CLOCK_BOOTTIME) - began / os.sysconf("SC_CLK_TCK")
+    return 0.0
+
+
+def is_in_background(pid: int) -> bool:
+    """A script's shell has all that it starts with `&` ignore these signals."""
+    ignored = process_tree.read_fields(f"/proc/{pid}/status").get("SigIgn", "0")
+    return all(process_tree.has_signal(ignored, each) for each in (signal.SIGINT, signal.SIGQUIT))
+
+
+def children_of(pid: int, thread: int) -> set[int]:
+    with suppress(OSError):
+        return set(map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()))
+    return set()
+
+
+def mapped_for_writing(pid: int) -> list[bytes]:
+    """The files that it can change without a system call, as the job sees them."""
+    lines = Path(f"/proc/{process_tree.living_thread(pid)}/maps").read_bytes().splitlines()
+    mappings = (line.split(maxsplit=5) for line in lines)
+    return [words[5] for words in mappings if len(words) == 6 and words[1][1::2] == b"ws"]
+
+
+def let_run(pids: list[int], seconds: float) -> None:
+    """Returns once each of their threads that is waiting for a CPU has had one."""
+
+    def time_run(thread: str) -> bytes:
+        with suppress(OSError):
+            if process_tree.read_fields(f"/proc/{thread}/status").get("State", "")[:1] == "R":
+                return Path(f"/proc/{thread}/schedstat").read_bytes().split()[0]
+        return b""
+
+    times = {str(each): time_run(str(each)) for pid in pids for each in process_tree.threads(pid)}
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline and (
+        times := {each: ran for each, ran in times.items() if ran and ran == time_run(each)}
+    ):
+        time.sleep(0.0005)
+
+
 def pid_inside(pid: int) -> str:
     return process_tree.read_fields(f"/proc/{pid}/status").get("NSpid", "0").split()[-1]
 
@@ -182,6 +227,12 @@ def waits_for_others(thread: Thread) -> bool:
     """Whether only another thread can wake it, and not the time."""
     name, arguments = thread.call
     return thread.is_asleep and (name in calls.READS or (name == "futex" and not arguments[3]))
+
+
+def waits_for_mutex(thread: Thread) -> bool:
+    """A plain wait for the value 2, which C libraries give to one that is wanted. Pools wait otherwise."""
+    name, arguments = thread.call
+    return name == "futex" and (arguments[1] & 0x7F, arguments[2] & 0xFFFFFFFF) == (0, 2)
 
 
 def holders_of(files: list[os.stat_result], pids: list[int]) -> set[int]:

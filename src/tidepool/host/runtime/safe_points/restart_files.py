@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.safe_points import Declined, buffers
+from tidepool.host.runtime.safe_points import Declined, buffers, processes
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.redirections import follow_until_closed
 from tidepool.host.runtime.safe_points.restart_sets import RestartSets
@@ -25,6 +25,7 @@ from tidepool.model.restart_files import pattern_of
 
 PACKET_BYTES = 8192
 LOOKS = 8  # in a quiet time, so that one spent with the whole host stopped does not count
+PROMPT_SECONDS = 0.02  # in which a program may announce a removal, but takes no step
 _WORK = os.fsencode(WORK + "/")
 
 
@@ -40,6 +41,7 @@ class RestartFiles:
             int, tuple[int, int]
         ] = {}  # by thread: its process, and the descriptor that it closes
         self._stopwatch = Stopwatch()
+        self._written = 0  # by the job, when a restart file was last touched
         self._awaited: Future[Path | None] | None = None
         self._quiet = 0.0
         self._is_disturbed = False  # since the job was frozen
@@ -139,19 +141,35 @@ class RestartFiles:
                     may_be_last = self._sets.finished(pid, path, globs, bool(replaces), self._is_named(path))
             self._hold(pid, thread, descriptor, may_be_last, let_go)
 
+        if kind == b"removed" and self._has_gone_on():
+            with self._lock:
+                self._sets.removed(pid, path)
+            return answer()
         self.drop()
-        if kind == b"began":
+        if kind in (b"began", b"removed"):
             with self._lock:
                 if not self._held and not any(self._open_files(set())):
                     self._sets.passed(self._stopwatch.read())
-                self._stopwatch.restart(thread)
-            answer()
-        elif not thread:
+                self._restart_watch(thread)
+        if kind == b"began" or not thread:
             answer()
         elif kind == b"redirected":
             follow_until_closed(pid, thread, descriptor, answer, finished)
         else:
             finished(descriptor, answer)
+        return None
+
+    def _has_gone_on(self) -> bool:
+        """Since its set, which a removal then has no part in: what it has printed is in no restart file."""
+        with self._lock:
+            return self._stopwatch.read() > PROMPT_SECONDS and self._written != self._all_written()
+
+    def _all_written(self) -> int:
+        return sum(processes.traffic(pid).written for pid in self._pids()[1:])
+
+    def _restart_watch(self, thread: int) -> None:
+        self._stopwatch.restart(thread)
+        self._written = self._all_written()
 
     def _is_named(self, path: bytes) -> bool:
         """Whether a glob spells that very file out."""
@@ -163,7 +181,7 @@ class RestartFiles:
         def release() -> None:
             with self._lock:
                 self._held.pop(thread, None)
-                self._stopwatch.restart(thread)
+                self._restart_watch(thread)
                 if not self._is_closed:
                     os.eventfd_write(self._wake, 1)
             let_go()
@@ -201,7 +219,5 @@ def _writable_by(pid: int, closing: set[tuple[int, int]]) -> Iterator[bytes]:
         with suppress(FileNotFoundError):
             if (pid, int(name)) not in closing and os.lstat(link).st_mode & stat.S_IWUSR:
                 paths.append(os.readlink(link))
-    for line in Path(f"/proc/{thread}/maps").read_bytes().splitlines():
-        if len(words := line.split(maxsplit=5)) == 6 and words[1][1::2] == b"ws":
-            paths.append(words[5])
+    paths += processes.mapped_for_writing(pid)
     return (path.removeprefix(_WORK) for path in paths if path.startswith(_WORK))

@@ -14,8 +14,9 @@ from typing import NamedTuple
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.safe_points import filters
-from tidepool.host.runtime.safe_points.emptied_logs import logs_of
+from tidepool.host.runtime.safe_points.emptied_logs import is_collected, logs_of
 from tidepool.host.runtime.safe_points.history import Offerers
+from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, polls, reads_from, traffic
 from tidepool.host.runtime.safe_points.workers import Wariness, Workers
 
@@ -67,8 +68,7 @@ class Settling:
     def settle(
         self,
         pids: Callable[[], list[int]],
-        waiting: Callable[[], set[int]],
-        history: Offerers,
+        offers: Offers,
         drain: Callable[[], object],
         is_provisional: bool,
     ) -> str:
@@ -82,13 +82,19 @@ class Settling:
         patience, gap = self._patience if is_patient else SHORT_PATIENCE_SECONDS, 0.0005
         nearest: tuple[int, int] | None = None
         earlier: object = None
+        waiting, history = offers.waiting, offers.history
+        first_try: Obstacle | None = None
         while not self._stopped.is_set():
             offerers = waiting()
             if len(alive := pids()) <= 2 and sum(len(process_tree.threads(pid)) for pid in alive[1:]) < 2:
+                if first_try and not offerers:
+                    return first_try.reason
                 return self._lost_log(offerers) if offerers or len(alive) < 2 else _LEFT.reason
             is_early = time.monotonic() - began < min(BRIEF_SECONDS, patience / 2)
             wary = Wariness(of_programs=is_early or not is_provisional, of_helpers=is_early)
             obstacle, rest = _look(job := Job(alive), offerers, history, drain, wary)
+            if first_try and not offerers:
+                obstacle = first_try._replace(distance=(len(alive) + 1, 0))
             stillness = None if obstacle else (rest, rest.traces(), _switches(rest.writers))
             if stillness and (rest == Rest() or stillness == earlier) and offerers <= waiting():
                 self._rest, self._traces, _ = stillness
@@ -101,6 +107,10 @@ class Settling:
             progress_at = max(progress_at, history.ranks.awaited_until())
             if now - progress_at > patience:
                 history.ranks.give_up()
+                # Those that are awaited may have passed their offer, and now need the held ones to go on.
+                if obstacle and obstacle.distance[0] and not first_try and offers.gather_anew():
+                    first_try, nearest, progress_at = obstacle, None, now
+                    continue
                 if is_patient:
                     self._patience = min(2 * patience, LONGEST_PATIENCE_SECONDS)
                     self._impatient_until = now + (now - began) / WAITING_SHARE
@@ -108,9 +118,11 @@ class Settling:
             if obstacle:
                 self._stopped.wait(gap)
                 gap = min(1.5 * gap, LONGEST_GAP_SECONDS)
-        return ""
+        return first_try.reason if first_try else ""
 
     def _lost_log(self, writers: set[int]) -> str:
+        if any(map(is_collected, writers)):
+            return _COLLECTED
         for log in (log for pid in writers for log in logs_of(pid)):
             if not self._is_restart_file(os.fsencode(log)):
                 return (
@@ -120,6 +132,10 @@ class Settling:
         return ""
 
 
+_COLLECTED = (
+    "Its output is collected in a temporary file, which is not saved. Let it write to stdout directly, "
+    "as with `parallel -u`, or `make` without `-O`."
+)
 _LEFT = Obstacle("The process that offered a safe point did not wait for the answer.", is_lasting=True)
 
 

@@ -44,6 +44,8 @@ def carried(records: Iterable[Record], running: Container[str], has_exited: bool
             yield record._replace(state="cut", cut_at=record.times)
         elif record.state == "first" or (record.state, record.times) == ("asked", 1):
             yield record._replace(state="finished")
+        elif record.state in ("again", "asked"):
+            yield record._replace(state="again")
         elif record.state in ("cut", "finished"):
             yield record
 

@@ -2,26 +2,33 @@
 
 One is if it waits for others and has written nothing since its own last offer, as a restore then finds it as
 that offer left it. A pool's worker has also returned its result by then, so its wait for a task is excused.
+Where the counters cannot tell, the others must have gone on without it.
 """
 
 import time
+from contextlib import suppress
 from typing import NamedTuple
 
 from tidepool import process_tree
 from tidepool.host.runtime.freezer.calls import READS
 from tidepool.host.runtime.safe_points import filters, processes
-from tidepool.host.runtime.safe_points.history import Offerers, is_in_background, speakers, speaks_for
+from tidepool.host.runtime.safe_points.history import Offerers, ThreadOffers, Threads, speakers, speaks_for
 from tidepool.host.runtime.safe_points.processes import (
     Channel,
     Job,
     Process,
+    Thread,
     is_at_work,
+    is_in_background,
     is_passive,
+    waits_for_mutex,
     waits_for_others,
 )
+from tidepool.model.job_paths import WORK
 
 LONE_SECONDS = 3.0  # of repeated offers, after which a worker has waited for any that would join it
 ANSWER_BYTES = 1
+STEPS_ALONE = 2  # of each other worker
 
 
 class Wariness(NamedTuple):
@@ -91,15 +98,23 @@ class Workers:
             return False
         mark = self._history.marks.get(worker.pid, processes.Traffic())
         now = processes.traffic(worker.pid)
-        if now.written <= mark.written:
+        is_clean = now.written <= mark.written
+        if is_clean and (
+            not _maps_work(worker.pid) or self._is_left_behind(self._history.latest.get(worker.pid, 0))
+        ):
             return True
-        if not (queues := self._queues_of(worker)):
+        if not (queues := self._queues_of(worker)) or self._waits_for_another_lock(worker):
             return False
         counts_reads = all(thread.call.name in ("read", "futex") for thread in worker.threads())
         has_only_answered = (
             counts_reads and now.read <= mark.read + ANSWER_BYTES and now.writes <= mark.writes + 1
         )
         return has_only_answered or not self._may_be_fed(queues)
+
+    def _waits_for_another_lock(self, worker: Process) -> bool:
+        """Than that of a queue, if it has said where those are."""
+        locks, calls = self._history.queue_locks.get(worker.pid), [each.call for each in worker.threads()[:1]]
+        return bool(locks and any(name == "futex" and words[0] not in locks for name, words in calls))
 
     def _queues_of(self, worker: Process) -> set[Channel]:
         """Where it waits for a task, if it can return results. All but one of a pool's wait for a lock."""
@@ -122,10 +137,11 @@ class Workers:
     def _only_waits(self, parent: Process, strangers: set[int], is_likely: bool) -> bool:
         """An offer speaks for its ancestors, but not for one that has taken steps of its own beside it."""
         job, threads = self._job, parent.threads()
-        if any(map(is_at_work, threads)):
-            return False
         beside = self._history.beside.get(parent.pid, set())
-        if not (is_likely or beside & (self._ancestors | self._offerers)):
+        is_beside = bool(is_likely or beside & (self._ancestors | self._offerers))
+        if any(map(is_at_work, threads)):  # as it is if it waits with a timeout
+            return not is_beside and all(each.is_asleep for each in threads) and self._is_clean(parent.pid)
+        if not is_beside:
             return True
         steps = strangers.intersection(parent.children) - beside - self.known
         if parent.name in filters.SHELLS and not is_in_background(parent.pid):
@@ -137,26 +153,33 @@ class Workers:
         mark = self._history.marks.get(parent.pid, processes.Traffic())
         return _awaited_by(parent) <= own or processes.traffic(parent.pid).written <= mark.written
 
+    def _is_clean(self, pid: int) -> bool:
+        """Whether its own threads have offered, and have written nothing since."""
+        offered = self._history.threads.get(pid, Threads()).offered.items()
+        return bool(offered) and all(
+            processes.traffic(pid, thread).written <= offers.mark.written for thread, offers in offered
+        )
+
     def _busy_threads(self, process: Process) -> list[int]:
         known = self._history.threads.get(process.pid)
         if not (known and (held := set(known.held))):
             return []
         offered, busy = dict(known.offered), []
+        is_mapping = len(offered) > 1 and _maps_work(process.pid)
         is_wary = not any(
             _is_lone(offered[each].count, offered[each].first_at) for each in held & offered.keys()
         )
         for status in process_tree.thread_statuses(process.pid):
             if (number := int(status["Pid"])) in held:
                 continue
-            thread, written = (
-                processes.thread_of(process.pid, status),
-                processes.traffic(process.pid, number).written,
-            )
+            thread = processes.thread_of(process.pid, status)
+            written = processes.traffic(process.pid, number).written
             if offers := offered.get(number):
-                # Other runtimes pass a worker from thread to thread, and do not say which have a task.
-                is_excused = not known.are_described and thread.call.name not in READS
-                is_clean = is_excused or written <= offers.mark.written
-                is_resting = is_clean and (waits_for_others(thread) or (is_excused and is_passive(thread)))
+                has_tool = bool(processes.children_of(process.pid, number) - offers.children)
+                is_clean = written <= offers.mark.written and (
+                    number in known.between_tasks or not is_mapping
+                )
+                is_resting = not has_tool and self._thread_rests(thread, known, offers, is_clean, written)
             elif is_wary and self._is_likely_thread(number in known.alike, known.are_described, written):
                 is_resting = is_passive(thread)
             else:
@@ -164,6 +187,22 @@ class Workers:
             busy += [] if is_resting else [number]
             self.resting_threads.add((process.pid, number))
         return busy
+
+    def _thread_rests(
+        self, thread: Thread, known: Threads, offers: ThreadOffers, is_clean: bool, written: int
+    ) -> bool:
+        """Other runtimes than Python pass a worker from thread to thread, and say nothing of tasks."""
+        may_be_spare = not (known.are_described or thread.call.name in READS or waits_for_mutex(thread))
+        is_parked = may_be_spare and is_passive(thread)
+        if is_clean:
+            is_parked |= may_be_spare and thread.call.name in ("futex", "resumed")  # with a timeout
+            return is_parked or waits_for_others(thread)
+        is_excusable = is_parked or (written <= offers.mark.written and waits_for_others(thread))
+        return is_excusable and self._is_left_behind(offers.latest, len(known.offered))
+
+    def _is_left_behind(self, latest: int, threads: int = 0) -> bool:
+        """Whether the others have gone on without it, as they could not if it waited for them in mid-step."""
+        return self._history.total - latest > STEPS_ALONE * (len(self.known | self._offerers) + threads)
 
     def _is_likely_thread(self, is_alike: bool, is_described: bool, written: int) -> bool:
         return (
@@ -173,6 +212,13 @@ class Workers:
 
 def _is_lone(count: int, first_at: float) -> bool:
     return count > 1 and time.monotonic() - first_at >= LONE_SECONDS
+
+
+def _maps_work(pid: int) -> bool:
+    """No counter shows what it has written so."""
+    with suppress(OSError):
+        return any(path.startswith(f"{WORK}/".encode()) for path in processes.mapped_for_writing(pid))
+    return False
 
 
 def _is_idle(worker: Process) -> bool:
