@@ -1,6 +1,6 @@
 # 209: the guard against a safe point without state was fooled
 
-State: fixed.
+State: partly fixed.
 
 **Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
 
@@ -11,6 +11,9 @@ numbers its files by step, so names that differ only in numbers stand in for eac
 An empty folder is no save, and an absolute link into the folder is turned to `/work`.
 
 **Not covered.** The guard knows only the present instance. A job that is restored into a phase with no background call is believed, as in [210](210-plain-safe-point-first.md).
+
+**Open.** Independent testing of this fix had the program leave with 0 and its wrapper exit with 85. The saver has gone by then, just like a stage that has finished and needs no state.
+Failing the job if the next start runs the same command in the background again was weighed. It would also fail a script that does one case in each start.
 
 **Cost.** A job that wrote only some of the files is now declined.
 

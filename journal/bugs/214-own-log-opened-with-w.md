@@ -6,7 +6,7 @@ State: partly fixed. The lines are kept, but not in the log.
 
 **Cause.** The program itself empties the file when it starts again.
 
-**Done.** A checkpoint lists the text files that were open for writing. If the restored job begins one again without having read it, the saved text is put beside it as `NAME.before-restore-EPOCH`. `tidepool check` already catches the case.
+**Done.** A checkpoint lists the text files that were open for writing. If the restored job begins one again without having read it, the saved text is kept in [a file that the job never sees](826-earlier-lines-seen-by-the-job.md). `tidepool check` already catches the case.
 
 | Weighed, on paper | Why not |
 |---|---|
@@ -14,6 +14,6 @@ State: partly fixed. The lines are kept, but not in the log.
 | Declining the save, or failing the job | LAMMPS opens its log so, and must be saved and finish. |
 | Turning the open into an append | The same, and it changes what a call means. |
 
-**Cost.** Such a job has one more result for each restore, also for a progress file that it keeps open. On a disk that keeps no access times, so has one with a state file that it keeps open.
+**Cost.** Such a job has one more result, also for a progress file that it keeps open. On a disk that keeps no access times, so has one with a state file that it keeps open.
 
 **Tests.** `test_lines_that_a_program_empties_from_its_own_log_are_kept_beside_it` in `tests/runtime/test_logs.py`, and the expected failure after it.

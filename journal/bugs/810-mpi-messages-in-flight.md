@@ -15,6 +15,8 @@ State: partly fixed.
 | Doing this for all workers | Independent processes of different speeds would be slowed to the slowest, and the manual promises that they need not keep in step. |
 | Watching the ranks' shared memory for traffic | Reading it allocates it, and messages also go by TCP or by direct copy. |
 
+**Wrong turn.** Under load the counts drifted by one. Two ranks can open `TIDEPOOL_SAFE_POINT` together, and the one that had yet to get a CPU was never seen. The host now lets each runnable thread run before it counts.
+
 **Cost.** The foremost rank waits while the others catch up, for at most 5 minutes: 2 s at each save in that check. Ranks that count differently lose ten steps' time, once in each start.
 No offer under a launcher takes a short cut, so each takes a millisecond or two.
 

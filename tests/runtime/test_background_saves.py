@@ -303,3 +303,10 @@ async def test_workers_that_share_one_answer_and_read_it_through_a_buffer_are_gi
         await asyncio.sleep(0.01)
     with pytest.raises(Declined, match="just 5 bytes"):
         await job.sandbox.freeze()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 209: the saver has gone by the exit")
+async def test_a_wrappers_exit_85_needs_the_state_of_a_program_that_saved_in_the_background(start):
+    source = "from tidepool import guest; guest.save_in_background(lambda folder: (folder / 'a').touch())"
+    job = await start(f'python3 -c "{source}"; exit 85')
+    assert await job.sandbox.next_event() != SafePoint(exited=True)

@@ -277,3 +277,9 @@ async def test_output_that_a_parent_collects_in_a_temporary_file_is_not_saved(st
     await job.reach_safe_point()
     with pytest.raises(Declined, match="temporary file"):
         await job.sandbox.freeze()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 827: it looks like a finished stage")
+async def test_a_file_stays_empty_that_a_much_briefer_run_leaves_so(start):
+    job = await start(bash(f"{ROUND}([ $n = 2 ] || (echo $n; sleep 1.5)) >log; [ $n = 2 ] || exit 85"))
+    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "")

@@ -234,3 +234,20 @@ async def test_nor_is_a_worker_idle_that_waits_for_the_offerers_lock(start, monk
     await job.reach_safe_point()
     with pytest.raises(Declined, match="do not offer safe points together"):
         await job.sandbox.freeze()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 832: the others go on without it")
+async def test_a_worker_that_has_changed_its_mapping_is_not_idle_however_long_it_waits(start):
+    body = """
+import mmap
+def stuck():
+    file = open("state", "w+b", 0); file.write(b"0"); view = mmap.mmap(file.fileno(), 1)
+    offer(); view[0] = 49; multiprocessing.Event().wait()
+beside(stuck); work(0.01)"""
+    job = await start(python(body))
+    while not (job.launch.stdout.exists() and job.stdout.count(")") > 100):
+        await asyncio.sleep(0.05)
+    await job.reach_safe_point()
+    with contextlib.suppress(Declined):
+        await job.sandbox.freeze()
+        assert (job.work / "state").read_text() == "0"

@@ -1,0 +1,26 @@
+# 832: a worker that was blocked in mid-step passed for idle
+
+State: partly fixed.
+
+**Found by** independent testing of the fix of [217](217-worker-saved-in-mid-step.md). Five more ways came from there and from independent testing of clients and ordinary jobs. Each doubled a line or half a step at every restore.
+
+**Cause.** A blocked worker was idle if its count of written bytes had not risen, and some were excused even if it had.
+
+**Fix.** By the way that it showed:
+
+| The worker | Now |
+|---|---|
+| A Python thread had printed into the buffer that the offerer flushes. | With several threads, `tidepool.guest` has stdout written by lines, so each writes its own. |
+| A thread waited for a tool that had already written. | One with a child that it did not have at its offer is at work. |
+| A pool's worker waited for the job's own lock, as if for a task. | `tidepool.guest` gives the addresses of its queues' locks, and a wait at any other is not for a task. |
+| A thread in C or Java had written, and waited at a mutex or a barrier. | A wait at a mutex is never idle. Any other is only once the rest have each offered twice without it. |
+| Its state was a mapped file, which no counter shows. | The same: the rest must have gone on without it. |
+
+**What that broke.** Workers at a barrier were then right, and hardly ever saved. The slow one offers first, while the fast one has passed its offer and needs the slow one. The host declined, and came back
+seconds later at the same phase. Now it lets the held ones go, and holds their next offers instead, which begin with the fast one's.
+
+**Open.** A worker that is blocked in mid-step while the others offer several times, if it has only changed a mapping or a name, or is a thread of another language than Python.
+
+**Cost.** Where the slowest worker offers first, a save stalls the job for the host's patience, 2 s at first. A thread that has finished holds saves back for two of the others' steps.
+
+**Test.** `tests/runtime/test_workers.py`: the barriers and tools of `test_no_worker_is_saved_in_mid_step`, and the tests from mapped state on.
