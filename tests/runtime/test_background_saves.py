@@ -309,4 +309,4 @@ async def test_workers_that_share_one_answer_and_read_it_through_a_buffer_are_gi
 async def test_a_wrappers_exit_85_needs_the_state_of_a_program_that_saved_in_the_background(start):
     source = "from tidepool import guest; guest.save_in_background(lambda folder: (folder / 'a').touch())"
     job = await start(f'python3 -c "{source}"; exit 85')
-    assert await job.sandbox.next_event() != SafePoint(exited=True)
+    assert isinstance(await job.sandbox.next_event(), Outcome)

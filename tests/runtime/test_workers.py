@@ -242,7 +242,7 @@ async def test_a_worker_that_has_changed_its_mapping_is_not_idle_however_long_it
 import mmap
 def stuck():
     file = open("state", "w+b", 0); file.write(b"0"); view = mmap.mmap(file.fileno(), 1)
-    offer(); view[0] = 49; multiprocessing.Event().wait()
+    offer(); view[0] = 49; threading.Event().wait()
 beside(stuck); work(0.01)"""
     job = await start(python(body))
     while not (job.launch.stdout.exists() and job.stdout.count(")") > 100):
