@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import subprocess
 from datetime import datetime
 
@@ -21,7 +22,7 @@ from tidepool.model.errors import TidepoolError
 class Machine:
     def __init__(self, root):
         self.root, self.senses = root, Senses(root)
-        self._busy = self._idle = 0
+        self._user = self._busy = self._idle = 0
         self.spend(0)
 
     def write(self, name, text):
@@ -31,15 +32,19 @@ class Machine:
         path.with_name(".new").chmod(0o755)
         path.with_name(".new").replace(path)
 
-    def spend(self, busy):
+    def spend(self, busy, not_niced=0):
         """A second passes on four cores."""
-        self._busy, self._idle = self._busy + busy, self._idle + 400 - busy
+        self._busy, self._idle = self._busy + busy, self._idle + 400 - busy - not_niced
+        self._user += not_niced
         self.write(
-            "proc/stat", f"cpu  0 {self._busy} 0 {self._idle} 0 0 0 0 0 0\n" + "cpu0 0\n" * 4 + "intr 7\n"
+            "proc/stat",
+            f"cpu  {self._user} {self._busy} 0 {self._idle} 0 0 0 0 0 0\n" + "cpu0 0\n" * 4 + "intr 7\n",
         )
 
-    def charge(self, pid, own, collected=0):
-        self.write(f"proc/{pid}/stat", f"{pid} (a) 9 (b) R {'1 ' * 10}{own} 0 {collected} 0 20 0")
+    def charge(self, pid, own, collected=0, ignored=0):
+        self.write(
+            f"proc/{pid}/stat", f"{pid} (a) 9 (b) R {'1 ' * 10}{own} 0 {collected} 0 {'0 ' * 15}{ignored}"
+        )
 
     def log_in(self, *sessions):
         answer = "\n\n".join("Class={}\nState={}\nIdleHint={}".format(*each.split()) for each in sessions)
@@ -102,6 +107,26 @@ def test_only_the_machines_own_battery_counts(machine, properties, on_battery):
     for name, value in (each.split("=") for each in properties.split()):
         machine.write(f"sys/class/power_supply/{name}", f"{value}\n")
     assert machine.senses.on_battery() is on_battery
+
+
+def test_commands_that_a_job_never_collects_are_not_the_owners(machine):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as job:
+        machine.charge(job.pid, 0, ignored=1 << signal.SIGCHLD - 1)
+        machine.senses.other_cores()
+        machine.spend(100)
+        assert machine.senses.other_cores() == 0
+        machine.spend(100, not_niced=200)
+        assert machine.senses.other_cores() == 2.0
+
+
+def test_with_a_cgroup_all_that_ran_in_it_is_ours(tmp_path, monkeypatch):
+    monkeypatch.setattr("tidepool.host.runtime.cgroups.claimed", lambda: tmp_path / "service/jobs")
+    machine = Machine(tmp_path)
+    machine.write("service/cpu.stat", "usage_usec 0\nuser_usec 0\n")
+    machine.senses.other_cores()
+    machine.spend(350)
+    machine.write("service/cpu.stat", "usage_usec 3000000\nuser_usec 0\n")
+    assert machine.senses.other_cores() == 0.5
 
 
 def test_load_leaves_out_the_agent_and_its_jobs(machine):

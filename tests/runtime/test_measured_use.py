@@ -2,9 +2,12 @@
 
 import os
 import subprocess
+import sys
+import tempfile
 
 import pytest
 
+from tidepool.host.runtime import autogroups
 from tidepool.model.job import Cause, Outcome
 
 MIB = 2**20
@@ -79,7 +82,6 @@ async def test_a_child_in_its_parents_address_space_is_not_counted_again(start, 
     assert await job.finish() == Outcome(Cause.EXITED, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 508: shared memory that is not mapped")
 async def test_shared_memory_that_nothing_maps_counts_without_cgroups(start):
     source = """
 for _ in range(12):
@@ -91,8 +93,49 @@ time.sleep(2)
     assert (await ending(start, source, memory=64 * MIB)).cause is Cause.MEMORY_LIMIT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: a job leaves the idle class")
 async def test_a_job_cannot_leave_the_idle_class_of_the_disk(start):
     job = await start("ionice -c 2 ionice; true")
     await job.finish()
-    assert "best-effort" not in job.stdout
+    assert job.stdout == "idle\n"
+
+
+async def test_a_new_session_of_a_job_gives_way_to_the_owner(start):
+    if not autogroups.are_used():
+        pytest.skip("this kernel has no autogroups")
+    wait = "for n in $(seq 300); do grep 'nice 19' /proc/self/autogroup && exit; sleep 0.1; done"
+    job = await start(["setsid", "-w", "sh", "-c", wait])
+    await job.finish()
+    assert job.stdout.endswith("nice 19\n")
+
+
+ORDINARY_AGENT = """
+import asyncio, os, pathlib
+from tidepool.host.lending import writes
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.model.spec import JobSpec
+
+async def main():
+    orphan = "dd if=/dev/zero of=out bs=1M count=8 status=none & echo $! >pid"
+    script = f"({orphan}); while [ -e /proc/$(cat pid) ]; do sleep 0.1; done; cat $TIDEPOOL_SAFE_POINT"
+    spec, paths = JobSpec(("sh", "-c", script)), [pathlib.Path(name).absolute() for name in "wsoe"]
+    paths[0].mkdir()
+    before = writes._written_by_tree()
+    sandbox = await ProcessRuntime().start(Launch("7", 0, 1, 0, spec, spec.needs, *paths))
+    sandbox.set_wanted(True)
+    await sandbox.next_event()
+    print(writes._written_by_tree() - before)
+    await sandbox.kill()
+asyncio.run(main())
+"""
+
+
+def test_an_ordinary_users_agent_counts_the_writes_of_orphans():
+    user = {} if os.geteuid() else {"user": 12345, "group": 12345, "extra_groups": []}
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        os.chmod(folder, 0o777)
+        trial = subprocess.run(["env", sys.executable, "-c", "import tidepool.linux"], cwd=folder, **user)
+        if trial.returncode:
+            pytest.skip("another user cannot run this installation")
+        written = subprocess.check_output([sys.executable, "-c", ORDINARY_AGENT], cwd=folder, **user)
+    assert int(written) >= 8 * MIB

@@ -27,10 +27,8 @@ async def test_a_jobs_arguments_are_hidden_on_a_host_that_is_no_service(start):
     assert word.encode() not in seen.stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 509: a new session leaves the job's priority"
-)
-async def test_a_new_session_of_a_job_gives_way_to_the_owner(start):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: the first second of a new session")
+async def test_a_new_session_of_a_job_gives_way_to_the_owner_at_once(start):
     if not Path("/proc/self/autogroup").exists():
         pytest.skip("this kernel has no autogroups")
     job = await start("setsid -w cat /proc/self/autogroup")

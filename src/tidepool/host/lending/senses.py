@@ -1,12 +1,14 @@
 """Signs that a machine is wanted: logind's sessions, the power supply and other load. All of it blocks."""
 
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
 from typing import NamedTuple
 
 from tidepool import process_tree
+from tidepool.host.runtime import cgroups
 
 LOGIND_SECONDS = 2.0
 
@@ -15,12 +17,15 @@ class _Ticks(NamedTuple):
     elapsed: float  # on one core
     busy: int  # over all cores
     ours: int
+    not_niced: int  # others' user time at their ordinary priority, which no job has
+    is_short: bool  # a job's processes end without leaving their counts to their parent
 
 
 class Senses:
     def __init__(self, root: Path = Path("/")) -> None:
         self._root = root
         self._ticks: _Ticks | None = None
+        self._cgroup = jobs.parent if (jobs := cgroups.claimed()) else None
         self._sessions = str(root / "run/systemd/sessions")
         self._nobody_since: int | None = None  # the time of that folder, while no session is a person's
         self._has_battery = True
@@ -79,25 +84,31 @@ class Senses:
         # A process that dies with its sandbox takes its count along, and would pass for a stranger.
         if before is None or now.ours < before.ours or now.elapsed <= before.elapsed:
             return None
-        return max(now.busy - before.busy - (now.ours - before.ours), 0) / (now.elapsed - before.elapsed)
+        others = now.busy - before.busy - (now.ours - before.ours)
+        if now.is_short or before.is_short:
+            others = min(others, now.not_niced - before.not_niced)
+        return max(others, 0) / (now.elapsed - before.elapsed)
 
     def _count_ticks(self) -> _Ticks:
         proc = self._root / "proc"
         total, *cores = (line.split() for line in _read(proc / "stat").split("\n") if line.startswith("cpu"))
         ticks = [int(count) for count in total[1:9]]
-        ours = sum(_used_ticks(proc / str(pid)) for pid in process_tree.tree(os.getpid()))
-        return _Ticks(sum(ticks) / len(cores), sum(ticks[:3]), ours)  # user, nice and system
+        elapsed, busy = sum(ticks) / len(cores), sum(ticks[:3])  # user, nice and system
+        if self._cgroup:
+            microseconds = int(_read(self._cgroup / "cpu.stat").split()[1])
+            return _Ticks(elapsed, busy, microseconds * os.sysconf("SC_CLK_TCK") // 10**6, 0, False)
+        tree = [
+            _read(proc / f"{pid}/stat").rpartition(")")[2].split() for pid in process_tree.tree(os.getpid())
+        ]
+        ours = sum(int(count) for fields in tree for count in fields[11:15])  # with collected children's
+        ignored = (int(mask) for fields in tree[1:] for mask in fields[30:31])
+        is_short = any(mask >> signal.SIGCHLD - 1 & 1 for mask in ignored)
+        return _Ticks(elapsed, busy, ours, ticks[0] - sum(map(int, tree[0][11:12])), is_short)
 
 
 def _is_at_work(session: list[str]) -> bool:
     is_person = any(line.startswith("Class=user") for line in session)
     return is_person and "IdleHint=no" in session and "State=closing" not in session
-
-
-def _used_ticks(process: Path) -> int:
-    """Its own, and those of the children that it has collected."""
-    after_name = _read(process / "stat").rpartition(")")[2].split()
-    return sum(map(int, after_name[11:15]))
 
 
 def _read(path: Path) -> str:

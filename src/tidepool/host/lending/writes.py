@@ -5,13 +5,13 @@ import logging
 import os
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.host.core import events
 from tidepool.host.core.wear import Diary
 from tidepool.host.memory import recall
+from tidepool.host.runtime import usage
 from tidepool.host.tasks import Tell, in_thread
 from tidepool.node.checked_file import write_checked
 
@@ -65,9 +65,4 @@ class WriteMeter:
 
 
 def _written_by_tree() -> int:
-    """The kernel counts each page as it is made dirty, and adds a collected child's count to its parent's."""
-    total = 0
-    for pid in process_tree.tree(os.getpid()):
-        with suppress(PermissionError):  # a sandbox's init shows its count only by ending
-            total += int(process_tree.read_fields(f"/proc/{pid}/io").get("write_bytes", 0))
-    return total
+    return usage.written(process_tree.tree(os.getpid()))

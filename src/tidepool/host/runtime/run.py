@@ -8,10 +8,9 @@ import socket
 import subprocess
 import threading
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
 from tidepool import linux, process_tree
-from tidepool.host.runtime import bubblewrap, machine, usage
+from tidepool.host.runtime import autogroups, bubblewrap, inside, machine, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
@@ -41,6 +40,7 @@ class Run:
         self.is_lingering = False  # the command has ended, but not all that it started
         self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
         self._killed = threading.Event()
+        self._is_dying = False
         self._unfinished = ""
         self.lingering = Lingering(self.pids)
         self._witness = Witness()
@@ -62,7 +62,7 @@ class Run:
 
     async def wait(self) -> Outcome:
         """Lets the job start, and returns once the sandbox is empty."""
-        report = ""
+        report, lowering = "", asyncio.create_task(self._keep_giving_way())
         try:
             with suppress(TimeoutError, ConnectionError):
                 is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
@@ -74,6 +74,7 @@ class Run:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
         finally:
+            lowering.cancel()
             self.kill()
             self._witness.close()  # while its sandbox's number is still its own
             complaint = await self._reap()
@@ -102,6 +103,7 @@ class Run:
         """Left to the job, at idle priority, freeing its memory would take seconds on a busy machine."""
         try:
             if self.init and self._init_handle is not None:
+                self._is_dying = True
                 self.set_session_nice(0)  # for a process that begins to exit before it can be helped
                 with suppress(OSError), open(os.dup(self._init_handle), "rb", buffering=0) as handle:
                     await in_thread(_kill_and_free, self.init, handle.fileno())
@@ -117,12 +119,11 @@ class Run:
         return next(iter(process_tree.children(init)), None) if init else None
 
     def set_session_nice(self, nice: int) -> bool:
-        """Some kernels share the CPU between sessions first. False if this one says to try again later."""
-        try:
-            Path(f"/proc/{self._process.pid}/autogroup").write_text(str(nice))
-        except OSError as error:
-            return not isinstance(error, BlockingIOError)
-        return True
+        return autogroups.set_nice(self._process.pid, nice)
+
+    async def _keep_giving_way(self) -> None:
+        if self._launch.gives_way and not self._cgroup and autogroups.are_used():
+            await autogroups.keep_lowest(lambda: [] if self._is_dying else self.pids())
 
     async def _next_report(self) -> str:
         while True:
@@ -150,6 +151,7 @@ class Run:
         with suppress(IndexError, ProcessLookupError, FileNotFoundError):
             init = process_tree.children(self._process.pid)[0]
             self.init, self._init_handle = init, linux.pidfd_open(init)
+            inside.open_for(init, self._init_handle)
             self._launch.looks.open(f"/proc/{init}/root{bubblewrap.LOOKS}")
             await asyncio.to_thread(machine.choose_first_pid, init)
             is_witnessed = self._witness.begin(init)
@@ -164,6 +166,7 @@ class Run:
         self._reports.close()
         if (handle := self._init_handle) is not None:
             await _readable(handle)  # process 1 is the last of its namespace to go
+            inside.close_for(self.init or 0)
             self.init = self._init_handle = None
             os.close(handle)
         await _exit_of(self._process.pid)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tidepool import linux, process_tree
 from tidepool.checkpoint import file_systems
+from tidepool.host.runtime import inside
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Gauge, Launch, Use
 from tidepool.model.job import Cause, Outcome
@@ -27,6 +28,7 @@ _AS_READER_OF_ALL = (
     *("--new-session", "--die-with-parent", "--chdir", "/"),
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
+_WRITTEN = re.compile(rb"\nwrite_bytes: (\d+)")
 _WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
 _DELETED_MAPPING = re.compile(
     rf"^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +({WORK}|{TMP}|{SHARED_MEMORY})/.* \(deleted\)$".encode(),
@@ -41,10 +43,11 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
     files, limit = launch.use.directory if launch.memory_room else 0, launch.limits.memory
     if launch.memory_room and pids:
         limit = min(limit, launch.memory_room - files)
+    segments, detached = _system_v(pids[0]) if pids else (0, 0)
     # The second count is slower, and shares out the pages that forked processes have in common.
     for file, names in (("status", ("RssAnon", "RssShmem")), ("smaps_rollup", ("Pss_Anon", "Pss_Shmem"))):
         private, shared = (kilobytes << 10 for kilobytes in _totals(_address_spaces(pids), file, names))
-        used = launch.use.memory = private + max(shared - files, 0)
+        used = launch.use.memory = private + max(max(shared - files, 0) + detached, segments)
         if used <= limit:
             return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
@@ -83,7 +86,12 @@ def mapped_for_writing(pids: list[int]) -> int:
 
 
 def written(pids: list[int]) -> int:
-    return _totals(pids, "io", ("write_bytes",))[0]
+    """The kernel counts each page as it is made dirty, and adds a collected child's count to its parent's."""
+    total = 0
+    for pid in pids:
+        found = _WRITTEN.search(inside.read(pid, inside.IO))
+        total += int(found[1]) if found else _totals([pid], "io", ("write_bytes",))[0]
+    return total
 
 
 def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
@@ -109,6 +117,14 @@ def over_disk_limit(used: int, limit: int) -> Outcome:
     return Outcome(
         Cause.DISK_LIMIT, detail=f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
     )
+
+
+def _system_v(init: int) -> tuple[int, int]:
+    """The memory of all the sandbox's shared segments, and of those that no process has attached."""
+    names, *rows = [line.split() for line in inside.read(init, inside.SEGMENTS).splitlines()] or [[]]
+    segments = [dict(zip(names, map(int, row), strict=False)) for row in rows]
+    sizes = [(each.get(b"rss", 0), each.get(b"nattch")) for each in segments]
+    return sum(size for size, _ in sizes), sum(size for size, users in sizes if not users)
 
 
 def _address_spaces(pids: list[int]) -> Iterator[int]:

@@ -31,11 +31,33 @@ AWAITED = {signal.SIGCHLD, FINISH, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
 STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS = 0.5, 2.0  # of the run, if nothing else would notice
 FIRST_VICTIM = 1000  # the highest oom_score_adj
+SEGMENTS = "/proc/sysvipc/shm"
 PR_SET_DUMPABLE = 4
 KEYCTL_JOIN_SESSION_KEYRING = 1
 IOPRIO_WHO_PROCESS = 1
 IOPRIO_IDLE = 3 << 13
-KEYCTL, IOPRIO_SET = {"x86_64": (250, 251), "aarch64": (219, 30)}[os.uname().machine]
+KEYCTL, IOPRIO_SET, NARROW_IOPRIO_SET = {"x86_64": (250, 251, 289), "aarch64": (219, 30, 314)}[
+    os.uname().machine
+]
+
+
+class IdleDisk:
+    """Implements `seccomp.Watcher`. Anyone may leave the idle class, and `ionice` ends if it is refused."""
+
+    def __init__(self) -> None:
+        self.rules = {
+            seccomp.NATIVE: {IOPRIO_SET: seccomp.IGNORE},
+            seccomp.COMPATIBLE: {NARROW_IOPRIO_SET: seccomp.IGNORE},
+        }
+
+    def note(self, thread: int, arguments: "list[int]") -> None:
+        pass
+
+    def called_off(self) -> None:
+        pass
+
+    def repeated(self) -> None:
+        pass
 
 
 def report(message: str) -> None:
@@ -169,6 +191,8 @@ def main(
     nice: int,
 ) -> None:
     confine(max_processes + bool(restart_files), memory)  # its server has one thread more
+    if os.path.exists(SEGMENTS):
+        os.open(SEGMENTS, os.O_RDONLY)  # for the agent to borrow: see `inside.py`
     report("ready")
     if not (answer := os.read(0, 1)):
         return  # the agent died before bubblewrap had tied our life to it
@@ -186,7 +210,7 @@ def main(
 
     backstop = Backstop(call_offs := CallOffs(), on_doubt)
     allocations = Allocations(disk, end, backstop.allocates)
-    watchers: list[seccomp.Watcher] = [exits, allocations]
+    watchers: list[seccomp.Watcher] = [exits, allocations, IdleDisk()]
     try:
         if restart_files:
             from tidepool.host.runtime.init.restart_files import Server

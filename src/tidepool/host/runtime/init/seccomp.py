@@ -48,6 +48,7 @@ def step(operation: int, operand: int, skip_if: int = 0, skip_unless: int = 0) -
 
 
 NOTIFY, ALLOW = step(_RETURN, 0x7FC00000), step(_RETURN, 0x7FFF0000)
+IGNORE = step(_RETURN, 0x00050000)  # the call does nothing, and succeeds
 
 
 def listen(watchers: "list[Watcher]") -> None:
