@@ -6,7 +6,9 @@ State: open.
 
 **Cause.** Every user may read any command line, unless `/proc` is mounted with `hidepid`, which only root can do and the service does.
 
-**To try.** Nothing has been tried. A program reads its arguments from the memory that procfs shows, so an ordinary user's agent may have no
-way.
+**No fix without root.** The kernel serves `cmdline` from the memory in which `execve` puts the arguments, to anyone who can see the process,
+with no check of its user, namespace or dumpable flag. So they show from the `execve` on, and the program must find them there. Moving that
+range with `PR_SET_MM` takes code in each process after its start, which a poller beats. [The journal](../sandbox.md) has the other ways. All
+of this is by reading.
 
 **Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`.

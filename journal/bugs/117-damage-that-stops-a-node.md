@@ -1,12 +1,19 @@
 # 117: three kinds of damage stop or silence a node
 
-State: open.
+State: partly fixed.
 
 **Found by.** Reading the code, and the manual.
 
-**Cause.** A node's settings and keys are stored once. A read error under a mapped table is SIGBUS. A host's report of over 8 MiB is refused
+**Cause.** A node's settings and keys were stored once. A read error under a mapped table is SIGBUS. A host's report of over 8 MiB is refused
 whole, each time.
 
-**To try.** Nothing has been tried.
+**Fix.** `credentials/spares.json` has a second copy of the settings and keys, which a node renews soon after its start and every hour. A file
+is put back from it if it differs although its change time does not, or if it is a key that differs by one bit.
 
-**Test.** `tests/host/test_open_bugs_of_hosts.py` shows the first. The other two have not been reproduced.
+**Wrong turns.** One bit cannot decide for the settings, since `slots = 2` and `slots = 3` are that close. There it counts only if the file is
+invalid, and the change is not from one digit to another. A change time is trusted only once it is 2 s old, as two edits can share one.
+
+**Test.** `tests/host/test_spare_keys.py`. The test that a node refuses a damaged certificate now removes the second copy first.
+
+**Still open.** SIGBUS ends the agent like any crash, and the service starts it again. Avoiding it needs tables that are not mapped. One job's
+copy takes 184 bytes of a report, so 8 MiB needs copies of about 45,000 jobs on one host. Neither was reproduced, or has a test.

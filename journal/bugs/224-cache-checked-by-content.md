@@ -10,9 +10,18 @@ of that name.
 **Fix.** The folder must have exactly the index's paths, each with its mode and the folder's owner. Times are not compared, as a file system
 with coarse ones would never pass.
 
-**Cost.** One more walk of the folder for each job, beside reading all of it.
+The folder is also checked after each capture and at the job's end, before either counts. Damage stays, so a folder that is sound then was
+sound for all that the job did. If it is not, the instance is lost, and the job goes back to its checkpoint. Every check compares the files'
+change times, which shows anything that went through the file system. It reads the content too, unless the folder is over 128 MiB and was
+read within a minute plus ten times what that reading took.
 
-**Test.** `tests/host/test_troubled_disks.py::test_unpacked_software_is_checked_for_more_than_its_content`.
+**Wrong turns.** Checking only at the end would miss a checkpoint that was spoilt on an earlier host. Reading everything at each save would
+keep an owner's disk busy for ever with 100 GB of data. An ordinary user's agent cannot read a file without read permission, and would have
+lost such a job on every host, so there only the times count.
 
-**Still open.** Rot in software or data while a job uses it, in a job's own files, and in a VM's output before its checksum is taken. None was
-attempted. `tests/acceptance/test_damage_in_use.py` shows the first; checking the cache again before a save or an end counts would mend it.
+**Cost.** A walk of the folder at each start, save and end, and the readings above. They come after the job has gone on, and delay the save. That was not measured.
+
+**Test.** `tests/host/test_troubled_disks.py` and `tests/acceptance/test_damage_in_use.py`.
+
+**Still open.** Rot in a large folder between two readings. Rot in a job's own files, and in a VM's output before its checksum is taken: nothing
+says what those should hold, short of a file system with checksums.

@@ -1,6 +1,6 @@
 # 508: jobs passed their limits unseen
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** A review of the code, and independent testing of the guards.
 
@@ -9,12 +9,11 @@ among descriptors, which an undumpable process hides from an ordinary user.
 
 **Fix.** Memory, mappings and descriptors are read under a living thread's id, for safe points and restart files too. Deleted files are
 found among mappings. Only root may ask their size, so an ordinary user's agent takes each to be full as far as it is mapped. Hidden
-descriptors are borrowed with `pidfd_getfd`, which the sandbox's owner may do.
+descriptors are borrowed with `pidfd_getfd`, which the sandbox's owner may do. System V segments that nothing has attached are
+counted from the sandbox's `/proc/sysvipc/shm`, which process 1 opens and the agent borrows.
 
 **Wrong turns.** A mapping's resident size misses the pages that the kernel has written out, which are the ones that take the disk.
 
 **Cost.** An agent that is not root overcounts a large, sparse, deleted file that is mapped.
 
 **Test.** `tests/runtime/test_measured_use.py`.
-
-**Still open.** Without cgroups, System V memory that nothing maps is not counted. That was not attempted.

@@ -1,15 +1,25 @@
-# 509: jobs pass their owners' limits on writes, disk and priority
+# 509: jobs passed their owners' limits on writes, disk and priority
 
-State: open.
+State: partly fixed.
 
 **Found by.** Independent testing of the guards.
 
-**Cause.** `daily_writes` misses orphans such as `(dd &)`, whose counts go to process 1, which hides them from an ordinary user. The disk
+**Cause.** `daily_writes` missed orphans such as `(dd &)`, whose counts go to process 1, which hides them from an ordinary user. The disk
 for `data` is set aside by its bytes, and each small file takes a block. `setsid` starts an autogroup at nice 0, and `ionice` needs no
 privilege to leave the idle class.
 
-**To try.** Nothing has been tried. The agent could open process 1's `io` before that becomes undumpable. A bundle could state its count of
-entries. The seccomp filter could refuse `ioprio_set`, and hand over `setsid`.
+**Fix.** The agent opens process 1's `io` before that becomes undumpable. It works out from a bundle's index what the files will take. What
+passes the room for them, packed and unpacked, counts towards the job's `disk`, and a job that this alone puts over its limit is held with
+nothing unpacked. The same goes for inputs. The seccomp filter makes `ioprio_set` do nothing. Without a cgroup, the agent looks each second for
+a session that is not at nice 19.
 
-**Test.** Strict expected failures in `tests/runtime/test_open_bugs_of_sandboxes.py`, `tests/host/test_open_bugs_of_hosts.py` and
-`tests/runtime/test_measured_use.py`. The part about writes has none, as it needs an agent that is not root.
+**Wrong turns.** A count of entries in the spec would be dropped by older brokers, and believed from any client. Refusing a job while its
+candidate was prepared had the controller try again each second, for ever, so the refusal waits for the start. Refusing `ioprio_set` would
+end `ionice`, and the job with it. Handing `setsid` to process 1 would let a signal fail it, and the session does not exist until after the call.
+
+**Cost.** A job whose data is mostly tiny files may now need more `disk`. One walk of a job's processes each second, where there are autogroups and no cgroup.
+
+**Test.** `tests/runtime/test_measured_use.py` and `tests/acceptance/test_data.py`.
+
+**Still open.** Without a cgroup, a new session has the owner's priority for up to a second (`tests/runtime/test_open_bugs_of_sandboxes.py`).
+By reading, `daily_writes` misses children whose parent ignores SIGCHLD, and under an ordinary user an undumpable process until it ends.

@@ -23,7 +23,9 @@ def test_a_running_job_whose_disk_cannot_be_measured_is_held(tmp_path, monkeypat
     monkeypatch.setattr(usage, "walk", locked)
     monkeypatch.setattr(os, "geteuid", lambda: 1000)
     paths = dict.fromkeys(("directory", "scratch", "stdout", "stderr"), tmp_path)
-    launch = SimpleNamespace(use=Use(), memory_room=0, disk_used=Gauge(), limits=Resources(), **paths)
+    launch = SimpleNamespace(
+        use=Use(), memory_room=0, mounted_excess=0, disk_used=Gauge(), limits=Resources(), **paths
+    )
     verdict = usage.check_disk(str(bwrap), launch, [os.getpid()])
     assert verdict and verdict.cause is Cause.DISK_LIMIT and "readable" in verdict.detail
     assert usage.check_disk(str(bwrap), launch, []) is None  # one that has ended keeps its results

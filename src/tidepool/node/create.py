@@ -97,6 +97,7 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
     others = tuple(broker for broker in enrolled.brokers if broker != (settings.advertise or settings.listen))
     write_settings(path, msgspec.structs.replace(settings, brokers=others))
     write_checked(layout.identity, enrolled.identity, 0o644)
+    layout.spares.keep()
     return Folder.load(path)
 
 

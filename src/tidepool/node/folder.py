@@ -22,6 +22,7 @@ from tidepool.net.addresses import source_ip
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
 from tidepool.node.checked_file import read_checked
+from tidepool.node.spares import Spares
 
 ADMIN_FILE = "admin.toml"  # the administrator's client file, in a broker's folder
 
@@ -38,6 +39,8 @@ class Layout:
         self.identity = keys / "identity.json"
         self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
         self.pool_keys = keys / "pool.json"  # brokers only
+        tls = (self.credentials.authority, self.credentials.certificate, self.credentials.key)
+        self.spares = Spares(keys / "spares.json", self.settings, (self.identity, self.pool_keys, *tls))
 
 
 class PoolKeys(msgspec.Struct, frozen=True):
@@ -66,6 +69,7 @@ class Folder:
         """Refuses a folder that is incomplete, or that belongs to a node of another role."""
         path = path.absolute()
         layout = Layout(path)
+        layout.spares.mend()
         try:
             identity = read_checked(layout.identity, Identity)
         except PermissionError:
@@ -88,7 +92,11 @@ class Folder:
             raise TidepoolError(
                 Code.INVALID, f"{path} belongs to a {identity.role}. Use `tidepool {identity.role}` with it."
             )
-        settings = read_toml(layout.settings, NodeFile)
+        try:
+            settings = read_toml(layout.settings, NodeFile)
+        except TidepoolError:
+            layout.spares.mend(settings_are_invalid=True)
+            settings = read_toml(layout.settings, NodeFile)
         if identity.role is Role.HOST and settings.host is None:
             raise TidepoolError(
                 Code.INVALID, f"{layout.settings} needs a [host] table with slots, cores, memory and disk."

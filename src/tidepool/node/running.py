@@ -22,6 +22,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.logs import start_logging
+from tidepool.node.spares import SETTLED_SECONDS
 
 Work: TypeAlias = Coroutine[Any, Any, None]
 Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so it may fork
@@ -30,6 +31,7 @@ Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so
 SERVER_GC_OBJECTS = 50_000
 COLLECT_SECONDS = 60.0
 COLLECT_SHARE = 0.0005  # of a core, which spaces out the collections of a large server
+SPARES_SECONDS = 3600.0  # so that a renewed certificate has one too
 _PR_SET_PDEATHSIG = 1
 _LAST_WORDS_SECONDS = 1.0
 
@@ -123,9 +125,16 @@ def _tend_loop(*, is_server: bool) -> None:
         asyncio.get_running_loop().call_later(COLLECT_SECONDS, _collect_now_and_then)
 
 
+async def _keep_spares(folder: Folder) -> None:
+    await asyncio.sleep(2 * SETTLED_SECONDS)
+    while True:
+        await asyncio.to_thread(Layout(folder.path).spares.keep)
+        await asyncio.sleep(SPARES_SECONDS)
+
+
 async def _until_signalled(folder: Folder, work: Work) -> None:
     _tend_loop(is_server=folder.identity.role is not Role.HOST)
-    node = asyncio.create_task(work)
+    node, keeping = asyncio.create_task(work), asyncio.create_task(_keep_spares(folder))
 
     def stop() -> None:
         if not node.cancelling():  # a second signal must not interrupt the clean-up
@@ -134,5 +143,6 @@ async def _until_signalled(folder: Folder, work: Work) -> None:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop)
     await asyncio.wait([node])
+    keeping.cancel()
     if not node.cancelled():
         node.result()

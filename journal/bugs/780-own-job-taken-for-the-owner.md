@@ -1,0 +1,18 @@
+# 780: a job that ignored SIGCHLD was taken for the owner's work
+
+State: partly fixed.
+
+**Found by.** Independent testing of an operator's desktop. The agent killed every job on an idle machine after 15 s, as "busy with other
+work", and the job went on to do the same on the next.
+
+**Cause.** Our share of the CPU was the sum of the living processes' counts, with those of the children that they had collected. The kernel
+adds nothing for a child that is reaped automatically.
+
+**Fix.** The service takes its cgroup's count, which misses nothing. Another agent looks whether any of its jobs' processes ignores SIGCHLD.
+While one does, only time at an ordinary priority counts as the owner's, since a job has none of that.
+
+**Cost.** Meanwhile such an agent does not give way to an owner's work that is niced, or mostly in the kernel. The jobs still have the lowest priority.
+
+**Test.** `tests/host/test_host_owners.py`. The case that showed it was run again on an emulated desktop with the service, and the job succeeded.
+
+**Still open.** procfs does not show `SA_NOCLDWAIT`, so an agent without a cgroup still misjudges a job that uses it.

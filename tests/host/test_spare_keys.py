@@ -1,0 +1,61 @@
+"""A node's settings and keys are mended from their second copy, and its owner's edits are not."""
+
+import time
+
+import pytest
+
+from tests.host.test_host_agent import pool  # noqa: F401
+from tidepool.model.errors import TidepoolError
+from tidepool.net.identity import Role
+from tidepool.node import spares
+from tidepool.node.folder import Folder, Layout
+
+# ruff: noqa: F811
+
+
+def change(file, old, new):
+    content = file.read_bytes()
+    assert old in content
+    file.write_bytes(content.replace(old, new, 1))
+
+
+async def test_a_node_survives_a_flipped_bit_in_its_settings(pool):
+    folder = pool.enrol(Role.HOST, "desk")
+    change(Layout(folder.path).settings, b"listen =", b"listen <")
+    assert Folder.load(folder.path).settings == folder.settings
+
+
+@pytest.mark.parametrize("name", ["identity.json", "ca.pem", "node.pem", "node.key"])
+async def test_a_flipped_bit_in_a_key_is_put_back(pool, name):
+    folder = pool.enrol(Role.HOST, "desk")
+    sound = (file := Layout(folder.path).keys / name).read_bytes()
+    file.write_bytes(sound[:40] + bytes([sound[40] ^ 4]) + sound[41:])
+    Folder.load(folder.path)
+    assert file.read_bytes() == sound
+
+
+async def test_settings_that_differ_with_no_change_to_the_file_are_put_back(pool, monkeypatch):
+    layout = Layout((folder := pool.enrol(Role.HOST, "desk")).path)
+    change(layout.settings, b"slots = ", b"slots =\t")
+    monkeypatch.setattr(spares, "SETTLED_SECONDS", -1.0)
+    sound, read_bytes = layout.settings.read_bytes().replace(b"\t", b" "), type(folder.path).read_bytes
+    with monkeypatch.context() as earlier:  # before it rotted
+        earlier.setattr(
+            "pathlib.Path.read_bytes", lambda path: sound if path == layout.settings else read_bytes(path)
+        )
+        layout.spares.keep()
+    Folder.load(folder.path)
+    assert layout.settings.read_bytes() == sound
+
+
+async def test_an_edit_of_one_bit_stands_and_a_wrong_one_is_refused(pool, monkeypatch):
+    layout = Layout((folder := pool.enrol(Role.HOST, "desk")).path)
+    change(layout.settings, b"slots = %d" % folder.host.slots, b"slots = 2")
+    monkeypatch.setattr(spares, "SETTLED_SECONDS", -1.0)
+    layout.spares.keep()
+    time.sleep(0.02)  # a tick of the file system's clock
+    change(layout.settings, b"slots = 2", b"slots = 3")
+    assert Folder.load(folder.path).host.slots == 3
+    change(layout.settings, b"slots = 3", b"slots = x")
+    with pytest.raises(TidepoolError, match="not valid TOML"):
+        Folder.load(folder.path)
