@@ -137,6 +137,17 @@ def test_software_in_use_is_checked_for_changes_and_unless_it_is_large_for_rot(
     assert files.is_damaged
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 224: fresh rot in large software")
+def test_fresh_rot_in_large_software_is_seen(tmp_path, monkeypatch):
+    monkeypatch.setattr(unpacked, "LARGE_BYTES", 0)
+    monkeypatch.setattr(unpacked.Unpacked, "_stamps_now", lambda _: b"")
+    packed = contents_of(write(tmp_path / "source", {"table": b"right"}))
+    files = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+    (files.folder / "table").write_bytes(b"wrong")
+    files.check(time.monotonic(), is_in_use=True)
+    assert files.is_damaged
+
+
 async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, monkeypatch):
     (shared := tmp_path / "shm").mkdir()
     monkeypatch.setattr(memory_folders, "ROOT", shared)
