@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** Only a read between the program's exit and the script's counted, and not one by the next start.
 
-**Fix.** `safe_points/first_uses.py` has the kernel say whether a start first read the file or first changed it.
+**Fix.** `init/first_uses.py` has the kernel say whether a start first read the file or first changed it.
 
 **Wrong turn.** The access time cannot tell: a script that reads its log after emptying it leaves the same.
 

@@ -271,14 +271,20 @@ def _fork(write: Callable[[Path], object]) -> bool:
 
 
 def _stop_sharing_files() -> None:
-    """Or the child would hold the job's locks on them, and move its positions in them."""
+    """Or the child would hold the job's locks on them, and move its positions in them.
+
+    A log stays shared, and any other file is only appended to, so that the child writes over nothing.
+    """
     import fcntl
 
     for link in list(Path("/proc/self/fd").iterdir()):
         with suppress(OSError):
             if link.is_file():
                 number = int(link.name)
-                own = os.open(link, fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND))
+                mode = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
+                if mode == os.O_WRONLY and b"\nlock:" not in Path(f"/proc/self/fdinfo/{number}").read_bytes():
+                    continue
+                own = os.open(link, mode | os.O_APPEND)
                 os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
                 os.dup2(own, number, os.get_inheritable(number))
                 os.close(own)

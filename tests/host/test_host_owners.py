@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import subprocess
+import time
 from datetime import datetime
 
 import pytest
@@ -214,3 +215,21 @@ async def test_the_owners_return_takes_the_host_back_and_a_reclaim_outranks_it(m
     assert await told.get() == Lending(False, serving=False)
     watch.cancel()
     await asyncio.wait([watch])
+
+
+async def test_hours_follow_a_change_of_the_machines_time_zone(machine, monkeypatch):
+    monkeypatch.setattr(machine.senses, "other_cores", lambda: 0.0)
+    looks = asyncio.Queue()
+    monkeypatch.setattr(lending.Timetable, "__contains__", lambda _, now: looks.put_nowait(time.tzname[0]))
+    monkeypatch.setenv("TZ", "ELSE-7")
+    lender = lending.Lender(HostSettings(1, 1, 1, 1), lambda _: None)
+    watch = asyncio.create_task(lender.keep_watch(machine.senses, lambda: False))
+    try:
+        while looks.empty():
+            await asyncio.sleep(0.01)
+        assert looks.get_nowait() == "ELSE"
+    finally:
+        watch.cancel()
+        await asyncio.wait([watch])
+        monkeypatch.undo()
+        time.tzset()

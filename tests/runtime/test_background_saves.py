@@ -310,3 +310,16 @@ async def test_a_wrappers_exit_85_needs_the_state_of_a_program_that_saved_in_the
     source = "from tidepool import guest; guest.save_in_background(lambda folder: (folder / 'a').touch())"
     job = await start(f'python3 -c "{source}"; exit 85')
     assert isinstance(await job.sandbox.next_event(), Outcome)
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+async def test_the_child_writes_over_none_of_the_jobs_lines(start, mode):
+    step = "log.write(b'%d\\n' % state[0])"
+    job = await start(program(f"log = open('log', '{mode}', 0)", "log.write(b'saved\\n')", step))
+    output, folder = await capture(job)
+    while len(job.stdout) < len(output) + 20:
+        await asyncio.sleep(0.01)
+    (job.launch.scratch / "tmp/go").touch()
+    await folder
+    steps = [line for line in (job.work / "log").read_text().split() if line.isdecimal()]
+    assert steps[:6] == list("123456")

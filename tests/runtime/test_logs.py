@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -283,3 +284,14 @@ async def test_output_that_a_parent_collects_in_a_temporary_file_is_not_saved(st
 async def test_a_file_stays_empty_that_a_much_briefer_run_leaves_so(start):
     job = await start(bash(f"{ROUND}([ $n = 2 ] || (echo $n; sleep 1.5)) >log; [ $n = 2 ] || exit 85"))
     assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "")
+
+
+@pytest.mark.skipif(os.geteuid(), reason="needs root, to mount a disk")
+async def test_a_script_may_read_its_log_on_a_disk_that_keeps_no_access_times(start, tmp_path):
+    (work := tmp_path / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "noatime,size=8m", "none", work], check=True)
+    try:
+        job = await start(bash(f"{ROUND}(echo $n; {AGAIN}) >part; code=$?; cat part >>log; exit $code"), work)
+        assert (await job.finish(), (work / "log").read_text()) == (SUCCESS, "1\n2\n3\n")
+    finally:
+        subprocess.run(["umount", "--lazy", work], check=True)

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.runtime.test_restart_files import checkpoints, confirmed, program
+from tidepool.host.runtime.safe_points.restart_sets import RestartSets
 
 UNLINKED = "put(f's{step}.cpt'); os.path.lexists('last.cpt') and os.remove('last.cpt'); "
 WAYS = {
@@ -43,3 +44,12 @@ def test_a_pause_within_the_first_set_does_not_split_it():
 )
 def test_a_long_pause_within_the_first_set_does_not_split_it():
     assert confirmed([(0, "a"), (40, "b"), (900, "a")]) == [1]
+
+
+def test_a_program_is_not_held_before_its_helper_has_made_the_last_file():
+    sets, held = RestartSets(1), []
+    for helper in range(100, 105):
+        for gap, pid, name in ((2, 1, b"state"), (0.01, helper, b"copy")):
+            sets.passed(gap)
+            held.append(sets.finished(pid, name, {0}, True))
+    assert held[-4:] == [False, True, False, True]

@@ -42,6 +42,7 @@ class Lender:
         idleness, hours = Idleness(self._settings.busy_cores), Timetable(self._settings.hours)
 
         def look() -> Look:
+            time.tzset()  # or a change of the machine's zone is never seen
             return Look(datetime.now() in hours, senses.on_battery(), senses.in_use(), senses.other_cores())
 
         while True:

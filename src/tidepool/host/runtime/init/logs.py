@@ -3,8 +3,10 @@
 import os
 
 from tidepool.host.runtime.init.exits import live_pids, read_proc
+from tidepool.host.runtime.init.first_uses import FirstUses
 
 NOTES = "/tmp/.tidepool-logs/exits"
+_uses = FirstUses()
 
 
 def note(exiting: str) -> None:
@@ -26,6 +28,15 @@ def note(exiting: str) -> None:
             notes.writelines(os.fsencode(f"{line}\n") for line in lines)
     except OSError:  # the job has locked its /tmp
         pass
+
+
+def stamp_those_read() -> None:
+    """Once the command has ended, since a disk may keep no access times by itself."""
+    for path in _uses.read_first():
+        try:
+            os.utime(path, ns=(1, os.stat(path).st_mtime_ns))
+        except OSError:
+            continue
 
 
 def _files_of(pid: str) -> "dict[str, str]":
@@ -51,6 +62,7 @@ def _log_of(pid: str, number: str) -> str:
         if not path.startswith("/work/") or int(flags, 8) & os.O_APPEND or not int(flags, 8) & os.O_ACCMODE:
             return ""
         os.utime(path, ns=(0, os.stat(path).st_mtime_ns))
+        _uses.watch(path, path, with_changes=False)
     except (OSError, IndexError):
         return ""
     return path

@@ -17,6 +17,13 @@ _GREPS = frozenset({"grep", "egrep", "fgrep"})
 _STATELESS_GREP = re.compile(r"-[aEeFGhiIoPsvwx]*|--(line-buffered|colou?r.*)")  # no counts or context
 
 
+def abandoned(job: Job, outputs: Container[Channel]) -> dict[int, set[Channel]]:
+    """By reader, those of the pipes whose writers have all gone. A restore would not fill them again."""
+    written = {channel for process in job.values() for channel in process.writing().values()}
+    left = {pid: {each for each in job[pid].reading().values() if each in outputs} - written for pid in job}
+    return {pid: channels for pid, channels in left.items() if channels}
+
+
 def downstream(job: Job, offerers: set[int], twins: set[int], kin: set[int]) -> dict[int, set[Channel]]:
     """The processes that can read what `kin` write as output, however indirectly, each with its inputs.
 
@@ -80,7 +87,9 @@ def upstream(job: Job, offerers: set[int]) -> tuple[set[Channel], set[int]]:
     return inputs, feeders
 
 
-def passes_all_on(process: Process, threads: list[Thread], descriptors: Container[int]) -> bool:
+def passes_all_on(
+    process: Process, threads: list[Thread], descriptors: Container[int], wrote_before: int
+) -> bool:
     """Whether a process that is waiting for input has written all that it will for what it has read."""
     name, options = process.name, [word for word in process.command[1:] if word.startswith("-")]
     if name == "tee" or LAUNCHERS.fullmatch(name) or process.has_variable(VOUCHED):
@@ -91,6 +100,6 @@ def passes_all_on(process: Process, threads: list[Thread], descriptors: Containe
         return "--line-buffered" in options and all(map(_STATELESS_GREP.fullmatch, options))
     if name in SHELLS:  # `read` takes a byte at a time, and `$(...)`, which keeps it all, takes more
         arguments, counted = threads[0].call.arguments, traffic(process.pid)
-        only_collects = not counted.written and counted.read > 0
+        only_collects = counted.written <= wrote_before and counted.read > 0
         return arguments[0] in descriptors and arguments[2] == 1 and not only_collects
     return False

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.filters import SHELLS
-from tidepool.host.runtime.safe_points.processes import Traffic, is_in_background
+from tidepool.host.runtime.safe_points.processes import Channel, Traffic, is_in_background
 from tidepool.host.runtime.safe_points.ranks import Ranks, rank_of
 
 MAX_REMEMBERED = 4096
@@ -48,6 +48,8 @@ class Offerers:
         self.suspects: set[int] = set()  # began while offers passed unseen, and so may have made some
         self.counts: dict[int, int] = {}
         self.first_at: dict[int, float] = {}
+        self.outputs: dict[Channel, None] = {}  # the pipes that any has had for stdout or stderr, latest last
+        self.wrote_before: dict[int, int] = {}  # bytes, by each parent when a new child first offered
         self.total = 0
         self.latest: dict[int, int] = {}  # the total at each one's latest offer
         self.marks: dict[int, Traffic] = {}
@@ -82,6 +84,9 @@ class Offerers:
                     0 if is_init else int(status["PPid"]),
                     time.monotonic(),
                 )
+                self.wrote_before[self._parents[pid]] = processes.traffic(self._parents[pid]).written
+                outputs = [*self.outputs, *processes.output_pipes(pid)]
+                self.outputs = dict.fromkeys(outputs[-MAX_REMEMBERED:])
             self.counts[pid], self.latest[pid] = self.counts.get(pid, 0) + 1, self.total
             if is_held:  # a process's counters gain its child's when it collects that
                 mark = self.marks[pid] = mark.plus(processes.traffic(pid))
@@ -135,6 +140,7 @@ class Offerers:
         for pid in self._parents.keys() - alive:
             self.queue_locks.pop(pid, None)
             self.latest.pop(pid, None)
+            self.wrote_before.pop(pid, None)
             for table in (self._parents, self.counts, self.first_at, self.marks, self.beside, self.threads):
                 table.pop(pid, None)
 

@@ -9,7 +9,7 @@ from typing import IO
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under
-from tidepool.host.runtime.safe_points.first_uses import FirstUses
+from tidepool.host.runtime.init.first_uses import FirstUses
 from tidepool.model.job_paths import WORK
 
 MAX_LOG_BYTES = 32 << 20
@@ -38,8 +38,8 @@ class KeptLogs:
             return (tail := file.read(HEAD_BYTES)).endswith(b"\n") and b"\0" not in tail
         return False
 
-    def keep(self, logs: Iterable[str], watched: Container[str]) -> None:
-        """Those that are `watched` are dropped if the job reads them first. Call `forget_read` afterwards."""
+    def keep(self, logs: Iterable[str]) -> None:
+        """One that the job reads before it changes it is its own affair. Call `forget_read` afterwards."""
         self.forget_read()
         remove_tree(self._folder)
         self._folder.mkdir()
@@ -50,8 +50,7 @@ class KeptLogs:
                 with self._open(log) as file:
                     room -= (copy := self._folder / str(number)).write_bytes(file.read(size))
                     os.utime(file.fileno(), ns=(0, status.st_mtime_ns))  # any later read stamps it
-                    if log in watched:
-                        self._uses.watch(log, file.fileno())
+                    self._uses.watch(log, f"/proc/self/fd/{file.fileno()}")
                 self._kept[log] = copy, status
 
     def forget_read(self) -> None:

@@ -82,8 +82,7 @@ class Logs:
         self._seen = {path: int(age) for state, age, path in listed if state == SEEN}
         self._writers, self._ages, self._while_asked, self._heeding = {}, {}, set(), set()
         self._own = {path for state, _, path in listed if state == OWN}
-        logs = [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen)]
-        self._kept.keep(logs, watched=self._interrupted)
+        self._kept.keep([*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen)])
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""

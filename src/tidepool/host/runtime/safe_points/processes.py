@@ -136,6 +136,15 @@ def is_in_background(pid: int) -> bool:
     return all(process_tree.has_signal(ignored, each) for each in (signal.SIGINT, signal.SIGQUIT))
 
 
+def output_pipes(pid: int) -> list[Channel]:
+    pipes = []
+    for number in (1, 2):
+        with suppress(OSError):
+            if stat.S_ISFIFO((file := os.stat(f"/proc/{pid}/fd/{number}")).st_mode):
+                pipes += [end.channel] if (end := _end(pid, number, file)) else []
+    return pipes
+
+
 def children_of(pid: int, thread: int) -> set[int]:
     with suppress(OSError):
         return set(map(int, Path(f"/proc/{pid}/task/{thread}/children").read_bytes().split()))

@@ -85,7 +85,10 @@ class RestartSets:
         return any(self._names.values()) and self._may_be_done(pid)
 
     def _may_be_done(self, pid: int) -> bool:
-        is_one_of_several = any(pid in each and len(each) > 1 for each in self._earlier)
+        """Ranks write in set after set, where a helper such as `cp` is a new process each time."""
+        sets = Counter(writer for each in (*self._earlier, self._current) for writer in each)
+        ranks = {writer for writer, count in sets.items() if count > 1 or len(self._earlier) == 1} - {pid}
+        is_one_of_several = any(pid in each and not ranks.isdisjoint(each) for each in self._earlier)
         return (
             self._current[pid] >= max(each[pid] for each in self._earlier)
             if is_one_of_several

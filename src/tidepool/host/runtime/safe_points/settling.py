@@ -156,7 +156,14 @@ def _look(
     commands = [job[pid].command for pid in offerers if job[pid].name not in filters.SHELLS]
     twins = {pid for pid in job.keys() - family if job[pid].command in commands}
     workers = (crew := Workers(job, offerers, history, wary)).known
-    found = filters.downstream(job, offerers, twins, family | twins | workers)
+    kin, left = family | twins | workers, filters.abandoned(job, history.outputs)
+    for pid, channels in left.items():
+        if waiting := sum(map(job[pid].unread, _descriptors(job[pid], channels))):
+            reason = f"{job[pid].name} has yet to read the last output of a worker that has ended."
+            return Obstacle(reason, (0, waiting), is_lasting=pid in offerers), Rest()
+    inputs = {each for pid in offerers | ancestors | twins | workers for each in left.get(pid, ())}
+    last = {pid: left[pid] for pid in left if job[pid].reading().get(0) in left[pid] - inputs}
+    found = last | filters.downstream(job, offerers, twins, kin | last.keys())
     strangers = job.keys() - family - found.keys() - filters.upstream(job, offerers)[1]
     if busy := crew.busy(strangers, set(found)):
         reason = f"Its workers do not offer safe points together: {busy[0]} goes on while another waits."
@@ -165,7 +172,7 @@ def _look(
         drain()
     unread = {pid: sum(map(job[pid].unread, _descriptors(job[pid], found[pid]))) for pid in found}
     known = offerers | ancestors | twins | workers | found.keys()
-    obstacles = [each for pid in found if (each := _judge(job, job[pid], found, known, unread[pid]))]
+    obstacles = [each for pid in found if (each := _judge(job, job[pid], found, known, unread[pid], history))]
     if obstacles:
         worst = max(obstacles, key=lambda each: each.is_lasting)
         return worst._replace(distance=(0, sum(unread.values()))), Rest()
@@ -187,7 +194,12 @@ def _descriptors(process: Process, channels: set[Channel]) -> list[int]:
 
 
 def _judge(
-    job: Job, process: Process, found: dict[int, set[Channel]], known: set[int], unread: int
+    job: Job,
+    process: Process,
+    found: dict[int, set[Channel]],
+    known: set[int],
+    unread: int,
+    history: Offerers,
 ) -> Obstacle | None:
     """A child that is not `known` may be at work on what its parent has read."""
     name, inputs, threads = process.name, found[process.pid], process.threads()
@@ -201,7 +213,7 @@ def _judge(
         # It may only have passed its input on to a child, which is judged in its turn.
         is_wrapper = any(found.get(pid, set()) & inputs for pid in job.descendants([process.pid]))
         return None if is_wrapper else behind
-    if not filters.passes_all_on(process, threads, descriptors):
+    if not filters.passes_all_on(process, threads, descriptors, history.wrote_before.get(process.pid, 0)):
         reason = (
             f"Its output goes through {name}, which may keep some back. Write to stdout or a file directly, "
             f"or give {name} {filters.VOUCHED} if it writes out all that it reads."

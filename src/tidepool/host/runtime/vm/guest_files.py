@@ -10,9 +10,9 @@ _MODULES = {
     "tidepool.model": "job_paths",
     "tidepool.host.runtime": "folders looks",
     "tidepool.host.runtime.freezer": "calls",
-    "tidepool.host.runtime.init": "allocations exits logs seccomp",
+    "tidepool.host.runtime.init": "allocations exits first_uses logs seccomp",
     "tidepool.host.runtime.safe_points": (
-        "emptied_logs filters first_uses kept_logs lingering logs processes tee_records"
+        "emptied_logs filters kept_logs lingering logs processes tee_records"
     ),
     "tidepool.host.runtime.vm": "guest_drive guest_init guest_job",
 }

@@ -17,11 +17,12 @@ class FirstUses:
         self._events = -1
         self._names: dict[int, str] = {}
 
-    def watch(self, name: str, descriptor: int) -> None:
+    def watch(self, name: str, path: str, with_changes: bool = True) -> None:
+        """Without changes, any read counts as the first use."""
         if self._events < 0:
             self._events = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
-        mask = ctypes.c_uint32(_ACCESS | _MODIFY | _ONE_SHOT)
-        self._names[_libc.inotify_add_watch(self._events, b"/proc/self/fd/%d" % descriptor, mask)] = name
+        mask = ctypes.c_uint32(_ACCESS | _MODIFY * with_changes | _ONE_SHOT)
+        self._names[_libc.inotify_add_watch(self._events, os.fsencode(path), mask)] = name
 
     def read_first(self) -> set[str]:
         """Stops watching."""
