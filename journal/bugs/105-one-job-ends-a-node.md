@@ -18,6 +18,9 @@ long each time, and is held as `pool_error` at the third since its last save. Th
 broker checks every change. Errors in what jobs share, such as granting links, still end the controller. The fault simulation fails on a
 contained error. `Replicas._choose` lost a thin uplink in the rounding of an absurd one and divided by zero; its divisor now has a floor.
 
+**Fix in the broker.** An error in the core's tick, or in dispatching, ended the broker, and then each that took over. Now it ends only the term, since the core may be half changed (`broker/chores.py`). The chore that failed rests for 2 s,
+twice as long each time up to 10 minutes, and `tidepool brokers` warns of it. A chore is not about one job, so none is held, and a dispatcher that always fails starts nothing. A tick that came just after a request's fault also ended the broker, and no longer does. The tests are the last two of `tests/server/test_group_commit.py`.
+
 **Why a fault of the host.** A first design gave the outcome a new flag and held the job at its third error. That holds sound jobs on a host
 whose own installation is broken, and changes the protocol. The health record already tells a broken host from a job that fails everywhere,
 rests the first and holds the second. Anyone may read a host's reason, so it names only the exception's type.

@@ -1,6 +1,6 @@
 # 107: one user's queued jobs filled the ledger's disk
 
-State: partly fixed.
+State: fixed.
 
 Found by independent testing of the guards.
 
@@ -17,9 +17,9 @@ one job of the volume is cancelled.
 
 **Not covered.** Only the leader's disk is measured. Histories are covered by the 100 bytes only on average, and a removed job's old revisions stay in etcd for a minute.
 
-**Still open.** Under etcd's NOSPACE alarm no removal can be written, as every write also puts its term's mark. The budget keeps submissions to a quarter of that quota, and upkeep compacts and
-clears the alarm, so it should no longer be reached. `tests/server/test_open_access_faults.py` raises the alarm by hand, as an expected failure.
+**etcd's own quota.** Under its NOSPACE alarm no removal can be written, as every write also puts its term's mark. A write of deletions alone would not do: it could not update the checksum. So members now run with no quota, and
+the budget above and the disk are the limits. An alarm from a member of an earlier release is seen to within a second, not 30.
 
 **Cost.** One more encoding of each spec. On a disk under 1.4 GB an array of a million is refused.
 
-**Tests.** The first two of `tests/broker_core/test_core_room.py`.
+**Tests.** The first two of `tests/broker_core/test_core_room.py`, and the last of `tests/server/test_open_access_faults.py`.

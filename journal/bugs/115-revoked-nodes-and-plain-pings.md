@@ -11,8 +11,9 @@ The test is `test_a_revoked_node_is_not_told_where_the_servers_are` in `tests/br
 **Twins looked for.** Hosts serve each other only under a controller's order, and the vault asks the ledger about each host. But a revoked host can still book room on an uplink with
 `Expect: 100-continue` before it is refused, and a revoked broker is still answered at `/peers`, as it may have a ledger to hand over.
 
-**Open.** A follower has no list of revoked nodes, so it still gives one the brokers' addresses, which every join token also holds.
-Pings are plain HTTP, because a handshake for each would swamp a busy vault. Whoever can forge them can steer a host's choice of broker, though each request is still verified.
+A follower has no list of revoked nodes, so it now asks the leader before it answers. While there is no leader, it tells nobody.
+
+**Open.** Pings are plain HTTP, because a handshake for each would swamp a busy vault. Whoever can forge them can steer a host's choice of broker, though each request is still verified.
 Signing them needs a key that hosts share, and a new format. Neither was attempted.
 
-**Tests.** Two expected failures in `tests/server/test_open_access_faults.py`.
+**Tests.** One test and one expected failure in `tests/server/test_open_access_faults.py`.

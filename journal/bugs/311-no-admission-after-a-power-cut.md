@@ -8,7 +8,11 @@ State: open.
 
 **Cause.** A ledger that was read from disk waits for most of the hosts that were in touch (`core/witnesses.py`), because only their stamps can show that the servers' disks are old.
 
-**No fix was tried.** Dropping the wait would let an old ledger acknowledge a job and then lose it. Jobs that are admitted in doubt would have to survive a later halt, and have ids that cannot collide.
+**Why no fix was made.** Take two pools in which the servers and the same few hosts have just started. One has had a power cut. In the other those machines went back to snapshots, and the hosts that are off have later stamps. Nothing in reach
+differs, so either both admit a job or neither does. In the second that job is lost when the administrator puts the newest disk back, as a halt advises, which breaks P4.
+
+**Weighed.** Controllers could keep the jobs that are admitted in doubt, as they keep withdrawals, and give them to whichever ledger wins. They would need the inputs too, which are on the disk that is taken away, and ids
+that no lost write can have used. Admitting only jobs without inputs would help few. The wait ends with one `tidepool broker recover`.
 
 **Not reproduced or tried:** the five minutes without a quorum that were seen once, and the member that was killed at its promotion (journal/old-disks.md).
 

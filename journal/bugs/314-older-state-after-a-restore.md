@@ -1,17 +1,22 @@
-# 314: after a restore, a job whose holders are away goes on from an older state
+# 314: after a restore, a job whose holders were away went on from an older state
 
-State: open.
+State: fixed, unless the job's controller has lost its disk too.
 
-**Found by.** The manual, which admits it.
+**Found by.** The manual, which admitted it.
 
-**Cause.** The restored ledger does not know that a later save exists, and the job's first new save outlives it. A rollback that only a
-client's stamp proves does not halt the pool, and ids can overlap after two restores; those were not reproduced.
+**Cause.** The restored ledger did not know that a later save existed, and the job's first new save outlived it. A rollback that only a
+client's stamp proves was said not to halt the pool, and ids to overlap after two restores; those were not reproduced.
 
 **Weighed, and not built.** A later save that comes back after the job has committed anew cannot win, as that would take back output that was shown. So the job
 must wait, and a restored ledger does not know for whom: any two hosts in different labs may be the holders, even hosts that joined after the backup. Waiting for
 every known host would stop all unfinished jobs after each restore, since some desktops are always off.
 
-**To try.** A controller that kept running has the lost record, with its MAC and its holders. It could give that back as a host gives back a save, and the job would
-then be stranded on the right hosts. After a power cut the controller has forgotten it, unless it writes it down.
+**Fix.** A controller has the lost record, with its MAC and its holders. Its hello now lists every job's latest save, and a recovered ledger takes those back as it does from holders.
+A review already waits for every controller, so no job starts first. The job is then stranded on the right hosts. A holder that the ledger does not know is left out, and counts again when it
+returns. The list is also written to the controller's disk every 2 s (`site/saves_file.py`), for a restore after a power cut.
 
-**Test.** `tests/broker_core/test_core_absent_holders.py`.
+**Not covered.** If a job's controller is lost with the brokers, or loses power within 2 s of the job's last save, while the holders stay off, nothing in reach knows of that save. In the second case the job waits for the holders of the save before.
+
+**Cost.** About 500 bytes for each saved job in each hello, and in a file that is rewritten while saves go on.
+
+**Tests.** `tests/broker_core/test_core_absent_holders.py`, with an expected failure for what is not covered, and `tests/acceptance/test_restore_without_holders.py`.

@@ -1,14 +1,20 @@
-# 706: a restore undoes a revocation that no controller heard of
+# 706: a restore undid a revocation that no controller heard of
 
-State: open.
+State: partly fixed.
 
 Found by independent testing of the operator's tools.
 
-**How it shows.** With every controller away, a user is revoked. The broker is lost before a controller returns. After a restore the pool ends its review by itself, and the user is back.
+**How it showed.** With every controller away, a user is revoked. The broker is lost before a controller returns. After a restore the pool ended its review by itself, and the user was back.
 
-**Cause.** `broker/core/trust.py _reviewed` finds a gap among the withdrawals that controllers show, but cannot see that the last ones are missing. Nothing that survives knows of them.
+**Cause.** `broker/core/trust.py _reviewed` finds a gap among the withdrawals that controllers show, but cannot see that the last ones are missing.
 
-**What was considered.** Refusing to revoke with no controller connected would leave a leaked token good during an outage. Never ending a review without an administrator
-would hold every job after every restore. A fix needs a witness that is always there, such as the revoking client's own file, or a controller that can tell that it heard the broker to its end.
+**Fix.** A client's stamp now ends with the number of the last withdrawal. If an administrator's client shows a number that no controller had, the review is not covered, and takes the manual's step for that. A controller says whether it has been
+stopped or paused since a broker last let it in. If all that could vouch have, the review also waits for an administrator's first request, which the manual's `brokers --wait` makes. A controller that was
+only cut off cannot know, so then the review ends, and that request opens it again.
 
-**Test.** `test_a_revocation_that_no_controller_heard_of_outlives_a_restore` in `tests/broker_core/test_core_access.py`, an expected failure.
+**Rejected.** Refusing to revoke with no controller connected would leave a leaked token good during an outage. Distrusting every restarted controller would hold all jobs after any restore that follows a power cut.
+Believing any user's stamp would let one cancellation stop the pool.
+
+**Still open.** If no controller heard of it, and no administrator's client was answered after it, nothing that the pool believes knows of it. That leaves another user's cancellation, or a restore with a new client file.
+
+**Tests.** Three in `tests/broker_core/test_core_access.py`, the last an expected failure, and the last of `tests/server/test_two_histories.py`.

@@ -1,11 +1,11 @@
-# 817: usage is out by up to a second for each instance
+# 817: usage was out by up to a second for each instance
 
-State: open.
+State: fixed.
 
 **Found by.** Independent checking of clients' records. Jobs of 0.2 s were charged nothing, or a second.
 
-**Cause.** `core/usage.py` charges a whole step to whatever runs at its end.
+**Cause.** `core/usage.py` charged a whole step to whatever runs at its end.
 
-**To try.** Nothing has been tried.
+**Fix.** Each start and end notes a correction for the part of the step that has passed, which the next charge adds. The cost still follows the number of changes, not of jobs.
 
 **Test.** `tests/broker_core/test_core_short_usage.py`.

@@ -62,6 +62,8 @@ def open_versioned_directory(
         on_damage(f"the {kind.label}'s format marker")
     elif again:
         return
+    if path.stat().st_uid != os.geteuid():  # or its owner could no longer read the marker
+        return
     with suppress(OSError):  # the folder may be read-only, or its disk full
         _write_version(path, version or kind.version)
 

@@ -4,9 +4,22 @@ import pytest
 
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_trust import give_back, lose_saves
+from tidepool.model import site_messages as site
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 314: a job goes on from an older state")
+def test_a_job_waits_for_the_holders_of_a_lost_save_that_a_controller_knows_of():
+    pool = Pool()
+    job = f"{pool.submit(array=1)}.0"
+    *_, save = lose_saves(pool, job, 3)
+    known = site.KnownSave(job, save, ("north-b1", "joined-since"))
+    pool.core.sites.connect("north-site", site.SiteHello("north:1", None, saves=(known,)))
+    pool.flush()
+    pool.report("north", "north-a1")
+    assert pool.open("north", 1) == []
+    assert (pool.record(job).saved, pool.record(job).holders) == (save.saved, ("north-b1",))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 314: no controller knows of the save")
 def test_a_job_does_not_start_afresh_before_the_holders_of_a_lost_save_are_heard():
     pool = Pool()
     job = f"{pool.submit(array=1)}.0"

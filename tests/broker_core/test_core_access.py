@@ -81,19 +81,46 @@ def test_a_restore_does_not_bring_back_the_administrator_who_handed_over(leaver,
     assert is_admin(pool, ClientConfig.load(broker.path / "admin.toml").token)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 706: a revocation with no witness is lost")
-def test_a_revocation_that_no_controller_heard_of_outlives_a_restore():
+def revoke_unheard_and_restore(*, was_away):
+    """Returns the pool, and what the administrator's client was given."""
     pool = Witnessed()
-    backup = list(pool.ledger.items())
-    stamp = pool.core.stamp()
+    backup, stamp = list(pool.ledger.items()), pool.core.stamp()
     for campus in ("north", "south"):
         pool.disconnect(campus)
     pool.core.accounts.revoke("bob")
     pool.flush()
-    commit(ledger := {}, dict(_recovered(backup, [], 0)))
-    pool.ledger = ledger
+    given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_withdrawal), dict(_recovered(backup, [], 0))
     pool.restart()
-    pool.connect("north", "south", stamp=stamp)
+    for campus in ("north", "south"):
+        hello = SiteHello(f"{campus}:1", stamp, withdrawals=(), was_away=was_away)
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+    pool.wait(5)
+    return pool, given
+
+
+@pytest.mark.parametrize("was_away", [True, False], ids=["stopped", "cut off"])
+def test_the_administrators_client_witnesses_a_revocation_that_no_controller_heard_of(was_away):
+    pool, given = revoke_unheard_and_restore(was_away=was_away)
+    assert bool(pool.core.trust.explain()) == was_away
+    pool.core.trust.hear_administrator(*given)
+    assert "repeat any lost `revoke`" in refused(
+        Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token"
+    )
+    pool.core.trust.accept()
+    pool.core.trust.hear_administrator(*given)
+    assert not pool.core.trust.explain()
+
+
+def test_a_client_that_knows_no_more_than_the_controllers_ends_the_review():
+    pool, (stamp, last) = revoke_unheard_and_restore(was_away=True)
+    pool.core.trust.hear_administrator(stamp, last - 1)
+    assert not pool.core.trust.explain()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 706: a revocation with no witness is lost")
+def test_a_revocation_that_no_controller_or_client_knows_of_outlives_a_restore():
+    pool, _ = revoke_unheard_and_restore(was_away=True)
+    pool.core.trust.hear_administrator(None, 0)
     assert pool.core.trust.explain() or not is_admin(pool, "bob-token")
 
 

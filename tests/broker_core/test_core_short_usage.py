@@ -5,13 +5,14 @@ import pytest
 from tests.broker_core.harness import Pool
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 817: usage is sampled")
-def test_a_job_that_runs_between_two_ticks_is_charged():
+@pytest.mark.parametrize(("before", "ran"), [(0, 0.2), (0.5, 0.25), (0.875, 0.25), (0.25, 2.5)])
+def test_a_job_is_charged_what_it_ran_wherever_the_ticks_fall(before, ran):
     pool = Pool()
     pool.wait(1)
+    pool.wait(before)
     job = pool.running()
-    pool.wait(0.2)
+    pool.wait(ran)
     assert not pool.end(job)
     pool.wait(2)
     users = pool.core.meter.report(pool.core.accounts.get("ada"), None, None).users
-    assert sum(each.slot_seconds for each in users) == pytest.approx(0.2)
+    assert sum(each.slot_seconds for each in users) == pytest.approx(ran)

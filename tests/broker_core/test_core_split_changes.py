@@ -67,7 +67,19 @@ def test_a_cancellation_that_the_next_leader_finishes_is_logged(monkeypatch):
     assert [cancellations.parse(each.name)[:2] for each in logged] == [("ada", array)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 818: the repeat of a split hold answers 0")
+def test_a_cancellation_whose_log_is_cut_short_is_still_logged_as_a_whole(monkeypatch):
+    leader = Leader()
+    array = leader.submit(array=3)
+    for job, host in zip(leader.open("north", 2), ("north-a1", "north-a2"), strict=True):
+        assert not leader.claim(job, host) and not leader.save(job)
+    monkeypatch.setattr(outbox, "CUT_AT_WRITES", 2)
+    monkeypatch.setattr(cancellations, "OUTPUTS_IN_A_NAME", 1)
+    leader.core.control.cancel("ada", array)
+    leader.die_after_one_write()
+    logged = leader.core._outbox.withdrawals.values()
+    assert [cancellations.parse(each.name)[2].is_last for each in logged] == [False, True]
+
+
 async def test_a_hold_that_the_next_leader_finishes_still_says_how_many_jobs_it_held(monkeypatch):
     leader = Leader()
     array = leader.submit(array=10)
@@ -80,7 +92,6 @@ async def test_a_hold_that_the_next_leader_finishes_still_says_how_many_jobs_it_
         call = Call(leader, None, "token", False, None, array, None, change_id=change)
         return (await HANDLERS[routes.HOLD](call, routes.Nothing())).jobs
 
-    if await hold() != 10:
-        pytest.fail("the first answer is wrong")
+    assert await hold() == 10
     leader.die_after_one_write()
     assert await hold() == 10

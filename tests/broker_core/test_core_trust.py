@@ -271,3 +271,29 @@ def test_a_second_recovery_leaves_the_gap_of_the_first_to_be_read_by_itself():
     assert not pool.claim(job, "north-a1")
     [save] = lose_saves(pool, job, 1)
     assert give_back(pool, job, save).gaps == (first, Gap(Stream.STDOUT, first.after, save.output.stdout))
+
+
+@pytest.mark.parametrize("ends_first", [False, True])
+def test_a_task_that_started_in_lost_writes_counts_as_started(ends_first):
+    pool = Witnessed()
+    pool.core.control.cancel("ada", pool.wanted)
+    pool.core.control.cancel("ada", pool.unwanted)
+    pool.flush()
+    backup = list(pool.ledger.items())
+    [task] = pool.open("north", 1)
+    assert not pool.claim(task, "north-a1") and not (pool.end(task) if ends_first else pool.save(task))
+    pool.core.control.cancel("ada", pool.array)
+    pool.flush()
+    stamp, pool.ledger = pool.core.stamp(), dict(_recovered(backup, [], 0))
+    pool.restart()
+    pool.connect("north", "south", stamp=stamp)
+    first, *_ = pool.core.reports.tasks("ada", pool.array, started=True).jobs or [None]
+    assert first and first.id == task and first.warning
+
+
+def test_a_revocation_during_the_review_takes_no_lost_ones_number():
+    pool = Witnessed()
+    stamp = pool.withdraw_and_restore()
+    pool.core.members.revoke("south-site")
+    pool.connect("north", stamp=stamp)
+    assert pool.record(pool.unwanted).state is JobState.CANCELLED

@@ -5,7 +5,10 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from tidepool.broker import chores
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.exports import Exports
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import TermLost
 from tidepool.broker.signer import Signer
@@ -237,3 +240,30 @@ async def test_a_follower_refuses_a_call_in_the_end(monkeypatch):
     with pytest.raises(TidepoolError) as error:
         await leadership.call_when_leading(listed)
     assert error.value.code is Code.UNAVAILABLE
+
+
+@pytest.mark.parametrize(
+    "chore", [(Exports, "expire"), (Dispatcher, "run")], ids=["of the tick", "of a commit"]
+)
+async def test_a_bug_in_a_chore_costs_a_term_and_stops_only_that_chore(chore, monkeypatch, caplog):
+    monkeypatch.setattr(chores, "FIRST_REST_SECONDS", 600)
+    async with leading() as (leadership, ledger), asyncio.timeout(30):
+        first = await leadership.call(submit)
+        monkeypatch.setattr(*chore, lambda _: 1 / 0)
+        await until(lambda: ledger.terms == 2 and leadership.leading)
+        second = await leadership.call(submit)
+        assert sorted(await leadership.call(listed)) == [first, second]
+    assert "Unexpected error" in caplog.text and "ZeroDivisionError" in caplog.text
+    assert len(leadership.chores.warnings()) == 1
+
+
+async def test_a_tick_after_a_requests_fault_does_not_end_the_broker():
+    async with leading() as (leadership, ledger), asyncio.timeout(30):
+        ledger.open.clear()
+        waiting = await begin(leadership.call(submit))
+        with pytest.raises(ZeroDivisionError):
+            await leadership.call(lambda core: 1 / 0)
+        with pytest.raises(TidepoolError):
+            await waiting
+        ledger.open.set()
+        await until(lambda: ledger.terms == 2 and leadership.leading)

@@ -31,18 +31,16 @@ def test_a_pool_takes_jobs_after_a_power_cut_with_one_host_back_in_each_lab():
 
 
 @open_bug("bug 315: a rollback that no node can prove goes unnoticed")
-@pytest.mark.parametrize("what", ["the broker's memory", "every disk"])
-def test_no_id_is_given_twice_after_a_rollback_of(what):
+def test_no_id_is_given_twice_after_a_rollback_of_every_disk():
     pool = Pool()
     earlier = pool.ledger.copy()
     lost = pool.submit()
     pool.ledger = earlier
-    pool.restart()  # with no doubt, as a process that resumes has none
-    if what == "every disk":
-        restart_a_running_pool(pool, new=["north", "south"])
-        for campus in ("north", "south"):
-            pool.report(campus, *(f"{campus}-{lab}{number}" for lab in "abc" for number in "12"))
-        pool.wait(5)
+    pool.restart()
+    restart_a_running_pool(pool, new=["north", "south"])
+    for campus in ("north", "south"):
+        pool.report(campus, *(f"{campus}-{lab}{number}" for lab in "abc" for number in "12"))
+    pool.wait(5)
     assert accepted(pool.submit) != lost
 
 

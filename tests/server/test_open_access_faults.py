@@ -1,14 +1,18 @@
 """What a broker should do about strangers, late requests and a full ledger, and does not yet."""
 
+import asyncio
 import http.client
 import json
 from contextlib import closing, suppress
+from math import inf
 
 import pytest
 
 from tests.server.test_forwarded_authority import ask
 from tests.server.test_ledger_contract import ledger_on, one_member
-from tidepool.broker.ledger.interface import TermLost
+from tidepool.broker.ledger.interface import TermLost, read_all
+from tidepool.broker.replication import upkeep
+from tidepool.broker.tasks import first_of
 from tidepool.model.spec import JobSpec
 from tidepool.net import ping
 from tidepool.net.addresses import split_address
@@ -29,12 +33,13 @@ def test_a_broker_answers_nothing_without_tls(brokers):
     assert body is None
 
 
-@known("bug 115: a follower does not know who is revoked")
 def test_a_follower_tells_a_revoked_node_nothing(brokers):
     pool = brokers(2)
+    pool.wait_until_ready()
+    revoked = client_context(pool.folder("campus1-site").credentials)
+    pool.eventually(lambda: ask(pool.folder("broker2").address, revoked, "GET", SERVERS_PATH, {})[0] == 200)
     with pool.client() as client:
         client.admin.revoke_member("campus1-site")
-    revoked = client_context(pool.folder("campus1-site").credentials)
     assert ask(pool.folder("broker2").address, revoked, "GET", SERVERS_PATH, {})[0] == 403
 
 
@@ -53,15 +58,23 @@ def test_a_late_copy_of_an_unnamed_change_is_not_carried_out(brokers):
         assert not json.loads(hold()[1]).get("jobs")
 
 
-@known("bug 107: etcd takes no removal under its NOSPACE alarm")
-async def test_records_can_be_deleted_from_a_ledger_that_has_reached_its_quota(tmp_path):
+async def test_a_member_has_no_quota_and_anothers_alarm_is_seen_to_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(upkeep, "SPACE_SECONDS", inf)
+    monkeypatch.setattr(upkeep.Upkeep, "tend_members", lambda _: asyncio.sleep(0))
     async with one_member(tmp_path) as cluster:
-        term, is_deleted = await ledger_on(cluster).take(), False
-        await term.write({"job": b"1"})
+        await (await ledger_on(cluster).take()).write({"job": b"1"})
+        gateway = cluster.gateway
+        async with gateway._session.get(f"https://{gateway.endpoints()[0]}/metrics") as metrics:
+            assert "etcd_server_quota_backend_bytes -1" in await metrics.text()
         member = str((await cluster.status()).header.member_id)
         alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member}
-        await cluster.gateway.ask_once("maintenance/alarm", alarm, object)
-        with suppress(TermLost):
-            await term.write({"job": None})
-            is_deleted = True
-    assert is_deleted
+        await gateway.ask_once("maintenance/alarm", alarm, object)
+
+        async def remove():
+            while True:
+                with suppress(TermLost):
+                    return await (await ledger_on(cluster).take()).write({"job": None})
+
+        async with asyncio.timeout(60):
+            await first_of(upkeep.Upkeep(cluster, peers=None).run(), remove())
+        assert await read_all(await ledger_on(cluster).take()) == []

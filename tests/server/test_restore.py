@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import os
+import shutil
 from contextlib import closing
 
 import pytest
@@ -13,6 +15,7 @@ from tidepool.broker.backup.restore import restore_backup
 from tidepool.broker.enrolment import next_certificate
 from tidepool.broker.ledger.interface import read_all
 from tidepool.broker.ledger.sqlite import SqliteLedger
+from tidepool.broker.recovery import Notes
 from tidepool.broker.replication.storage import Storage
 from tidepool.config.node_file import NodeFile
 from tidepool.model import site_messages as site
@@ -58,7 +61,7 @@ def test_restores_that_know_nothing_of_each_other_share_no_id_and_no_era(broker,
 
 
 def test_a_backup_that_cannot_be_written_to_is_restored(broker, tmp_path, monkeypatch):
-    def read_only(path, _content):
+    def read_only(path, *_):
         raise OSError(errno.EROFS, "Read-only file system", path)
 
     pool = Pool()
@@ -98,3 +101,11 @@ def test_a_renewal_changes_no_key_role_or_lab(broker):
     ):
         refused(Code.FORBIDDEN, next_certificate, keys, namesake, *holder)
     refused(Code.FORBIDDEN, authority.holder_of, keys.authority)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_recover_by_root_gives_a_wiped_folder_to_the_brokers_user(broker):
+    shutil.rmtree(broker.data, ignore_errors=True)
+    os.chown(broker.path, 4321, 4321)
+    Notes(broker).ask_for_recovery()
+    assert broker.data.stat().st_uid == 4321

@@ -16,7 +16,7 @@ from tidepool.broker.vault import write_log
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.questions import CollectionVerdict
-from tidepool.broker.vault.upkeep import scrub
+from tidepool.broker.vault.upkeep import mend, scrub
 from tidepool.files import blobs, segments
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Gap, Head, Output, Stream, end_of_loss
@@ -200,3 +200,52 @@ async def test_a_gap_is_known_to_be_empty_while_a_broker_is_down(three, tmp_path
     await reader.aclose()
     with pytest.raises(TidepoolError, match="goes on at offset 10"):
         await three.running["b1"].output_part("ada", "1", gap.after, 0, in_gap=True)
+
+
+async def test_rot_that_is_found_under_one_name_of_a_shared_file_is_mended_under_all(one):
+    digest, blob = blobs.encode(random.Random(1).randbytes(40_000))
+    names = [Namespace.of_job("ada", str(number)) for number in range(1, 6)]
+    await one.start("b2")
+    for vault in one.running.values():
+        for name in names:
+            vault.replicas.disk.put(name, digest, blob)
+    replicas = one.running["b1"].replicas
+    flip(folder_of(one, "1") / digest, -1)
+    assert await replicas.read(names[0], digest) == blob
+    while replicas.disk.damaged:
+        await mend(replicas)
+    assert [(folder_of(one, name.name) / digest).read_bytes() == blob for name in names] == [True] * 5
+
+
+def test_a_shared_part_that_arrives_twice_stays_shared(tmp_path):
+    disk, (digest, blob) = Disk(tmp_path), blobs.encode(random.Random(1).randbytes(40_000))
+    for namespace in (FIRST, SECOND, SECOND):
+        disk.put(namespace, digest, blob)
+    assert [file.stat().st_nlink for file in tmp_path.rglob(digest)] == [2, 2]
+
+
+def test_reading_another_users_vault_of_an_earlier_release_leaves_it_as_it_was(tmp_path, monkeypatch):
+    Disk(tmp_path)
+    (tmp_path / "format.again").unlink()
+    monkeypatch.setattr("os.geteuid", lambda: tmp_path.stat().st_uid + 1)
+    Disk(tmp_path)
+    assert not (tmp_path / "format.again").exists()
+
+
+@pytest.mark.parametrize("what", ["an emptied pack", "a deleted pack", "a deleted blob", "a deleted folder"])
+async def test_a_scrub_finds_and_mends(one, what):
+    await one.start("b2")
+    stored = dict(map(blobs.encode, (b"small", random.Random(1).randbytes(40_000))))
+    for vault in one.running.values():
+        vault.replicas.disk.put_many([Write(FIRST, stored)])
+    replicas, folder = one.running["b1"].replicas, folder_of(one, FIRST.name)
+    {
+        "an emptied pack": lambda: (folder / "pack").write_bytes(b""),
+        "a deleted pack": (folder / "pack").unlink,
+        "a deleted blob": (folder / list(stored)[1]).unlink,
+        "a deleted folder": lambda: shutil.rmtree(folder),
+    }[what]()
+    await scrub(replicas)
+    assert not replicas.disk.lacking(FIRST, stored)
+    replicas.disk.trim(FIRST, list(stored)[:1])
+    assert not replicas.disk.has_shrunk(FIRST)

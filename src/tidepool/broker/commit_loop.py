@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.batch_window import BatchWindow
+from tidepool.broker.chores import ChoreFailed
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
 from tidepool.model.errors import Code, TidepoolError
@@ -48,6 +49,7 @@ class CommitLoop:
         self._watchers: defaultdict[JobId, set[asyncio.Event]] = defaultdict(set)
         self._window = BatchWindow(term.gather_seconds)
         self._broken = False
+        self._fault = TermLost("a request hit a fault, so the core is being rebuilt from the ledger")
 
     @property
     def halted(self) -> str | None:
@@ -76,17 +78,30 @@ class CommitLoop:
                     await self._window.wait(len(self._uncommitted))
                 self._work.clear()
                 await self._commit()
-            raise TermLost("a request hit a fault, so the core is being rebuilt from the ledger")
+            raise self._fault
         finally:
             self._end()
 
     async def keep_time(self) -> NoReturn:
         while True:
-            self.apply(lambda core: core.tick())
+            with self._own_work():
+                self.apply(lambda core: core.tick())
             due = time.monotonic() + TICK_SECONDS
             await asyncio.sleep(TICK_SECONDS)
             if time.monotonic() > due + LAG_SECONDS:
-                self.apply(lambda core: core.note_lag())
+                with self._own_work():
+                    self.apply(lambda core: core.note_lag())
+
+    @contextmanager
+    def _own_work(self) -> Iterator[None]:
+        """No caller is there to take an error, so it ends the term."""
+        if self.over or self._broken:
+            raise self._fault
+        try:
+            yield
+        except Exception as error:
+            self._broken, self._fault = True, ChoreFailed(self._core.chore)
+            raise self._fault from error
 
     @property
     def seconds_deserted(self) -> float:
@@ -150,7 +165,8 @@ class CommitLoop:
         if self._broken:
             return
         self._committing, self._uncommitted = self._uncommitted, []
-        groups, stamp = list(_grouped(self._core.drain())), self._core.stamp()
+        with self._own_work():
+            groups, stamp = list(_grouped(self._core.drain())), self._core.stamp()
         for group in groups[:-1]:
             await self._take(_Step(group))
         await self._take(_Step(groups[-1] if groups else [], self._committing, stamp))

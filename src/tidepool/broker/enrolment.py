@@ -4,9 +4,11 @@ They stay members by renewing their certificates.
 """
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import TypeVar
+from urllib.parse import quote
 
+import aiohttp
 import msgspec
 from aiohttp import web
 
@@ -14,14 +16,16 @@ from tidepool.broker.api.requests import refuse_if_abandoned
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.accounts import ADMIN
 from tidepool.broker.leadership import Leadership
+from tidepool.broker.peers import BrokerPeers
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
 from tidepool.model.views import Member, UserRequest
 from tidepool.net.addresses import checked_address
+from tidepool.net.brokers import exchange
 from tidepool.net.http import bearer_token, json_response, require_member
-from tidepool.net.identity import Identity, Role
+from tidepool.net.identity import Identity, Role, tls_name
 from tidepool.node.authority import Authority, checked_public_key, proves_key, public_key_of
 from tidepool.node.create import certify, fingerprint
 from tidepool.node.enrolment import (
@@ -38,6 +42,7 @@ from tidepool.node.folder import ADMIN_FILE, Folder, PoolKeys
 
 T = TypeVar("T")
 
+_STANDING_PATH = "/peers/standing/"
 _MAX_REQUEST_BYTES = 4096
 
 log = logging.getLogger(__name__)
@@ -64,7 +69,7 @@ def hand_over_rescue_token(folder: Folder, token: str) -> None:
 
 
 def enrolment_routes(
-    leadership: Leadership, folder: Folder, known_brokers: Callable[[], Mapping[str, Address]]
+    leadership: Leadership, folder: Folder, peers: BrokerPeers, session: aiohttp.ClientSession
 ) -> list[web.RouteDef]:
     keys = folder.pool_keys()
     authority = Authority(keys.authority, keys.authority_key)
@@ -94,8 +99,14 @@ def enrolment_routes(
     async def servers(request: web.Request) -> web.Response:
         asker = require_member(request, *Role)
         if not leadership.leading:  # the asker may never have heard of the broker that does
-            return json_response(Servers(tuple(known_brokers().values()), ()))
+            await _require_standing(session, peers, asker.name)
+            return json_response(Servers(tuple(peers.brokers().values()), ()))
         return json_response(await leadership.call(lambda core: _servers(core, asker)))
+
+    async def standing(request: web.Request) -> web.Response:
+        require_member(request, Role.BROKER)
+        await leadership.call(lambda core: core.members.refuse_if_revoked(request.match_info["name"]))
+        return json_response({})
 
     async def neighbours(request: web.Request) -> web.Response:
         host = require_member(request, Role.HOST)
@@ -105,8 +116,20 @@ def enrolment_routes(
         web.post(ENROL_PATH, enrol),
         web.post(RENEW_PATH, renew),
         web.get(SERVERS_PATH, servers),
+        web.get(_STANDING_PATH + "{name}", standing),
         web.get(NEIGHBOURS_PATH, neighbours),
     ]
+
+
+async def _require_standing(session: aiohttp.ClientSession, peers: BrokerPeers, name: str) -> None:
+    """Only the leader knows who is revoked."""
+    for address, report in peers.reports.items():
+        if report.leading:
+            if report.filled is not None:  # one from before 0.4.0 answers revoked nodes itself
+                path = _STANDING_PATH + quote(name, safe="")
+                await exchange(session, address, tls_name(Role.BROKER), "GET", path, None, 2.0, 4096)
+            return
+    raise TidepoolError(Code.UNAVAILABLE, "The brokers are choosing a leader. Try again.")
 
 
 def next_certificate(keys: PoolKeys, member: Member, holder: Identity, public_key: bytes) -> str:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn, TypeVar
 
+from tidepool.broker.chores import ChoreFailed, Chores
 from tidepool.broker.cold_files import CoreLeader
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, recover
@@ -48,6 +49,7 @@ class Leadership:
         self._build_core = build_core
         self._notes = notes
         self._store = store
+        self.chores = Chores()
         self._patience = DESERTED_SECONDS
         self._commit_loop: CommitLoop | None = None
         self._began = asyncio.Event()  # set while there is a commit loop
@@ -136,6 +138,8 @@ class Leadership:
                 await first_of(term.hold(), self._lead(term, prepare, on_durable))
             except TermLost as why:
                 log.warning("Not leading: %s", why)
+                if isinstance(why, ChoreFailed):
+                    self.chores.note(why)
                 if isinstance(why, _Deserted):
                     await asyncio.sleep(STAND_BACK_SECONDS)
             await asyncio.sleep(RETAKE_SECONDS)
@@ -146,7 +150,7 @@ class Leadership:
         async def load() -> CommitLoop:
             log.info("Reading the ledger for term %s", term.id)
             core = await asyncio.to_thread(self._build_core, await read_all(term), term.id)
-            core.file_is_unused = term.has_let_go
+            core.file_is_unused, core.is_resting = term.has_let_go, self.chores.is_resting
             loaded = CommitLoop(core, term, on_durable)
             loaded.apply(prepare)
             return loaded

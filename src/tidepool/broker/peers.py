@@ -17,6 +17,7 @@ from tidepool.broker.room import lack_of_room
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
+from tidepool.model.job import Stamp
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
@@ -79,6 +80,7 @@ class Report(Struct, frozen=True):
     hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
     restored_at: float = 0.0  # of its `PoolKeys`
     filled: tuple[str, ...] | None = None  # runs of the vaults that its own has filled; None before 0.4.0
+    last_led: tuple[int, Stamp] | None = None  # the generation, and its last write there
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -100,6 +102,7 @@ class BrokerPeers:
         self.leading = False
         self.disk_trouble = ""
         self.vault_run = ""
+        self.last_led: tuple[int, Stamp] | None = None
         self.filled: tuple[str, ...] = ()
         self._filled_by: set[Address] = set()
         self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
@@ -330,6 +333,7 @@ class BrokerPeers:
             hands_over=True,
             restored_at=self._restored_at,
             filled=self.filled,
+            last_led=self.last_led,
         )
 
     def _adopt(self, heard: Roster) -> None:

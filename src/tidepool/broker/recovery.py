@@ -1,10 +1,11 @@
 """`tidepool broker recover`: an administrator's word, left in a broker's folder for the broker to act on."""
 
+import os
 from collections.abc import Iterable
 
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.peers import read_roster
-from tidepool.broker.replication.storage import Storage
+from tidepool.broker.replication.storage import SQLITE
 from tidepool.durable import make_directory, sync_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.node.folder import Folder
@@ -12,7 +13,7 @@ from tidepool.node.folder import Folder
 
 class Notes:
     def __init__(self, folder: Folder) -> None:
-        self._data = folder.data
+        self._home, self._data = folder.path, folder.data
         self._recovery = folder.data / "recover"
         self._without = folder.data / "without"
 
@@ -20,7 +21,7 @@ class Notes:
         return self._recovery.exists()
 
     def ask_for_recovery(self) -> None:
-        make_directory(self._data)
+        self._make_data()
         write_file(self._recovery, b"", 0o644)
 
     def clear_recovery(self) -> None:
@@ -34,8 +35,15 @@ class Notes:
             return ()
 
     def give_up(self, names: Iterable[str]) -> None:
-        make_directory(self._data)
+        self._make_data()
         write_file(self._without, "\n".join(sorted({*self.without(), *names})).encode(), 0o644)
+
+    def _make_data(self) -> None:
+        """For the broker's user, though root may be running this."""
+        if not self._data.is_dir():
+            make_directory(self._data)
+            if (owner := self._home.stat()).st_uid != os.geteuid():
+                os.chown(self._data, owner.st_uid, owner.st_gid, follow_symlinks=False)
 
     def clear_without(self) -> None:
         if self._without.exists():
@@ -63,7 +71,7 @@ def start_without(folder: Folder, names: Iterable[str]) -> str:
     brokers = roster.brokers
     if not roster.replicated and not folder.brokers:
         raise TidepoolError(Code.INVALID, "This pool's ledger is on this broker, and waits for no other.")
-    if not roster.replicated and not sound_records(Storage(folder.data).sqlite):
+    if not roster.replicated and not sound_records(folder.data / SQLITE):
         raise TidepoolError(Code.CONFLICT, f"{folder.name} has no mirror of the ledger. Restore a backup.")
     if unknown := [name for name in names if name not in brokers]:
         raise TidepoolError(

@@ -18,6 +18,7 @@ from tidepool.broker.api.mount import api_routes
 from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.departures import Departures, brokers_in
+from tidepool.broker.echo import Echo
 from tidepool.broker.enrolment import enrolment_routes, hand_over_rescue_token, renew_own, seed_new_pool
 from tidepool.broker.forwarding import Forwarder, is_for_the_leader
 from tidepool.broker.leadership import Leadership
@@ -46,6 +47,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
+from tidepool.model.job import Stamp
 from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session, json_response, require_member, serve
@@ -78,6 +80,10 @@ async def _run_with(folder: Folder, vault: VaultProcess) -> None:
         vault.end()
 
 
+def _witness(stamp: Stamp, core: BrokerCore) -> None:
+    core.sites.witness(stamp)
+
+
 class Broker:
     def __init__(
         self,
@@ -87,6 +93,7 @@ class Broker:
         vault: VaultProcess,
     ) -> None:
         self._folder = folder
+        self._session = session
         self._retired = folder.pool_keys().retired
         self._signer = Signer(folder.pool_keys().secret)
         self._peers = peers.BrokerPeers(folder, session, folder.pool_keys().restored_at)
@@ -102,6 +109,7 @@ class Broker:
         self._mirror = holder.Holder(self._storage.sqlite, self._peers, is_wanted=bool(folder.brokers))
         self._forwarder = Forwarder(folder.address, anonymous, self._excuse)
         self._vault = vault
+        self._echo = Echo()
         self._departures = Departures(folder.name, self._peers, vault.reach)
         self._rescue_token = ""  # the last that it has handed over
         self._is_lone = True  # it leads from SQLite, if at all
@@ -115,6 +123,7 @@ class Broker:
                 self._keep_ledger(),
                 self._keep_in_step(),
                 self._peers.run(),
+                self._echo.run(),
                 self._follow_fills(),
                 self._vault.watch_disk(self._peers.others_can_serve),
                 self._vault.run(self._local_core, self._peers.brokers),
@@ -123,13 +132,13 @@ class Broker:
 
     def _application(self) -> web.Application:
         app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
-        app.add_routes(api_routes(self._leadership, self._vault.reach, self._departures))
-        app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers.brokers))
+        app.add_routes(api_routes(self._leadership, self._vault.reach, self._departures, self._echo))
+        app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers, self._session))
         app.add_routes(vault_routes(self._vault.reach, self._local_core.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, self._broker_health))
         app.add_routes(page_routes())
         app.router.add_get(HEALTH_PATH, self._status)
-        app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership))
+        app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership, self._echo))
         app.router.add_post(peers.PATH, self._answer_peer)
         app.router.add_get(handover.PATH, self._hand_over_ledger)
         app.router.add_post(holder.PATH, self._mirror.take)
@@ -168,7 +177,7 @@ class Broker:
         filling = peers.FILLING.format(" and ".join(others)) if others else ""
         ready = led and in_place and is_trusted and not (problem or filling)
         state = problem or doubt or (led and filling) or role
-        warnings = (*self._peers.warnings(), *vault_warnings)
+        warnings = (*self._peers.warnings(), *vault_warnings, *self._leadership.chores.warnings())
         if absent := self._awaited_by_the_move():
             warnings += (
                 f"The ledger stays on {self._folder.name} alone until {' and '.join(absent)} can be reached.",
@@ -253,6 +262,7 @@ class Broker:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
                     self._leadership.commit_loop().apply(self._measure_disk)
+                    self._compare_stamps()
                     await self._announce()
                 with suppress(TidepoolError, OSError):
                     await self._hand_over_rescue_token()
@@ -261,6 +271,19 @@ class Broker:
                     if report.leading:
                         self._forwarder.follow(address)
             await asyncio.sleep(ANNOUNCE_SECONDS)
+
+    def _compare_stamps(self) -> None:
+        """A broker that was given up, but only cut off, may have gone on leading an earlier generation."""
+        commit_loop, generation = self._leadership.commit_loop(), self._peers.standing.generation
+        if (
+            commit_loop.stamp
+            and not (commit_loop.doubt or commit_loop.halted)
+            and (generation or self._is_lone)
+        ):
+            self._peers.last_led = generation, commit_loop.stamp
+        for report in self._peers.reports.values():
+            if report.last_led and report.last_led[0] < generation:
+                commit_loop.apply(partial(_witness, report.last_led[1]))
 
     async def _follow_fills(self) -> NoReturn:
         while True:
@@ -293,7 +316,7 @@ class Broker:
     async def _keep_ledger(self) -> None:
         if not self._folder.brokers and not self._peers.roster.replicated:
             await first_of(self._lone.run(), self._time_to_replicate())
-        self._is_lone = False
+        self._is_lone = self._echo.is_wanted = False
         while not self._peers.roster.replicated:
             if Notes(
                 self._folder

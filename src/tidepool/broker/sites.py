@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, LinkId
+from tidepool.broker.echo import Echo
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.tasks import first_of
 from tidepool.model.errors import Code, TidepoolError
@@ -32,21 +33,22 @@ DOUBTFUL_SECONDS = 1.0
 log = logging.getLogger(__name__)
 
 
-async def serve_site(leadership: Leadership, request: web.Request) -> web.StreamResponse:
+async def serve_site(leadership: Leadership, echo: Echo, request: web.Request) -> web.StreamResponse:
     peer = require_member(request, Role.SITE)
     commit_loop = await leadership.coming_commit_loop()
     await commit_loop.call(partial(_admit, peer))
     if not commit_loop.is_trusted:  # it will be heard and sent away, and would be back at once
         await asyncio.sleep(DOUBTFUL_SECONDS)
     async with accept(request, FromSite, LARGE_FRAME_BYTES) as channel:
-        await _Link(commit_loop, channel).run()
+        await _Link(commit_loop, channel, echo).run()
     if commit_loop.is_trusted:
         log.info("Controller %s is gone: %s", peer.name, channel.reason)
     return channel.response
 
 
 class _Link:
-    def __init__(self, commit_loop: CommitLoop, channel: Channel[FromSite, ToSite]) -> None:
+    def __init__(self, commit_loop: CommitLoop, channel: Channel[FromSite, ToSite], echo: Echo) -> None:
+        self._echo = echo
         self._commit_loop = commit_loop
         self._channel = channel
         self._id: LinkId | None = None
@@ -61,6 +63,7 @@ class _Link:
                 await asyncio.sleep(DOUBTFUL_SECONDS)
             self._channel.close(error.message)
         finally:
+            self._echo.channels.discard(self._channel)
             if self._id is not None and not self._commit_loop.over:
                 del self._commit_loop.links[self._id]
                 self._commit_loop.apply(partial(_disconnect, self._id))
@@ -68,17 +71,20 @@ class _Link:
     async def _listen(self) -> None:
         self._channel.on_life(self._heard)
         async for message in self._channel:
-            self._heard()
             self._commit_loop.apply(partial(self._take, message))
+            self._heard()
 
     def _heard(self) -> None:
         self._beats_unheard = 0
+        if self._id is not None:
+            self._echo.heard()
 
     def _take(self, message: FromSite, core: BrokerCore) -> None:
         match message:
             case SiteHello() if self._id is None:
                 self._id = core.sites.connect(self._channel.peer.name, message)
                 self._commit_loop.links[self._id] = self._channel
+                self._echo.channels.add(self._channel)
                 self._show_stamp()
                 if self._commit_loop.is_trusted:
                     log.info("Controller %s has connected", self._channel.peer.name)
@@ -93,7 +99,7 @@ class _Link:
         while self._beats_unheard <= SILENT_BEATS:
             await asyncio.sleep(SITE_BEAT_SECONDS)
             self._beats_unheard += 1
-            self._channel.send(Beat(SITE_BEAT_SECONDS))
+            self._channel.send(Beat(SITE_BEAT_SECONDS, wants_answer=False))
             self._show_stamp()
         self._channel.abort("it has gone silent")
 

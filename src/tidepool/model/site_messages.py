@@ -2,12 +2,12 @@
 
 from typing import TypeAlias
 
-from msgspec import field
+from msgspec import Struct, field
 
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
-from tidepool.model.job import Checkpoint, Ending, JobRecord, JobState, Proposal, Stamp
+from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, JobState, Proposal, Stamp
 from tidepool.model.spec import JobSpec, Origin, Resources
 from tidepool.model.withdrawals import Withdrawal
 
@@ -196,6 +196,14 @@ CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Invite | Witness 
 CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
 
 
+class KnownSave(Struct, frozen=True, array_like=True):
+    """A job's latest save as a controller last heard of it, for a ledger that may have lost that write."""
+
+    job: JobId
+    save: CommittedSave
+    holders: tuple[HostName, ...]
+
+
 class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
@@ -203,6 +211,8 @@ class SiteHello(Message, frozen=True):
     withdrawals: tuple[Withdrawal, ...] | None = None  # all that it has kept; None if it keeps none
     is_new: bool = False  # it has met no host since it started, so its disk may be as old as the brokers'
     run: str = ""  # new with each start of its process
+    saves: tuple[KnownSave, ...] = ()
+    was_away: bool = False  # stopped or paused, since a broker last let it in
 
 
 class FromCampus(Message, frozen=True):

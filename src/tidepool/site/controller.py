@@ -22,11 +22,13 @@ from tidepool.model.host_messages import (
     handshake_seconds,
 )
 from tidepool.model.ids import Address, CampusName, HostName, LabName
-from tidepool.model.job import Stamp
+from tidepool.model.job import CommittedSave, Stamp
 from tidepool.model.site_messages import (
+    SITE_SILENCE_SECONDS,
     Assign,
     Directory,
     FromCampus,
+    KnownSave,
     Roster,
     SiteHello,
     Stranger,
@@ -93,7 +95,8 @@ class ControllerCore:
         self._shown: Stamp | None = None  # by a host; kept apart, as a false one must not hide the brokers'
         self._orphaned_at: float | None = now
         self._effects: list[Effect] = []
-        self._check_at = now
+        self._check_at = self._awake_at = now
+        self._was_away = True
 
     @property
     def next_wake(self) -> float:
@@ -108,10 +111,23 @@ class ControllerCore:
         """One that an earlier run stored."""
         self._shown = _later(self._shown, stamp)
 
+    def known_saves(self) -> tuple[KnownSave, ...]:
+        records = (job.record for campus in self._campuses.values() for job in campus.state.jobs.values())
+        return tuple(
+            KnownSave(each.id, CommittedSave(each.saved, each.output), each.holders)
+            for each in records
+            if each.saved
+        )
+
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
         return SiteHello(
-            self._address, self._stamp or self._shown, can_deputise=True, is_new=not self._sessions
+            self._address,
+            self._stamp or self._shown,
+            can_deputise=True,
+            is_new=not self._sessions,
+            saves=self.known_saves(),
+            was_away=self._was_away,
         )
 
     def broker_lost(self, now: float) -> None:
@@ -272,6 +288,8 @@ class ControllerCore:
                 silent.campus.host_silent(silent.host, silent.heard_at, now)
 
     def _notice_lag(self, now: float) -> None:
+        self._was_away |= now > self._awake_at + SITE_SILENCE_SECONDS
+        self._awake_at = now
         if self._liveness.lagged(now):
             self._begin_grace(now, is_busy=True)
 
@@ -287,6 +305,7 @@ class ControllerCore:
             campus.controller_replaced(other, now)
         for campus in self._campuses.values():
             campus.roster_changed()
+        self._was_away &= self._orphaned_at is None  # or this may have waited in the socket
         self._roster, self._orphaned_at = roster, None
         ours = {posting.campus for posting in roster.postings if posting.yours}
         for name in [name for name in self._campuses if name not in ours]:

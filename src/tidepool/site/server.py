@@ -24,6 +24,7 @@ from tidepool.model.site_messages import (
     SITE_SILENCE_SECONDS,
     FromCampus,
     FromSite,
+    KnownSave,
     Roster,
     ToSite,
     Witness,
@@ -39,6 +40,7 @@ from tidepool.node.servers import ask_for_servers
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, MustStop, Probe, ToConnection
 from tidepool.site.known_brokers import KnownBrokers
+from tidepool.site.saves_file import SavesFile
 from tidepool.site.stamp_file import StampFile
 
 HELLO_SECONDS = 10.0
@@ -77,6 +79,7 @@ class Controller:
         self._tasks = tasks
         self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
         self._stamp_file = StampFile(folder.data)
+        self._saves_file = SavesFile(folder.data)
         self._core.recall(self._stamp_file.stored)
         self.known = KnownBrokers(folder)
         self._dialling: set[Address] = set()
@@ -96,6 +99,7 @@ class Controller:
         self._tasks.create_task(self._beat())
         self._tasks.create_task(self.known.keep_saved())
         self._tasks.create_task(self._stamp_file.keep_written(lambda: self._core.stamp))
+        self._tasks.create_task(self._saves_file.keep_written(self._known_saves))
         self._tasks.create_task(self._ask_for_brokers())
         loop = asyncio.get_running_loop()
         unread = 0  # of the reports that were waiting when the campuses last acted
@@ -128,6 +132,10 @@ class Controller:
             await self._stirred.wait()
             timer.cancel()
         raise self._bug
+
+    def _known_saves(self) -> tuple[KnownSave, ...]:
+        """Those of an earlier run stand until a broker has heard them, as its stamp shows."""
+        return self._core.known_saves() if self._core.stamp else self._saves_file.stored
 
     async def serve_host(self, request: web.Request, *, idle: bool = False) -> web.StreamResponse:
         require_member(request, Role.HOST)
@@ -278,7 +286,8 @@ class Controller:
 
         channel.on_life(heard)
         withdrawals = self._stamp_file.withdrawals
-        channel.send(replace(self._core.greet_broker(), withdrawals=withdrawals, run=self._run))
+        hello = replace(self._core.greet_broker(), withdrawals=withdrawals, run=self._run)
+        channel.send(hello if self._core.stamp else replace(hello, saves=self._saves_file.stored))
         log.info("Connected to broker %s", channel.peer.name)
         try:
             while batch := await channel.receive_batch():
@@ -286,6 +295,8 @@ class Controller:
                 for message in batch:
                     if not isinstance(message, Beat):
                         self._core.from_broker(message, time.monotonic())
+                    elif message.wants_answer:
+                        channel.send(Beat(SITE_BEAT_SECONDS))
                     if isinstance(message, Witness):
                         self._stamp_file.keep(message.withdrawals)
                     if isinstance(message, Roster):

@@ -38,6 +38,7 @@ class Call:
     linger: float = 0.0  # to which a wait is drawn out
     departures: Departures | None = None
     change_id: ChangeId | None = None
+    last_withdrawal: int = 0  # when its stamp was given
     answer_headers: dict[str, str] = field(default_factory=dict)
 
     async def run(self, use: Use[T]) -> T:
@@ -92,4 +93,6 @@ class Call:
             core.trust.refuse_other_recovery(self.stamp)
             core.sites.witness(self.stamp)
             core.require_running()
+        if core.trust.has_recovered and core.accounts.authenticate(self.token).admin:
+            core.trust.hear_administrator(self.stamp, self.last_withdrawal)
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

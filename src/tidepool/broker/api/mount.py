@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from typing import Any
 
 from aiohttp import web
@@ -20,9 +20,11 @@ from tidepool.broker.api.requests import (
     refuse_if_abandoned,
     stamp_shown,
     subject_of,
+    withdrawal_shown,
 )
 from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.departures import Departures
+from tidepool.broker.echo import Echo
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import TidepoolError
@@ -53,7 +55,10 @@ def _signs_of_life(request: web.Request) -> Iterator[None]:
 
 
 def api_routes(
-    leadership: Leadership, vault: Reach[Vault], departures: Departures | None = None
+    leadership: Leadership,
+    vault: Reach[Vault],
+    departures: Departures | None = None,
+    echo: Echo | None = None,
 ) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
     throttle = Throttle()
@@ -68,9 +73,21 @@ def api_routes(
                 who, subject, shown = acting_as(request), subject_of(request), stamp_shown(request)
                 linger, change_id = linger_of(request), change_id_of(request)
                 call = Call(
-                    leadership, vault, token, route.admin, who, subject, shown, linger, departures, change_id
+                    leadership,
+                    vault,
+                    token,
+                    route.admin,
+                    who,
+                    subject,
+                    shown,
+                    linger,
+                    departures,
+                    change_id,
+                    withdrawal_shown(request),
                 )
                 arguments = await arguments_of(request, route)
+                if echo and route.method != "GET" and not (leadership.halted or leadership.doubt):
+                    await echo.wait()
                 refuse_if_abandoned(request)
                 with _signs_of_life(request) if call.linger else nullcontext():
                     try:
@@ -79,7 +96,9 @@ def api_routes(
                         response = refusal_for(error)
             response.headers.update(call.answer_headers)
             if route.method != "GET" and response.status == 200 and (stamp := leadership.stamp):
-                response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.mac}"
+                with suppress(TidepoolError):
+                    last = leadership.commit_loop().apply(lambda core: core.trust.last_withdrawal)
+                    response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.mac}/{last}"
             return response
 
         return web.route(route.method, route.path, handle)

@@ -83,4 +83,4 @@ class BackupFolder:
 
     def note_restored(self, sequence: int) -> None:
         with suppress(OSError):  # a backup may well be read-only
-            write_file(self._restored, b"%d\n" % sequence)
+            write_file(self._restored, b"%d\n" % sequence, 0o644)  # root may write it, and its owner read it

@@ -10,6 +10,7 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Collection
 from typing import NamedTuple, TypeAlias
 
+import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
@@ -89,13 +90,20 @@ class Callers:
             raise ForgottenError
         self._require_unchanged(subjects, change.position)
         answer, refusal = b"", None
+
+        def record(answer: bytes, refusal: Problem | None = None) -> None:
+            self._record(user, change.caller, LastChange(change.number, fingerprint, 0, answer, refusal))
+
+        self._outbox.answer_early = lambda early: record(msgspec.msgpack.encode(early))
         try:
             answer = step()
         except TidepoolError as error:
             if error.code is Code.UNAVAILABLE:
                 raise
             refusal = Problem(error.code, error.message)
-        self._record(user, change.caller, LastChange(change.number, fingerprint, 0, answer, refusal))
+        finally:
+            self._outbox.answer_early = None
+        record(answer, refusal)
         self.note_change(subjects)
         return refusal or answer
 
@@ -118,7 +126,7 @@ class Callers:
             raise NeedsPositionError
 
     def _record(self, user: UserName, caller: str, last: LastChange) -> None:
-        """With no boundary, so that it is in the change's last write."""
+        """With no boundary, so that it is in the same write as what comes before it."""
         self._forget_old()
         self._discard(user, caller)
         others = self._last[user]

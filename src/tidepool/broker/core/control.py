@@ -16,7 +16,7 @@ from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.lost_saves import gaps_up_to
-from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox
 from tidepool.broker.core.schema import Sweep
 from tidepool.broker.core.storage import Storage
 from tidepool.model import limits
@@ -133,12 +133,18 @@ class Control:
             self._jobs.remove_task(family, record)
             return Affected(job, 1)
         self._jobs.remove_family(family)
+        self._answer_early(Affected(job, left))
         for bundle, owner in family.submission.uploads.items():
             self._outbox.boundary()
             self._storage.drop_if_unused(owner, bundle.digest)
         return Affected(job, left)
 
     def finish_sweeps(self) -> None:
+        last = self._outbox.withdrawals.get(self._outbox.last_issued(WITHDRAWAL_COUNTER))
+        if last and last.kind is Withdrawn.JOB:
+            user, job, account = cancellations.parse(last.name)
+            if not account.is_last and (found := self._jobs.families.get(job)) and found.submission.sweep:
+                self._outbox.withdraw(Withdrawn.JOB, f"{user}/{job}")  # its log was cut short
         for family in self._jobs.families.values():
             if family.submission.sweep:
                 self._sweep_records(family, family.submission.sweep)
@@ -182,9 +188,14 @@ class Control:
                 submission = replace(submission, rest=sweep.state, limits=kept)
             self._outbox.boundary()
             self._jobs.amend(family, submission)
+            self._answer_early(Affected(str(family.number), count))
             on_begun(count)
             self._sweep_records(family, sweep)
         return Affected(str(family.number), count)
+
+    def _answer_early(self, answer: Affected) -> None:
+        if self._outbox.answer_early:
+            self._outbox.answer_early(answer)
 
     def _sweep_records(self, family: Family, sweep: Sweep) -> None:
         for record in list(family.records.values()):

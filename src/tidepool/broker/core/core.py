@@ -1,6 +1,7 @@
 """Puts the broker's state machine together from the ledger."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.admission import Admission
@@ -32,6 +33,7 @@ from tidepool.model.job import Stamp
 from tidepool.model.views import Role
 from tidepool.policy.fair_share import FairQueue
 
+_COMMITTING = "committing"
 _STILL_TABLES = frozenset({Table.INPUTS, Table.MEMBER, Table.OFFER})
 _JOBS_TABLES = frozenset({Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.VOLUME})
 
@@ -113,6 +115,8 @@ class BrokerCore:
         self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
         self.meter = Meter(snapshot, outbox, jobs, directory, clock)
         self.file_is_unused: Callable[[str, int], bool] = lambda name, sequence: False  # the shell knows
+        self.is_resting: Callable[[str], bool] = lambda chore: False  # likewise
+        self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
         if not self.halted:
             self.control.finish_sweeps()
 
@@ -173,20 +177,26 @@ class BrokerCore:
 
     def tick(self) -> None:
         if not self.halted:
-            self.trust.tick()
-            self._assignments.review()
-            self._dispatcher.tick()
-            self.storage.expire_pins()
-            self.exports.expire()
-            self.meter.tick()
-            self._jobs.purge()
-            self._jobs.pack()
+            self._do("judging the ledger", self.trust.tick)
+            self._do("assigning campuses", self._assignments.review)
+            self._do("reviewing the queue", self._dispatcher.tick)
+            self._do("expiring uploads", self.storage.expire_pins)
+            self._do("expiring checkpoints", self.exports.expire)
+            self._do("counting usage", self.meter.tick)
+            self._do("purging removed jobs", self._jobs.purge)
+            self._do("packing finished jobs", self._jobs.pack)
+
+    def _do(self, chore: str, work: Callable[[], object]) -> None:
+        if not self.is_resting(chore):
+            self.chore = chore
+            work()
+            self.chore = _COMMITTING
 
     def drain(self) -> list[Batch]:
         """Dispatches what can be, and returns all that has been decided since the last call."""
         if not self.halted:
-            self._dispatcher.run()
+            self._do("dispatching", self._dispatcher.run)
         batches = self._outbox.drain()
         for batch in batches:
-            self.meter.follow(batch.changed)
+            self._do("counting usage", partial(self.meter.follow, batch.changed))
         return batches

@@ -12,7 +12,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
 from tidepool.model.units import format_size
 
-MOST_BYTES = 2 << 30  # a quarter of etcd's quota, which also holds old revisions
+MOST_BYTES = 2 << 30  # a quarter of what etcd is advised to hold, with its old revisions
 SHARE_OF_DISK = 0.1
 SHARE_OF_FREE = 0.25  # a byte is written to a log and a database, and again when it is packed
 TIMES_WHAT_IS_LEFT = 3  # so each user leaves some room for the next

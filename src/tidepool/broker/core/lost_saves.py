@@ -1,4 +1,4 @@
-"""Takes back the saves that a recovered ledger has lost, from the hosts that hold them.
+"""Takes back the saves that a recovered ledger has lost, from controllers and from holders.
 
 The output that such a save covers may have been lost too. It is then a gap, which no reader passes unawares.
 See journal/trusting-the-ledger.md.
@@ -15,7 +15,7 @@ from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.signer import Signer
 from tidepool.model.fleet import HostInfo
-from tidepool.model.ids import JobId
+from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import CommittedSave, Gap, JobRecord, JobState, Output, Stream
 from tidepool.model.reasons import Reason
 
@@ -30,7 +30,7 @@ class LostSaves:
         self._signer = signer
         self._made: set[Gap] = set()
 
-    def take_back(self, job: JobId, save: CommittedSave, holder: HostInfo) -> None:
+    def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old and old.may_have_lost(save.saved.checkpoint)):
@@ -38,7 +38,9 @@ class LostSaves:
         gaps = gaps_up_to(old, save.output, self._made)
         if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
             return
-        new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=(holder.name,))
+        new = replace(
+            old, saved=save.saved, output=save.output, gaps=gaps, holders=tuple(each.name for each in holders)
+        )
         if old.state is JobState.HELD and old.reason_code != Reason.ALL_COPIES_GONE:
             new = replace(new, version=old.version + 1)
         else:
@@ -47,7 +49,8 @@ class LostSaves:
             )
         counted = old.saved.ran_seconds if old.saved and old.saved.checkpoint.epoch == _epoch(save) else 0.0
         ran = old.ran_seconds + save.saved.ran_seconds - counted
-        new = replace(new, campus=old.campus or holder.campus, former_holders=(), faults=(), ran_seconds=ran)
+        campus = old.campus or (holders[0].campus if holders else campus)
+        new = replace(new, campus=campus, former_holders=(), faults=(), ran_seconds=ran)
         if not is_oversized(new):
             self._made.update(set(gaps).difference(old.gaps))
             self._outbox.boundary()

@@ -3,14 +3,14 @@
 It also keeps the ledger's sequence, and so can tell whether a stamp is one that the ledger lacks (rule 15).
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
 import msgspec
 
-from tidepool.broker.core.schema import FORMAT_KEY, ONLY, Doubt, Halt, Snapshot, Table
+from tidepool.broker.core.schema import FORMAT_KEY, LEAST_SKIP, ONLY, Doubt, Halt, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
@@ -66,6 +66,8 @@ class Outbox:
         self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
         self.witnesses: set[LinkId] = set()  # the controllers that keep them
         self.is_repeating = False
+        # For a change that knows its answer in its first write, and that another leader may finish.
+        self.answer_early: Callable[[object], None] | None = None
         self.routes: dict[CampusName, tuple[LinkId, int]] = {}  # to each served campus, with its generation
         self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
         self._sealed: list[Batch] = []
@@ -105,6 +107,8 @@ class Outbox:
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
         if not self.is_repeating:
+            if (review := self.doubt.review) and self.last_issued(WITHDRAWAL_COUNTER) < review.first_new:
+                self.skip(WITHDRAWAL_COUNTER, LEAST_SKIP)  # the next numbers may belong to lost ones
             self._log(self._signer.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name))
 
     @contextmanager

@@ -156,7 +156,8 @@ class Reports:
         _check_page(after, limit)
         family, only = self._jobs.owned(user, array)
         tasks = [task_of(only.id)] if only else family.tasks
-        if started and not only and family.rest_count > len(family.records):
+        may_lack_ends = family.submission.may_lack_ends  # then any may have started, in writes that were lost
+        if started and not (only or may_lack_ends) and family.rest_count > len(family.records):
             tasks = sorted(family.records)
         start = 0 if after is None else bisect.bisect_right(tasks, task_of(after))
 
@@ -164,7 +165,9 @@ class Reports:
             if state and family.state_of(tasks[position]) is not state:
                 return None
             record = self._jobs.record(family, tasks[position])
-            return show(family, record) if record and (record.epoch or not started) else None
+            if record and (not started or may_lack_ends or record.epoch or record.saved or record.gaps):
+                return show(family, record)
+            return None
 
         if state and state not in family.counts:
             return (), None

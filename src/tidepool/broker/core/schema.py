@@ -20,6 +20,7 @@ from tidepool.model.views import ReleaseRequest
 T = TypeVar("T")
 
 MAX_REPORTED_BYTES = 32 << 10  # of a job record or an offer, which hold text from hosts
+LEAST_SKIP = 10**6  # of a counter whose next numbers may have been used in lost writes
 FORMAT_KEY = "format"
 ONLY = "pool"  # the name of the row in a table that has just one
 
@@ -79,6 +80,12 @@ class Review(Struct, frozen=True):
     heard: tuple[str, ...] = ()  # controllers
     awaited: tuple[str, ...] = ()
     is_covered: bool = False  # one of them had every later withdrawal
+    wants_admin: bool = False  # all such have been away since, so the ledger may have gone on without them
+    shown_by_admin: int | None = None  # the last withdrawal that an administrator's client knows of
+
+    @property
+    def first_new(self) -> int:
+        return self.last_withdrawal + LEAST_SKIP
 
 
 class Attendance(Struct, frozen=True):
@@ -109,6 +116,12 @@ class Doubt(Struct, frozen=True):
         if self.review:
             wanted = " and ".join(self.review.awaited)
             why = f"It waits for {wanted} to say which" if wanted else "No controller knows of them all"
+            if self.review.is_covered and not wanted:
+                return (
+                    "The ledger has gone back in time, and may lack cancellations and revocations that were "
+                    "made while its controllers were away. Run `tidepool brokers` as the user admin, with "
+                    "the client file that was used last."
+                )
             held = "" if self.review.is_covered else " Unfinished jobs are then held for their owners."
             return (
                 f"The ledger has gone back in time, and may lack cancellations and revocations. {why}. "

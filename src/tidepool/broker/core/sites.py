@@ -94,6 +94,9 @@ class Sites:
         self._names[link] = name
         self.witness(hello.stamp)
         if not self._outbox.halt:
+            for known in hello.saves if self._outbox.has_recovered else ():
+                holders = list(filter(None, map(self._directory.usable, known.holders)))
+                self._lost_saves.take_back(known.job, known.save, holders, member.campus)
             self._trust.hear(name, hello)
             if self._trust.is_grave or (self._members.get(name) or member).revoked:
                 self._close(link)
@@ -195,7 +198,7 @@ class Sites:
             return
         lost_save = heard.report.lost_save if isinstance(heard.report, Holding) else None
         if lost_save:
-            self._lost_saves.take_back(job, lost_save, host)
+            self._lost_saves.take_back(job, lost_save, [host], campus)
         record = self._storage.record(job)
         if isinstance(heard.report, Tail):
             if record and record.runner and record.runner.host == host.name:

@@ -22,7 +22,7 @@ from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
-from tidepool.broker.core.schema import ONLY, Doubt, Halt, Review, Snapshot, Table
+from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.broker.core.witnesses import Witnesses
@@ -37,7 +37,6 @@ from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 OTHER_CONTROLLERS_SECONDS = 1.5  # once one has been heard
 OTHER_HOSTS_SECONDS = 3.0
-LEAST_SKIP = 10**6
 MAY_BE_CANCELLED = (
     "the pool went back to an earlier ledger, and this job may have been cancelled since. "
     "If it is still wanted, run `tidepool release`."
@@ -48,6 +47,7 @@ SAW_A_RECOVERY = (
     "is on an old disk: tell its administrator."
 )
 _KEY = Table.DOUBT.key(ONLY)
+_COUNTERS = (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER)
 
 
 def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[str, bytes]:
@@ -58,6 +58,13 @@ def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[
     doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
     doubt = replace(doubt, unwitnessed=True, copied=copied or doubt.copied)
     return {_KEY: msgspec.msgpack.encode(doubt)}
+
+
+def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str, bytes]:
+    """Likewise, if brokers that were given up may have issued the next ones."""
+    snapshot, skip = Snapshot(records), LEAST_SKIP + chance % LEAST_SKIP
+    last = {counter: snapshot.row(Table.COUNTER, counter, int) or 0 for counter in _COUNTERS}
+    return {Table.COUNTER.key(counter): msgspec.msgpack.encode(last[counter] + skip) for counter in last}
 
 
 def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str, bytes]:
@@ -125,6 +132,14 @@ class LedgerTrust:
     def is_unwitnessed(self) -> bool:
         return self._outbox.doubt.unwitnessed
 
+    @property
+    def has_recovered(self) -> bool:
+        return self._outbox.has_recovered
+
+    @property
+    def last_withdrawal(self) -> int:
+        return self._outbox.last_issued(WITHDRAWAL_COUNTER)
+
     def explain(self) -> str:
         return self._outbox.doubt.explain()
 
@@ -169,8 +184,21 @@ class LedgerTrust:
         if doubt.unwitnessed and hello.is_new:
             doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
         if doubt.review:
-            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, shown))
+            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, shown, hello.was_away))
         self._settle(doubt)
+
+    def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int) -> None:
+        """A client is the one witness of what it withdrew while no controller listened."""
+        doubt = self._outbox.doubt
+        is_earlier = (
+            stamp and stamp.sequence < self._outbox.floors.sequence and self._signer.made_stamp(stamp)
+        )
+        number, review = last_withdrawal if is_earlier else 0, doubt.review
+        if not review and number > self.last_withdrawal:
+            review = Review(self.last_withdrawal, None, tuple(sorted(self._enrolled(Role.SITE))))
+        if review:
+            number = max(number, review.shown_by_admin or 0)
+            self._settle(replace(doubt, review=replace(review, shown_by_admin=number)))
 
     def hear_hosts(self, campus: CampusName, lines: Iterable[HostInfo]) -> None:
         """A controller passes on a host's stamp before it reports that host."""
@@ -191,7 +219,9 @@ class LedgerTrust:
             return
         self._outbox.boundary()
         chance = int(self._outbox.stamp().mac, 16)  # as random as the term
-        for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
+        shown = (doubt.review and doubt.review.shown_by_admin) or 0
+        self._outbox.skip(WITHDRAWAL_COUNTER, max(0, shown - self.last_withdrawal))
+        for counter in _COUNTERS:
             self._outbox.skip(counter, LEAST_SKIP + chance % LEAST_SKIP)
         if doubt.review and not doubt.review.is_covered:
             self._control.hold_all(MAY_BE_CANCELLED)
@@ -212,7 +242,11 @@ class LedgerTrust:
             doubt = self._call_roll(doubt, controllers)
         if review := doubt.review:
             awaited = tuple(sorted(controllers.difference(review.heard)))
-            is_over = review.is_covered and not awaited
+            shown = review.shown_by_admin or 0
+            if not awaited and shown > review.last_withdrawal and shown not in self._outbox.withdrawals:
+                review = replace(review, is_covered=False)
+            is_heard = review.shown_by_admin is not None or not review.wants_admin
+            is_over = review.is_covered and is_heard and not awaited
             doubt = replace(doubt, review=None if is_over else replace(review, awaited=awaited))
         if doubt != self._outbox.doubt and not self._outbox.halt:
             self._outbox.boundary()
@@ -261,9 +295,13 @@ class LedgerTrust:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
 
 
-def _reviewed(review: Review, name: str, stamp: Stamp | None, shown: list[int] | None) -> Review:
+def _reviewed(
+    review: Review, name: str, stamp: Stamp | None, shown: list[int] | None, was_away: bool
+) -> Review:
     lost = [number for number in shown or () if number > review.last_withdrawal]
     has_no_gap = not lost or lost[-1] - review.last_withdrawal == len(lost)
     was_there = review.sequence is not None and stamp is not None and stamp.sequence >= review.sequence
-    is_covered = review.is_covered or (shown is not None and has_no_gap and was_there)
-    return replace(review, heard=tuple(sorted({*review.heard, name})), is_covered=is_covered)
+    if shown is not None and has_no_gap and was_there:
+        wants_admin = was_away and (review.wants_admin or not review.is_covered)
+        review = replace(review, is_covered=True, wants_admin=wants_admin)
+    return replace(review, heard=tuple(sorted({*review.heard, name})))

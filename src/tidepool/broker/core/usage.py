@@ -1,11 +1,12 @@
 """Adds up, by month, the time that users' jobs ran and the time that labs lent.
 
-It keeps count of what runs and what is lent, and once a second charges those counts. So its cost follows the
+It keeps count of what runs and what is lent, and once a second charges those counts, with a
+correction for each job that began or ended in that second. So its cost follows the
 number of labs and users, not of hosts or jobs. The totals are stored once a minute. In between, one
 record, the tab, holds what has been added, so that a new leader carries on from there.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from operator import add
@@ -58,6 +59,7 @@ class Meter:
         self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
         self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
         self._lab_jobs: Counter[LabName] = Counter()
+        self._corrections: defaultdict[_Load, float] = defaultdict(float)  # seconds, at the next charge
         for _, record in placed_jobs(jobs):
             self._follow(record.id, record)
 
@@ -105,10 +107,14 @@ class Meter:
         tally(self._user_jobs, (load.user, load.campus), change)
         tally(self._user_cores, (load.user, load.campus), change * load.cores)
         tally(self._lab_jobs, load.lab, change)
+        self._corrections[load] -= change * self._uncharged()
+
+    def _uncharged(self) -> float:
+        return min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
 
     def _charge(self) -> None:
         """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
-        seconds = min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
+        seconds = self._uncharged()
         self._charged_at = self._clock.now
         month = month_of(self._clock.wall)
         for (user, campus), jobs in self._user_jobs.items():
@@ -121,6 +127,11 @@ class Meter:
                 counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
                 if any(counts):
                     _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
+        for (user, campus, lab, cores), more in self._corrections.items():
+            if more and campus in self._outbox.routes:
+                _add(self._unstored, (month, USER, user, campus), [more, cores * more])
+                _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, more])
+        self._corrections.clear()
 
     def _store(self) -> None:
         """In one batch with the tab's removal, or a new leader would count something twice."""

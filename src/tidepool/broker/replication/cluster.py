@@ -42,6 +42,7 @@ class Status(Struct, rename="camel"):
     raft_applied_index: int = 0
     db_size: int = 0
     db_size_in_use: int = 0
+    errors: list[str] = []
 
 
 class View(Struct, frozen=True):

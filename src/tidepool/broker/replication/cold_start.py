@@ -33,6 +33,7 @@ class Found(Struct, frozen=True):
     generation: int
     seats: dict[Address, str]
     rests_on_copies: bool = False  # too few of the disks are originals to be sure of the latest writes
+    may_lack_writes: bool = False  # so many were given up that they may have had later ones, or go on
 
 
 class Wait(Struct, frozen=True):
@@ -71,7 +72,9 @@ def decide(
         )
     unsure = sum(seat not in disks or rests[seat].is_copy for seat in seats)
     rests_on_copies = unsure >= min(2, len(seats) or 1) if best.opened else rests[source].is_copy
-    return Found(source, best.generation + 1, seats, rests_on_copies)
+    given_up = len(best.seats) - len(seats)
+    may_lack_writes = given_up > 0 and given_up + len(empty) >= (2 if best.generation else 1)
+    return Found(source, best.generation + 1, seats, rests_on_copies, may_lack_writes)
 
 
 def founder(plan: Found, rests: Mapping[Address, Rest]) -> Address:

@@ -13,7 +13,7 @@ from typing import NoReturn
 import aiohttp
 from msgspec.structs import replace
 
-from tidepool.broker.core.trust import after_cold_start
+from tidepool.broker.core.trust import after_cold_start, past_lost_numbers
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.cold import without_files
 from tidepool.broker.ledger.etcd import barrier
@@ -216,6 +216,8 @@ class Keeper:
 
     async def _found(self, plan: Found, records: list[Record]) -> NoReturn:
         doubt = after_cold_start(without_files(records), copied=plan.rests_on_copies)
+        if plan.may_lack_writes:
+            doubt |= past_lost_numbers(without_files(records), secrets.randbits(64))
         records = with_checksum((dict(records) | doubt).items())
         self._storage.require_room_for_a_member(sum(len(value) for _, value in records))
         whose = "this broker's disk" if plan.source == self._me else f"the disk at {plan.source}"

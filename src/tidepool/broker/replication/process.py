@@ -32,7 +32,7 @@ SETTINGS = {
     "SNAPSHOT_COUNT": "1000",  # it keeps these and 5,000 more writes in memory
     "MAX_TXN_OPS": "100000",
     "MAX_REQUEST_BYTES": str(10 << 20),
-    "QUOTA_BACKEND_BYTES": str(8 << 30),
+    "QUOTA_BACKEND_BYTES": "-1",  # none, as a member at its quota refuses removals too. See `footprint`.
     "AUTO_COMPACTION_MODE": "periodic",
     "AUTO_COMPACTION_RETENTION": "1m",
     "CLIENT_CERT_AUTH": "true",

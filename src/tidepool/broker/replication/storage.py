@@ -36,6 +36,7 @@ from tidepool.model.ids import Address
 from tidepool.net.http import client_session
 from tidepool.net.tls import client_context
 
+SQLITE = "ledger/ledger.sqlite"
 READ_ATTEMPTS = 3
 READ_SECONDS = 300.0
 MEMBER_BYTES = 136 << 20  # etcd sets aside two logs of 64 MB
@@ -55,7 +56,7 @@ class Storage:
         self.on_damage: Callable[[str], None] = log.error
         self._name = name
         self.directory = data / "ledger"
-        self.sqlite = self.directory / "ledger.sqlite"
+        self.sqlite = data / SQLITE
         self.etcd = self.directory / "etcd"
         self._learner = self.etcd / "learner"
         self._generation = self.etcd / "generation"

@@ -41,7 +41,7 @@ class Upkeep:
         space_tended_at = time.monotonic()
         while True:
             with suppress(Unanswered):
-                if time.monotonic() - space_tended_at > SPACE_SECONDS:
+                if time.monotonic() - space_tended_at > SPACE_SECONDS or await self._is_full():
                     space_tended_at = time.monotonic()
                     await self.tend_space()
                 await self.tend_members()
@@ -83,6 +83,10 @@ class Upkeep:
                 await member.gateway.ask_once("maintenance/defragment", {}, object, DEFRAGMENT_SECONDS)
         for alarm in full:
             await gateway.ask_once("maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, object)
+
+    async def _is_full(self) -> bool:
+        """A member of an earlier release has a quota, and its alarm stops them all."""
+        return any("NOSPACE" in error for error in (await self._own.status()).errors)
 
     async def _shed_double_lead(self, view: View) -> None:
         """If both leads fell with one machine, etcd would have to elect before the brokers could."""

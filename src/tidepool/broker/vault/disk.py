@@ -15,11 +15,12 @@ from typing import NamedTuple
 from tidepool import durable
 from tidepool.broker.room import inodes_of
 from tidepool.broker.vault import links, pack
+from tidepool.broker.vault.census import Census, Holding
 from tidepool.broker.vault.condition import Condition, Fullness
 from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.packing import Packer
 from tidepool.broker.vault.rechecks import Rechecks
-from tidepool.broker.vault.rescue import pieces_in, rescue
+from tidepool.broker.vault.remnants import Remnants, remains_in, set_aside_as
 from tidepool.broker.vault.sharing import Sharing
 from tidepool.broker.vault.space import RESERVE_SHARE, Space, disk_is_full
 from tidepool.files import blobs, segments
@@ -80,8 +81,10 @@ class Disk:
         self.space = Space(self._users)
         self._rechecks = Rechecks()
         self._sharing = Sharing()
+        self.census = Census()
         self.damaged: set[Damage] = set()  # until it is mended, or known to be on no other broker
         self.lost: set[Damage] = set()  # the latter
+        self.searched: set[Damage] = set()  # those of `damaged` whose other names have been checked
 
     def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
@@ -99,9 +102,7 @@ class Disk:
 
     def rescue(self, namespace: Namespace, head: Head) -> bytes | None:
         """The verified header of a damaged segment. If all of it can be worked out, it is stored afresh."""
-        stretches = [*self._packs.of(namespace).damaged_stretches(), self.remains(namespace, head.digest)]
-        stretches.append(self._links(namespace).read().get(head.digest, b""))
-        found = rescue(head, filter(None, stretches), self._ends(namespace)) if any(stretches) else None
+        found = self._remnants(namespace).of(head)
         if found and len(found) > blobs.HEADER_BYTES:
             with suppress(TidepoolError, OSError):
                 self.put(namespace, head.digest, found)
@@ -109,27 +110,11 @@ class Disk:
 
     def has_remnants(self, namespace: Namespace, present: Collection[Digest]) -> bool:
         with suppress(OSError):
-            return namespace.section is Section.JOBS and bool(
-                self._links(namespace).read().keys() - present
-                or self._packs.of(namespace).has_shown_damage()
-                or self.set_aside(namespace)
-            )
+            return namespace.section is Section.JOBS and self._remnants(namespace).any(present)
         return False
 
     def remnants(self, namespace: Namespace) -> dict[Digest, bytes]:
-        """All that can be worked out of the blobs that are no longer here: each whole, or just its header."""
-        set_aside = [self.remains(namespace, digest) for digest in self.set_aside(namespace)]
-        stretches = [*self._packs.of(namespace).damaged_stretches(), *filter(None, set_aside)]
-        pieces = [
-            *filter(links.is_link, (each[: blobs.HEADER_BYTES] for each in set_aside)),
-            *pieces_in(stretches),
-        ]
-        found = self._links(namespace).read() | {blobs.name_of(p[: blobs.HEADER_BYTES]): p for p in pieces}
-        present, ends = set(self.digests(namespace)), set(self._ends(namespace))
-        for head in ends if stretches else ():
-            if head.digest not in present and head.length and (piece := rescue(head, stretches, ends)):
-                found[head.digest] = piece
-        return {digest: piece for digest, piece in found.items() if digest not in present}
+        return self._remnants(namespace).all()
 
     def keep_links(self, namespace: Namespace, headers: Iterable[bytes]) -> None:
         """Of segments that are lost, so these are the only copies."""
@@ -142,42 +127,22 @@ class Disk:
     def fill_in_links(self, namespace: Namespace) -> None:
         """After a crash, damage to their file, or an upgrade."""
         if namespace.section is Section.JOBS and self.space.spare_inodes() > INODES_FOR_A_WRITE:
-            known = set(self._links(namespace).read().values())
             with suppress(OSError):
-                self._links(namespace).add(each for each in self._headers(namespace) if each not in known)
+                self._remnants(namespace).fill_in_links()
 
-    def _headers(self, namespace: Namespace) -> list[bytes]:
-        folder, headers = self._folder(namespace), self._packs.of(namespace).headers()
-        for digest in self.unpacked(namespace):
-            with suppress(TidepoolError, OSError):
-                headers.append(folder.header(digest))
-        return headers
-
-    def _ends(self, namespace: Namespace) -> list[Head]:
-        """Both, of each segment whose header is known."""
-        ends = list[Head]()
-        for header in {*self._headers(namespace), *self._links(namespace).read().values()}:
-            with suppress(TidepoolError):
-                ends += segments.ends_of(blobs.name_of(header), header)
-        return ends
+    def _remnants(self, namespace: Namespace) -> Remnants:
+        files = self.unpacked(namespace), self.set_aside(namespace)
+        return Remnants(self._folder(namespace), self._packs.of(namespace), *files)
 
     def _links(self, namespace: Namespace) -> links.Links:
         return links.Links(self._users / str(namespace))
 
     def remains(self, namespace: Namespace, digest: Digest) -> bytes:
-        """What was set aside of that blob, if anything."""
-        with suppress(OSError):
-            return self._set_aside_as(namespace, digest).read_bytes()
-        return b""
+        return remains_in(self._folder(namespace), digest)
 
     def keep_remains(self, namespace: Namespace, digest: Digest, remains: bytes) -> None:
-        durable.make_directory((path := self._set_aside_as(namespace, digest)).parent)
+        durable.make_directory((path := set_aside_as(self._folder(namespace), digest)).parent)
         durable.write_file(path, remains)
-
-    def _set_aside_as(self, namespace: Namespace, digest: Digest) -> Path:
-        if not is_digest(digest):
-            raise TidepoolError(Code.INVALID, "A blob's name is 64 hexadecimal digits.")
-        return self._folder(namespace).path / f"{digest}{DAMAGED_SUFFIX}"
 
     def contents(self, namespace: Namespace, digests: Collection[Digest]) -> list[bytes]:
         """Each blob's verified content, until one is not here."""
@@ -215,12 +180,16 @@ class Disk:
                         blobs.decode(digest, blob)
                         small[namespace].append(blob)
                     else:
-                        self._sharing.put(namespace.user, folder := self._folder(namespace), digest, blob)
+                        is_new = not (folder := self._folder(namespace)).has(digest)
+                        self._sharing.put(namespace.user, folder, digest, blob)
+                        self.census.note_write(namespace, new_files=is_new)
                         self._rechecks.note_sound(folder, digest)
                         self.packer.settle(namespace)
             except (OSError, TidepoolError) as error:
                 failures[number] = error
         unpacked = self.packer.put(small) if small else {}
+        for namespace in small:
+            self.census.note_write(namespace, self._pack_bytes(namespace))
         for write in () if is_short else writes:
             with suppress(OSError):
                 self._links(write.namespace).add(write.blobs.values())
@@ -327,6 +296,16 @@ class Disk:
         names = _names(path)
         return len(names) + ((path / pack.NAME).stat().st_size if pack.NAME in names else 0)
 
+    def has_shrunk(self, namespace: Namespace) -> bool:
+        """Other than by collection, since it was last asked."""
+        before, files = self.census.least(namespace), {*self.unpacked(namespace), *self.set_aside(namespace)}
+        return self.census.has_shrunk(namespace, before, Holding(self._pack_bytes(namespace), len(files)))
+
+    def _pack_bytes(self, namespace: Namespace) -> int:
+        with suppress(OSError):
+            return os.stat(f"{self._users}/{namespace}/{pack.NAME}").st_size
+        return 0
+
     def has_folder(self, namespace: Namespace) -> bool:
         return os.path.isdir(self._folder(namespace).path)
 
@@ -352,8 +331,29 @@ class Disk:
         except (TidepoolError, OSError):
             return True
 
+    def check_namesakes(self, damage: Damage) -> None:
+        """Notes as damaged the user's other names for that blob, if they are. They may all be one file."""
+        namespace, digest = damage
+        if not digest or damage in self.lost or damage in self.searched:
+            return
+        if self._folder(namespace).has(digest) or set_aside_as(self._folder(namespace), digest).exists():
+            sound = set[int]()
+            for other in (
+                each for section in Section for each in self._namespaces_in(namespace.user, section)
+            ):
+                with suppress(FileNotFoundError, NotADirectoryError):
+                    if (inode := (self._folder(other).path / digest).stat().st_ino) in sound:
+                        continue
+                    if self.is_damaged(other, digest):
+                        self._note_damage(other, digest)
+                        self.searched.add(Damage(other, digest))
+                    else:
+                        sound.add(inode)
+        self.searched.add(damage)
+
     def remove(self, namespace: Namespace) -> None:
-        shutil.rmtree(self._folder(namespace).path, ignore_errors=True)  # what is left goes in the next round
+        with self.census.collecting(namespace):  # what is left goes in the next round
+            shutil.rmtree(self._folder(namespace).path, ignore_errors=True)
         self._forget_losses(namespace, ())
 
     def holds_exactly(self, namespace: Namespace, output: Output, results: Bundle | None) -> bool:
@@ -373,16 +373,17 @@ class Disk:
     def trim(self, namespace: Namespace, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
         path, present = self._folder(namespace).path, set(self.digests(namespace))
-        for name in _names(path):
-            digest = name.partition(".")[0]
-            if name not in (pack.NAME, links.NAME) and (
-                digest not in keep or (name != digest and digest in present)
-            ):
-                (path / name).unlink(missing_ok=True)
-        if present.issuperset(keep):
-            self._packs.of(namespace).keep_only(keep)
+        with self.census.collecting(namespace):
+            for name in _names(path):
+                digest = name.partition(".")[0]
+                is_unwanted = digest not in keep or (name != digest and digest in present)
+                if is_unwanted and name not in (pack.NAME, links.NAME):
+                    (path / name).unlink(missing_ok=True)
+            if present.issuperset(keep):
+                self._packs.of(namespace).keep_only(keep)
         self._links(namespace).keep_only(keep)
         self._forget_losses(namespace, keep)
+        self.has_shrunk(namespace)
 
     def _forget_losses(self, namespace: Namespace, but: Collection[Digest]) -> None:
         self.lost -= {

@@ -39,9 +39,10 @@ class Sharing:
         """As `BlobFolder.put`."""
         with self._turns[hash((user, digest)) % LOCKS]:
             source = self._folders.get(hash((user, digest)))
-            if not (
-                source and source != str(folder.path) and _link(f"{source}/{digest}", folder, digest, blob)
-            ):
+            if source == str(folder.path) and folder.holds_intact(digest):  # a new file would end its links
+                blobs.decode(digest, blob)
+                durable.sync_directory(folder.path)
+            elif not (source and _link(f"{source}/{digest}", folder, digest, blob)):
                 folder.put(digest, blob)
             self.note(user, folder, digest, blob)
 

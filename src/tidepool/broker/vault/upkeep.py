@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
+from itertools import chain
 from typing import NamedTuple, NoReturn, TypeVar
 
 from tidepool.broker.vault.contents import Contents
@@ -161,8 +162,11 @@ def _log_unlisted(error: OSError) -> None:
 
 def _inspect(disk: Disk, known_damage: dict[Namespace, _Mended]) -> Iterator[tuple[Damage, int] | None]:
     """One finding for each file, with the damaged bytes of a pack."""
-    for namespace in disk.namespaces(_log_unlisted):
+    vanished = (each for each in disk.census.namespaces() if not disk.has_folder(each))
+    for namespace in chain(disk.namespaces(_log_unlisted), vanished):
         try:
+            if disk.has_shrunk(namespace):
+                yield Damage(namespace, None), 0
             for digest in disk.unpacked(namespace):
                 yield (Damage(namespace, digest), 0) if disk.is_damaged(namespace, digest) else None
             for digest in disk.set_aside(namespace):
@@ -195,6 +199,7 @@ async def _mend(replicas: Replicas, damage: Damage, level: int = logging.ERROR) 
     """False while another broker may still have what this one lacks."""
     (namespace, digest), disk = damage, replicas.disk
     try:
+        await replicas.off_loop(disk.check_namesakes, damage)
         await (replicas.read(namespace, digest) if digest else replicas.refill(namespace))
         disk.lost.discard(damage)
     except TidepoolError as error:
@@ -208,4 +213,5 @@ async def _mend(replicas: Replicas, damage: Damage, level: int = logging.ERROR) 
     if not digest and not replicas.peers.current():
         log.error("Part of %s is torn or rotten, and there is no other broker to replace it.", namespace)
     disk.damaged.discard(damage)
+    disk.searched.discard(damage)
     return True

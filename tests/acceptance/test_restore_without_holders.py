@@ -1,0 +1,33 @@
+"""A restored job waits for the hosts that have its latest save."""
+
+import shutil
+
+import pytest
+
+from tidepool.site.saves_file import SavesFile
+
+
+@pytest.mark.parametrize("controller", ["kept running", "restarted"])
+def test_a_job_does_not_go_on_from_an_older_state_while_its_holders_are_off(up, tmp_path, controller):
+    world = up(labs=4)
+    broker, site = (next(n.name for n in world.pool.nodes if n.role == role) for role in ("broker", "site"))
+    world.run("drain", *world.hosts)
+    job = world.record()
+    world.run("backup", "take", world.node(broker), tmp_path / "backup")
+    world.run("undrain", *world.hosts)
+    world.next_save(job)
+    world.run("hold", job)
+    latest = world.status(job)
+    holders = [each.host for each in latest.holders]
+    world.until(lambda: SavesFile(world.node(site) / "data").stored)
+    world.pool.kill(broker, *holders, *[site] * (controller == "restarted"))
+    shutil.rmtree(world.node(broker))
+    world.run("backup", "restore", tmp_path / "backup", world.node(broker))
+    world.pool.start(broker, *[site] * (controller == "restarted"))
+    world.run("brokers", "--wait")
+    world.run("undrain", *world.hosts)
+    waiting = world.status(job, lambda view: view.state in ("stranded", "running"))
+    assert waiting.state == "stranded" and waiting.saved_checkpoint
+    world.pool.start(*holders)
+    world.status(job, lambda view: view.saved_checkpoint > latest.saved_checkpoint)
+    assert world.instances(job)[-1].resumed_from >= latest.saved_checkpoint

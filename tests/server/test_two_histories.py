@@ -1,0 +1,83 @@
+"""A broker that has gone on, or back, without the rest of the pool is found out."""
+
+import asyncio
+import shutil
+from functools import partial
+from unittest.mock import Mock
+
+import aiohttp
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from tests.server.test_damaged_and_copied_folders import controllers
+from tests.server.test_group_commit import leading
+from tidepool.broker.api.mount import api_routes
+from tidepool.broker.echo import Echo
+from tidepool.broker.recovery import start_without
+from tidepool.broker.signer import Signer
+from tidepool.model.spec import JobSpec
+
+
+async def test_a_lone_broker_that_resumes_from_a_snapshot_hears_a_controller_before_it_takes_a_job():
+    async with leading() as (leadership, _):
+        await leadership.call(lambda core: core.accounts.add_token("ann", "token"))
+        echo, app, asked = Echo(), web.Application(), asyncio.Event()
+        echo.channels.add(Mock(send=lambda _: asked.set()))  # a link that died with the snapshot
+        echo.heard()  # just before the snapshot
+        app.add_routes(api_routes(leadership, None, None, echo))
+
+        async def dial_again():
+            await asked.wait()
+            later = Signer(bytes(32)).stamp(leadership.stamp.sequence + 1, leadership.stamp.term)
+            leadership.commit_loop().apply(lambda core: core.sites.witness(later))
+            echo.heard()
+
+        controller = asyncio.create_task(dial_again())
+        async with TestServer(app) as server, aiohttp.ClientSession() as session:
+            job, token = {"spec": {"command": ["true"]}}, {"Authorization": "Bearer token"}
+            answer = await session.post(server.make_url("/v1/jobs"), json=job, headers=token)
+            assert "lost writes" in await answer.text()
+        await controller
+
+
+def test_brokers_that_were_given_up_while_cut_off_share_no_id_and_halt_the_pool_when_they_return(brokers):
+    pool = brokers(3)
+    pool.submit(1)
+    pool.wait_until_ready()
+    pool.pool.kill(*controllers(pool), "broker1")  # so that no controller or client is the witness
+    with pool.client("broker2", "broker3") as client:
+        theirs = client.submit(JobSpec(("true",)))
+    pool.eventually(lambda: "Removing the member" in pool.log("broker2") + pool.log("broker3"))
+    pool.pool.pause("broker2", "broker3")
+    start_without(pool.folder("broker1"), ["broker2", "broker3"])
+    pool.pool.start("broker1", *controllers(pool))
+    with pool.client("broker1") as client:
+        assert client.submit(JobSpec(("true",))) != theirs
+    pool.pool.resume("broker2", "broker3")
+    pool.eventually(lambda: any("lost writes" in pool.status(name)["state"] for name in pool.names))
+
+
+def test_a_restore_asks_the_administrators_client_about_a_revocation_that_no_controller_heard(
+    brokers, tidepool, tmp_path
+):
+    pool = brokers(1)
+    ada, folder, admin = (
+        tmp_path / "ada.toml",
+        pool.folder("broker1").path,
+        partial(tidepool, config=pool.pool.client_file),
+    )
+    ada.write_text(admin("token", "user", "ada").stdout)
+    admin("backup", "take", folder, tmp_path / "backup")
+    stamps = [pool.folder(name).data / "stamp.json" for name in controllers(pool)]
+    pool.eventually(lambda: all(each.exists() for each in stamps))
+    pool.pool.kill(*controllers(pool))
+    admin("revoke", "--user", "ada")
+    pool.pool.kill("broker1")
+    shutil.rmtree(folder)
+    admin("backup", "restore", tmp_path / "backup", folder)
+    pool.pool.start("broker1", *controllers(pool))
+    pool.eventually(
+        lambda: "waits for" not in pool.status("broker1")["state"] and pool.status("broker1")["leader"]
+    )
+    assert not pool.status("broker1")["ready"]
+    assert "repeat any lost `revoke`" in admin("brokers").stdout
