@@ -59,3 +59,13 @@ def test_idle_hosts_that_suit_no_job_do_not_hurry_a_far_slot_past_a_restore():
     pool.runner(job).kill()
     pool.until(lambda: pool.status(job).epoch == 2, 45)
     assert pool.status(backlog).counts == {"queued": 50}
+
+
+def test_a_new_job_that_a_host_refused_is_not_said_to_go_before_new_jobs():
+    pool = Pool((*grid("north", 1, 1), *STORES))
+    pool.machines["north-a1"].disk.is_full = True
+    job = pool.submit()
+    pool.until(lambda: pool.status(job).reason_code == "failed_on_hosts")
+    pool.machines["north-a1"].lend(False)
+    pool.run(5)
+    assert pool.status(job).reason_code == "no_free_slot"

@@ -4,40 +4,20 @@ import asyncio
 import os
 from contextlib import suppress
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop
-from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
-from tidepool.files.blobs import BlobFolder
+from tidepool.files import wire
 from tidepool.files.results import pack_results
 from tidepool.host.vault import VaultClient
-
-SMALL = Program(steps=100, safe_every=0)
+from tidepool.net.pacer import Pacer
 
 
 def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@open_bug("bug 420: a blob crosses a link in one burst")
-async def test_inputs_take_no_more_than_ten_seconds_of_their_rate_at_once(tmp_path):
-    (tmp_path / "given").mkdir()
-    (tmp_path / "given/data").write_bytes(os.urandom(3 * MIB))
-    packed, rate, sizes = pack_results(tmp_path / "given").packed, 100_000, []
-
-    async def request(method, path, body=None):
-        blob = packed.blob(path.partition("?")[0].rpartition("/")[2])
-        sizes.append(len(blob))
-        return blob
-
-    vault = VaultClient(None, None)
-    vault.line.request = request
-    with suppress(TimeoutError):
-        async with asyncio.timeout(9):
-            await vault.download_inputs("7", packed.bundle, BlobFolder(tmp_path / "cache"), rate=rate)
-    assert sum(sizes) <= 10 * rate
 
 
 @open_bug("bug 421: a heavy job on a host that lends every core is saved too seldom")
@@ -48,3 +28,23 @@ def test_a_heavy_job_among_busy_hosts_is_saved_within_a_quarter_of_an_hour():
     job = pool.saved_job(heavy, 300, checkpoint_every=None)
     for _ in range(3):
         pool.until_saved(job, 900)
+
+
+@open_bug("bug 420: a blob of results crosses a link in one burst")
+async def test_results_take_no_more_than_ten_seconds_of_their_rate_at_once(tmp_path):
+    (tmp_path / "results").mkdir()
+    (tmp_path / "results/data").write_bytes(os.urandom(3 * MIB))
+    packed, rate, sizes = pack_results(tmp_path / "results").packed, 100_000, []
+
+    async def request(method, path, body=None):
+        sizes.append(len(body) if isinstance(body, bytes) else 0)
+        if len(sizes) > len(packed.manifest.parts):
+            raise TimeoutError
+        return msgspec.json.encode(wire.Wanted(tuple(packed.manifest.parts)))
+
+    vault = VaultClient(None, None)
+    vault.line.request = request
+    with suppress(TimeoutError):
+        async with asyncio.timeout(9):
+            await vault.upload_results("7", 1, packed, pacer=Pacer(rate))
+    assert max(sizes) <= 10 * rate

@@ -257,3 +257,19 @@ async def test_a_host_uses_its_campuss_broker_and_goes_back_to_it(three, monkeyp
     three.awake["b3"].set()
     while asked[-1] != members["b3"]:
         await three.print(host, three.run_job(), b"back")
+
+
+async def test_inputs_come_in_pieces_at_the_rate_that_their_host_was_granted(one, monkeypatch, tmp_path):
+    rate, admitted = 100_000, []
+
+    async def admit(pacer, size):
+        admitted.append((pacer.rate, size))
+
+    monkeypatch.setattr(uplinks.Pacer, "admit", admit)
+    (tmp_path / "data").write_bytes(DATA)
+    bundle = await one.as_user(upload_inputs, [("data", tmp_path / "data")])
+    await one.host().download_inputs(
+        one.run_job(inputs=bundle), bundle, BlobFolder(tmp_path / "cache"), rate=rate
+    )
+    assert sum(size for _, size in admitted) >= SIZE
+    assert all(paced_at == rate and size < rate for paced_at, size in admitted)

@@ -136,7 +136,7 @@ class VaultClient:
             if blob is None or not await asyncio.to_thread(_kept, folder, digest, blob):
                 nearby = None
                 blob = await self.line.request(
-                    "GET", f"/vault/jobs/{job}/inputs/{digest}?bundle={bundle.digest}"
+                    "GET", f"/vault/jobs/{job}/inputs/{digest}?bundle={bundle.digest}&rate={rate or 0}"
                 )
                 await asyncio.to_thread(folder.put, digest, blob)
             received += len(blob)

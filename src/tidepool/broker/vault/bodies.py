@@ -9,18 +9,25 @@ from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.calls import Reach
 from tidepool.net.http import peer_identity
-from tidepool.net.pacer import PIECE_BYTES, Pieces
+from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
 
 STALL_SECONDS = 15.0
 BODY_SECONDS = 300.0
+LEAST_RATE = 8 << 10  # so that no download keeps its turn for ever
 PACED_STALL_SECONDS = 60.0
 
 
-async def send_blob(vault: Reach[Vault], request: web.Request, blob: bytes) -> web.StreamResponse:
+async def send_blob(
+    vault: Reach[Vault], request: web.Request, blob: bytes, rate: int = 0
+) -> web.StreamResponse:
+    """`rate` is what the receiver's controller has granted. A blob that takes under a second is no burst."""
+    pacer = Pacer(max(rate, LEAST_RATE)) if 0 < rate < len(blob) else None
     response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
     response.content_length, member = len(blob), peer_identity(request)
 
     async def admit(size: int) -> None:
+        if pacer:
+            await pacer.admit(size)
         if member:  # a user's campus is not known
             await vault(Vault.await_room_to_send, member.campus, size)
 

@@ -162,12 +162,13 @@ class _Public:
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
+        rate = _number(request, "rate") if "rate" in request.query else 0
         grant, _ = await self._vault(Vault.grant, ReadInputs(host, _job(request), bundle))
         async with self._downloads.of(request):
             key = (grant.namespace, request.match_info["digest"])
             blob = self._inputs.get(key) or await self._read(request, grant)
             self._inputs.put(key, blob, max(len(blob), PIECE_BYTES))
-            return await send_blob(self._vault, request, blob)
+            return await send_blob(self._vault, request, blob, rate)
 
     async def give_leave(self, request: web.Request) -> web.Response | None:
         """Answers `Expect: 100-continue` once the uplinks have room. Reading slowly would hold no crowd."""

@@ -68,6 +68,8 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
             Reason.FAILED_ON_HOSTS,
             f"It could not run on {tried} ({last.host.name}: {why}). Waiting to try again.",
         )
+    if not job.is_restore:
+        return Reason.NO_FREE_SLOT, "waiting for a free slot"
     lack = "a suitable host"
     holders = state.holders(job, job.record.saved.checkpoint) if job.record.saved else []
     for host in fleet.hosts.values():
