@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from drills.chaos.agent import Agent
 from drills.chaos.layout import SLOT, Desktop
 from tests.chaos.scripted import LONG, Pool
+from tidepool.model.job import Cause, Outcome
 
 MIB = 2**20
 
@@ -96,3 +97,15 @@ def test_a_checkpoint_that_no_host_could_restore_is_not_called_saved(monkeypatch
     assert pool.status(job).saved_checkpoint == number
     pool.runner(job).kill()
     pool.finish(job)
+
+
+def test_a_failed_job_awaits_no_second_opinion_from_hosts_that_could_not_restore_it():
+    pool, job = saved_on_small_hosts(SLOT.disk * 3 // 4)
+    large = pool.machines["north-a1"]
+    large.start()
+    for _ in range(2000):
+        pool.run(0.5)
+        for worker in list(large.agent.workers.values()):
+            if worker.run.is_executing:
+                worker._exit(Outcome(Cause.EXITED, 1))
+    assert pool.status(job).state == "failed"

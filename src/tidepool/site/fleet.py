@@ -5,7 +5,7 @@ from collections.abc import Collection
 from itertools import takewhile
 from math import inf
 
-from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
+from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room, disk_with_copy
 from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
@@ -194,6 +194,11 @@ class Host:
     def could_run(self, spec: JobSpec, needs: Resources) -> bool:
         """Whether the job could run here once whatever is here has ended."""
         return self.offer is not None and self.offer.suits(spec) and needs.within(self.offer.total)
+
+    def could_restore(self, spec: JobSpec, needs: Resources, copy: int) -> bool:
+        """As `could_run`, from a copy of that size."""
+        lent = self.offer.total.disk if self.offer else 0
+        return self.could_run(spec, needs) and disk_with_copy(needs.disk, copy, lent) <= lent
 
     def has_slot_for(self, spec: JobSpec, needs: Resources) -> bool:
         return self.takes_more and self.unbooked.fits(needs) and self.could_run(spec, needs)

@@ -369,9 +369,19 @@ class Health:
 
     def _eligible(self, job: Job, away_since: float = inf, *, drained_too: bool = False) -> Iterator[Host]:
         """The hosts that could run it, counting those that went out of touch after that time."""
+        record = job.record
+        holdings = (self._fleet.hosts[name].holdings.get(job.id) for name in record.holders)
+        copy = min(
+            (each.disk for each in holdings if each and each.disk),
+            default=record.saved.size if record.saved else 0,
+        )
         for host in self._fleet.hosts.values():
             is_there = host.in_touch or (host.since > away_since and not host.is_revoked)
-            if is_there and (drained_too or not host.drained) and host.could_run(job.spec, job.record.needs):
+            if (
+                is_there
+                and (drained_too or not host.drained)
+                and host.could_restore(job.spec, record.needs, copy)
+            ):
                 yield host
 
     def _are_enough(self, witnesses: set[Host], labs: int, eligible: Iterable[Host]) -> bool:

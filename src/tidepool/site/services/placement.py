@@ -422,11 +422,9 @@ def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
 def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) -> int:
     """What a restore from that capture would need, or 0 if some host of the pool could make one."""
     needs, copy = job.record.needs, proposal.stored or proposal.size
-    for host in state.fleet.hosts.values():
-        if host.offer and not host.is_revoked and host.could_run(job.spec, needs):
-            lent = host.offer.total.disk
-            if disk_with_copy(needs.disk, copy, lent) <= lent:
-                return 0
+    hosts = (host for host in state.fleet.hosts.values() if not host.is_revoked)
+    if any(host.could_restore(job.spec, needs, copy) for host in hosts):
+        return 0
     return disk_with_copy(needs.disk, copy, 0)
 
 
