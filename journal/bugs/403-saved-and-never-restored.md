@@ -26,5 +26,5 @@ Two other ways were looked at. Refusing at the commit is too late: holders keep 
 for the restore of the older one. Restoring straight from a peer would let such a job be saved too, but the writer reads a stored version at
 random, and the wire gives frames in the sender's order. That is a new path through the store, and was not built.
 
-**Test.** The last three tests of `tests/site/test_site_room.py`. The last replaces an expected failure that wanted a restore on small hosts while the only
+**Test.** `tests/site/test_site_room.py`. Its test of a checkpoint that is not called saved replaces an expected failure that wanted a restore on small hosts while the only
 large one was away.

@@ -4,8 +4,20 @@ State: open.
 
 **Found by.** The drill `promises-frozen`, and [the journal](../failover.md), which has stalls of 10 to 17 s.
 
-**Cause.** Not traced. It shows where many hosts and the servers share a few busy cores.
+**What was tried.** A real pool of three brokers, two controllers, 12 hosts and 6 jobs that save twice a second. Each broker and one controller was paused, and
+then killed. The longest gap between a job's captures was 2.2 s, and 3.2 s with the whole pool on two busy cores. So no timer is at fault by itself. A first
+harness gave 11.9 s, which was its own wait for `status` from the paused broker.
 
-**To try.** Nothing has been tried.
+In the fault simulation, every message was then made late at random, on six seeds each:
 
-**Test.** None can be strict, since the miss depends on the machine's load.
+| Up to, s | A save with no fault, s | After the leader's death, s |
+|--:|--:|--:|
+| 0.3 | 0.8 to 2.0 | 4.3 to 6.3 |
+| 0.6 | 1.7 to 3.9 | 4.7 to 7.3 |
+| 1.0 | 3.6 to 7.5 | 6.5 to 12.2 |
+
+**Cause,** as far as that shows. About 2.5 s go to noticing the death. The election, the controllers' return and a whole save follow one another, and each hop waits for a core.
+
+**Why it is open.** Shorter timers would depose healthy leaders on those same machines. What is left is to make a save cheaper. The stalls of 10 to 17 s were not seen again, and `promises-frozen` was not run.
+
+**Test.** An expected failure in `tests/site/test_site_open_bugs.py`, with late messages in place of busy cores.

@@ -1,12 +1,16 @@
 # 420: thin links pass their budgets
 
-State: open.
+State: partly fixed.
 
 **Found by** [the journal](../link-scheduler.md). With 200 agents, uplinks of under 15 Mbit/s carried 112 to 181% of their budgets for 10 s.
 
-**Cause.** Not traced. The likeliest is that a blob of up to 4 MiB crosses in one burst, and only the next one waits.
+**Cause,** of the part that was reproduced. A blob of up to 4 MiB crosses in one burst, and only the next one waits.
 
-**What was tried.** Only that burst was reproduced: at 100 kB/s, 3 MiB of inputs are asked for at once. The storms of 200 agents were not run again, and no fix
-was tried. One would pace a blob in pieces, in both directions.
+**Fix.** A host now tells the vault the rate that it was granted for inputs, and the vault sends each blob in pieces at that rate. An older broker ignores it.
+Reading slowly at the host was the first idea, but the kernel's buffers would take most of a blob at once.
 
-**Test.** An expected failure in `tests/site/test_site_open_bugs.py`.
+**Still open.** Results and output still go up whole, once the vault has given leave. Sending them in pieces at the controller's rate was looked at and not built: that rate falls to 8 KiB/s
+when the upload makes way, a blob would then outlast the vault's 300 s for a body, and it would be sent again for ever. The leave would have to carry a rate. Inputs from a nearby host come
+whole too. The storms of 200 agents were not run again.
+
+**Test.** The last of `tests/vault/test_vault_uplinks.py`. Results are an expected failure in `tests/site/test_site_open_bugs.py`.

@@ -14,7 +14,8 @@ It found [740](740-save-sticks-to-a-far-holder.md), [741](741-unsaved-move-keeps
 **Wrong turns.** The first demands were too high in three ways. A save that must cross a full uplink may wait. So may one whose only near holder is in a closing lab.
 And a host may be kept for a larger job. They were also too low: a dead runner that the record still named counted as running, which hid most restores.
 
-**Limits.** A save is demanded within 130 s only of jobs with `checkpoint_every`; the others still have 600 s. Jobs that have failed somewhere since their last save are not demanded a start.
+**Limits.** On the code from before 410, 422 and 805 were fixed, only 1 of 200 crowded seeds failed. Its queues end, so it cannot see a job that is overtaken for ever, and it
+demands no start on a host whose disk is full. Scripted tests cover those. A save is demanded within 130 s only of jobs with `checkpoint_every`; the others still have 600 s. Jobs that have failed somewhere since their last save are not demanded a start.
 After an old ledger the checks of safety stay off, as no promise outlasts that.
 
 **Test.** `tests/chaos/test_stalls_are_caught.py` removes the wait for restores, and moves, saves and starts in turn, and sees each caught.

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.layout import MIB, Desktop
+from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.files import wire
 from tidepool.files.results import pack_results
@@ -48,3 +48,19 @@ async def test_results_take_no_more_than_ten_seconds_of_their_rate_at_once(tmp_p
         async with asyncio.timeout(9):
             await vault.upload_results("7", 1, packed, pacer=Pacer(rate))
     assert max(sizes) <= 10 * rate
+
+
+@open_bug("bug 419: on slow machines a failover and the next save together pass 5 s")
+def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines():
+    """Busy cores are imitated by messages that are up to 0.6 s late."""
+    pool = Pool((*grid("north", 3, 2), *grid("south", 3, 2)), brokers=3)
+    program = replace(LONG, step_seconds=0.2, size=MIB, delta_size=MIB // 64)
+    jobs = [pool.saved_job(program, checkpoint_every=0.5) for _ in range(4)]
+    pool.network.slow = dict.fromkeys([*pool.machines, *pool.brokers, *pool.controllers], 0.6)
+    for _ in range(5):
+        pool.run(40)
+        leader = next(broker for broker in pool.brokers.values() if broker.commit_loop)
+        leader.process.kill(silently=True)
+        before = {(job, pool.oracle.records[job].checkpoint) for job in jobs}
+        pool.until(lambda old=before: all(pool.oracle.records[job].checkpoint != was for job, was in old), 5)
+        leader.start()
