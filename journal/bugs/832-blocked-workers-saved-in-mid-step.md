@@ -2,7 +2,7 @@
 
 State: partly fixed.
 
-**Found by** independent testing of the fix of [217](217-worker-saved-in-mid-step.md). Five more ways came from there and from independent testing of clients and ordinary jobs. Each doubled a line or half a step at every restore.
+**Found by** independent testing of the fix of [217](217-worker-saved-in-mid-step.md). Six more ways came from there and from independent testing of clients and ordinary jobs. Each doubled a line or half a step at every restore.
 
 **Cause.** A blocked worker was idle if its count of written bytes had not risen, and some were excused even if it had.
 
@@ -14,6 +14,7 @@ State: partly fixed.
 | A thread waited for a tool that had already written. | One with a child that it did not have at its offer is at work. |
 | A pool's worker waited for the job's own lock, as if for a task. | `tidepool.guest` gives the addresses of its queues' locks, and a wait at any other is not for a task. |
 | A thread in C or Java had written, and waited at a mutex or a barrier. | A wait at a mutex is never idle. Any other is only once the rest have each offered twice without it. |
+| It had sent to a neighbour through a `Pipe`, and waited for the reply as if for a task. | If a held worker can write to that pipe, the same. |
 | Its state was a mapped file, which no counter shows. | The same: the rest must have gone on without it. |
 
 **What that broke.** Workers at a barrier were then right, and hardly ever saved. The slow one offers first, while the fast one has passed its offer and needs the slow one. The host declined, and came back

@@ -251,3 +251,15 @@ beside(stuck); work(0.01)"""
     with contextlib.suppress(Declined):
         await job.sandbox.freeze()
         assert (job.work / "state").read_text() == "0"
+
+
+async def test_a_worker_that_waits_for_its_neighbours_message_is_not_idle(start):
+    body = """
+ends = multiprocessing.Pipe()
+def half(end, seconds):
+    while True: offer(); say("("); end.send(1); end.recv(); time.sleep(seconds); say(")")
+beside(half, ends[0], 0); beside(half, ends[1], 0.3); os.wait()"""
+    job = await start(python(body))
+    while not (job.launch.stdout.exists() and job.stdout.endswith(")(") and len(job.stdout) > 9):
+        await asyncio.sleep(0.01)
+    assert are_between_steps(await saved_outputs(job, 1))

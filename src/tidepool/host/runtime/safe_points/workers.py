@@ -99,12 +99,16 @@ class Workers:
         mark = self._history.marks.get(worker.pid, processes.Traffic())
         now = processes.traffic(worker.pid)
         is_clean = now.written <= mark.written
-        if is_clean and (
-            not _maps_work(worker.pid) or self._is_left_behind(self._history.latest.get(worker.pid, 0))
-        ):
+        is_left_behind = self._is_left_behind(self._history.latest.get(worker.pid, 0))
+        if is_clean and (is_left_behind or not _maps_work(worker.pid)):
             return True
         if not (queues := self._queues_of(worker)) or self._waits_for_another_lock(worker):
             return False
+        peers = (self._held & self._job.keys()) - self._job.ancestors([worker.pid])
+        if not is_left_behind and any(
+            queues.intersection(self._job[pid].writing().values()) for pid in peers
+        ):
+            return False  # it may wait for its neighbour's message
         counts_reads = all(thread.call.name in ("read", "futex") for thread in worker.threads())
         has_only_answered = (
             counts_reads and now.read <= mark.read + ANSWER_BYTES and now.writes <= mark.writes + 1
