@@ -184,8 +184,19 @@ def _let_threads_write_their_own_lines() -> None:
     """The host knows a thread in mid-step by what it has written, which a shared buffer would hide."""
     threading = sys.modules.get("threading")
     if threading and threading.active_count() > 1:
-        with suppress(AttributeError, ValueError):
-            sys.__stdout__.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+        _write_by_lines()
+
+
+def _let_workers_write_their_lines() -> None:
+    """In a new process of `multiprocessing`, whose buffer its parent's offers cannot flush."""
+    starters = ("multiprocessing.popen_fork", "multiprocessing.forkserver", "multiprocessing.spawn")
+    if any(frame.f_globals.get("__name__") in starters for frame in _stack(sys._getframe())):
+        _write_by_lines()
+
+
+def _write_by_lines() -> None:
+    with suppress(AttributeError, ValueError):
+        sys.__stdout__.reconfigure(line_buffering=True)  # type: ignore[union-attr]
 
 
 def _queue_locks() -> list[str]:
@@ -331,3 +342,8 @@ def _hide_shared_memory() -> None:
         if rights[3:] == b"s" and not (rights[1:2] == b"-" and rest[-1].startswith(_READ_ONLY)):
             start, end = (int(each, 16) for each in addresses.split(b"-"))
             protect(ctypes.c_size_t(start), ctypes.c_size_t(end - start), 0)
+
+
+if os.access(_OFFERS, os.F_OK):
+    _let_workers_write_their_lines()
+    os.register_at_fork(after_in_child=_let_workers_write_their_lines)

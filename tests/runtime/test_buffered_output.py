@@ -83,3 +83,25 @@ async def test_nor_are_lines_lost_that_another_runtime_buffers(freeze):
     except Declined:
         return
     assert saved == "line\n"
+
+
+INTERRUPTED = """
+import signal
+signal.signal(signal.SIGALRM, lambda *_: open("signalled", "w").close())
+signal.setitimer(signal.ITIMER_REAL, 0.3)
+print("x" * 10**6)
+"""
+
+
+async def test_an_unbuffered_python_loses_nothing_to_a_signal_and_keeps_its_own_customs(start):
+    script = 'python3 -c "$0" | (until [ -e signalled ]; do sleep 0.01; done; wc -c)'
+    script += "; mkdir own; echo 'print(1)' >own/sitecustomize.py; PYTHONPATH=$PYTHONPATH:own python3 -c ''"
+    job = await start(["sh", "-c", script, INTERRUPTED], restart_files=("state",))
+    await job.finish()
+    assert (job.stdout.split(), job.launch.stderr.read_text()) == (["1000001", "1"], "")
+
+
+async def test_a_restart_file_has_the_mode_that_the_jobs_umask_gives(start):
+    job = await start("umask 002; echo >state; stat -c %a state", restart_files=("state",))
+    await job.finish()
+    assert job.stdout == "664\n"

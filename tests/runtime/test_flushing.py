@@ -25,3 +25,20 @@ async def test_a_checkpoint_has_what_was_printed_before_it(start, way):
     job = await start(["python3", "-c", PROGRAM.format(WAYS[way])])
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == len("line\n")
+
+
+POOL = """
+import multiprocessing, sys
+from tidepool import guest
+if __name__ == "__main__":
+    with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
+        pool.map(print, ["line"] * 2)
+        guest.safe_point()
+"""
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+async def test_it_has_what_a_pools_workers_have_printed_too(start, method):
+    job = await start(["sh", "-c", f'echo "$0" >/tmp/job.py; exec python3 /tmp/job.py {method}', POOL])
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == 2 * len("line\n")

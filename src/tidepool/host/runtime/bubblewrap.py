@@ -42,6 +42,7 @@ SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
+_CUSTOMS = "lib/unbuffered"
 _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
@@ -63,6 +64,7 @@ def environment(launch: Launch) -> dict[str, str]:
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
+    python_path += [f"{CONTROL}/{_CUSTOMS}"] * bool(launch.spec.restart_files)
     fixed = {
         "PWD": WORK,
         "PYTHONPATH": ":".join(filter(None, python_path)),
@@ -181,6 +183,9 @@ def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
         "/etc/group": b"job:x:1000:\n",
         "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
         f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
+        f"{OWN_FILES}/{_CUSTOMS}/sitecustomize.py": own_files.read(
+            "tidepool.host.runtime", "safe_points/whole_writes.py"
+        ),
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
     } | {path: text.encode() for path, text in machine.files(launch.limits).items()}

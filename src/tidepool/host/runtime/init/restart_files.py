@@ -200,6 +200,8 @@ class Server:
             umask = int(status.read().partition(b"\nUmask:")[2].split()[0], 8)
         opened = os.open(path, flags, mode & 0o7777 & ~umask)
         try:
+            if not before:  # our own umask has applied too
+                os.fchmod(opened, mode & 0o7777 & ~umask)
             self._unchanged.pop(path, None)
             self._replaces[path] = bool(before and flags & os.O_TRUNC)
             if before and not flags & os.O_TRUNC:
