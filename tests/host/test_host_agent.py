@@ -389,3 +389,15 @@ async def test_an_agent_listens_before_it_has_deleted_what_an_earlier_run_left(p
         while (pool.path / "a/data/trash").exists():
             await asyncio.sleep(0.01)
     assert not (pool.path / "a/data/work/old").exists()
+
+
+@pytest.mark.parametrize(("command", "phase"), [("touch out", Phase.FINISHING), ("true", Phase.ENDED)])
+async def test_a_trial_is_finishing_only_if_it_has_its_results(pool, command, phase):
+    host = await pool.start("a", await pool.controller())
+    host.channel.send(Prepare("7", QUEUED, JobSpec(("sh", "-c", command), results=("out",))))
+    trial = Placement("a", (await host.reaches(Phase.READY)).ticket, 1)
+    host.channel.send(
+        News("7", replace(QUEUED, version=2, trial=trial, last_epoch=1), Stamp(2, "term", "seal"))
+    )
+    ends = (Phase.FINISHING, Phase.ENDED)
+    assert (await host.says(Holding, lambda held: held.instance.phase in ends)).instance.phase is phase

@@ -115,3 +115,57 @@ def test_a_trial_that_fails_takes_nothing_from_a_paused_runner(endings, code):
     pool.run(10)
     assert len(pool.starts(job)) > 1
     assert (pool.status(job).state, pool.status(job).epoch) == ("running", 1)
+
+
+def fail_soon_after_each_save(pool, job, seconds, is_broken):
+    saved = 0
+    for _ in range(2 * seconds):
+        pool.run(0.5)
+        view = pool.status(job)
+        if view.host and view.saved_checkpoint > saved and is_broken(view.host):
+            saved = view.saved_checkpoint
+            for worker in list(pool.machines[view.host].agent.workers.values()):
+                if worker.run.is_executing:
+                    worker._exit(Outcome(Cause.EXITED, 1))
+
+
+def test_a_broken_lab_fails_no_job_that_saves_first():
+    pool = Pool((*lab("north-x", 3), *grid("north", 3, 1)))
+    broken = [machine for name, machine in pool.machines.items() if name.startswith("north-x")]
+    for machine in broken:
+        machine.kill()
+    pool.run(10)
+    busy = pool.submit(array=3)
+    pool.until(lambda: pool.status(busy).counts == {"running": 3})
+    for machine in broken:
+        machine.start()
+    job = pool.submit(checkpoint_every=1.0)
+    fail_soon_after_each_save(pool, job, 60, lambda host: host.startswith("north-x"))
+    assert len(pool.starts(job)) > 2 and pool.status(job).state != "failed"
+
+
+def test_a_job_that_saves_and_then_fails_does_not_go_between_campuses_for_ever():
+    pool = Pool(tuple(host for campus in ("north", "south", "west") for host in grid(campus, 1, 1)))
+    job = pool.submit(checkpoint_every=1.0)
+    fail_soon_after_each_save(pool, job, 200, bool)
+    assert pool.status(job).state == "failed"
+
+
+def test_no_second_opinion_is_awaited_for_ever_from_a_lab_that_is_in_use(endings):
+    pool = Pool((*lab("north-x", 4), *lab("north-y", 1)))
+    for name, machine in pool.machines.items():
+        endings[name] = Outcome(Cause.EXITED, 1)
+        machine.lend(name.startswith("north-x"))
+    pool.run(5)
+    pool.until_state(pool.submit(), "failed", 3600)
+
+
+def test_a_controllers_pause_is_no_running_time_of_a_host_that_died_meanwhile():
+    pool = Pool()
+    job = pool.saved_job(time_limit=200.0)
+    [controller] = [server.process for server in pool.controllers.values()]
+    controller.pause()
+    pool.runner(job).kill()
+    pool.run(300)
+    controller.resume()
+    pool.finish(job)

@@ -109,3 +109,23 @@ def test_a_failed_job_awaits_no_second_opinion_from_hosts_that_could_not_restore
             if worker.run.is_executing:
                 worker._exit(Outcome(Cause.EXITED, 1))
     assert pool.status(job).state == "failed"
+
+
+def test_a_restored_job_gets_back_the_disk_that_its_hosts_own_copy_took():
+    pool = Pool(desktops(2048, 16, 16, 16, 16))
+    large, *small = pool.machines.values()
+    for machine in small:
+        machine.kill()
+    pool.run(10)
+    job = pool.submit(replace(LONG, size=40 * MIB), checkpoint_every=1000.0)
+    pool.until_state(job, "running")
+    for machine in small:
+        machine.start()
+    pool.until_saved(job)
+    number, program = pool.status(job).saved_checkpoint, pool.starts(job)[-1].program
+    large.kill()
+    pool.until(lambda: pool.status(job).epoch > 1 and pool.status(job).state == "running")
+    pool.starts(job)[-1].program = replace(program, safe_every=0)
+    pool.run(60)
+    assert pool.status(job).saved_checkpoint == number and len(pool.holders(job)) == 2
+    assert not [key for key in pool.runner(job).disk.written if key[1].number == number]

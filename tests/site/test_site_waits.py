@@ -102,3 +102,20 @@ def test_a_checkpoint_is_exported_by_way_of_a_lent_host_while_its_holders_are_re
     pool.run(5)
     pool.call(lambda core: core.exports.ask("ada", job))
     pool.until(lambda: pool.leader.exports.page("ada", job, None, 1).checkpoints[0].files, 30)
+
+
+@pytest.mark.parametrize("trouble", ["full", "cut off"])
+def test_a_checkpoint_is_exported_by_another_host_than_those_that_cannot(trouble, monkeypatch):
+    pool = Pool(grid("north", 3, 3))
+    job = pool.saved_job(replace(LONG, size=MIB))
+    pool.call(lambda core: core.control.hold("ada", job))
+    pool.run(5)
+    for machine in pool.machines.values():
+        if any(key[0] == job for key in machine.disk.written):
+            if trouble == "full":
+                monkeypatch.setattr(machine.agent.core, "would_write", lambda size: size > 0)
+            else:
+                cut_from_brokers(pool, machine)
+    pool.run(5)
+    pool.call(lambda core: core.exports.ask("ada", job))
+    pool.until(lambda: pool.leader.exports.page("ada", job, None, 1).checkpoints[0].files, 60)

@@ -30,11 +30,8 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
     """
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
-        matches = {pattern: _matching(pattern, everything) for pattern in patterns}
-        chosen = {path for paths in matches.values() for path in paths if path}
         links = Links(cursor, everything, WORK.encode())
-        behind, dangling = _behind_links(links, everything, chosen)
-        missing = tuple(pattern for pattern, paths in matches.items() if dangling.issuperset(paths))
+        chosen, behind, missing = _choose(links, everything, patterns)
         if missing or not patterns:
             before = _by_path(inputs)
             chosen.update(
@@ -51,6 +48,22 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
         while (path := parent_of(path)) and path not in chosen:
             chosen.add(path)
     return Results(pack({path: everything[path] for path in chosen}, force=True, targets=targets), missing)
+
+
+def missing_results(directory: Path, patterns: Sequence[str]) -> tuple[str, ...]:
+    with Cursor(force=True) as cursor:
+        everything = {found.place.path: found for found in tree.walk(cursor, directory)}
+        return _choose(Links(cursor, everything, WORK.encode()), everything, patterns)[2]
+
+
+def _choose(
+    links: Links, everything: Mapping[bytes, Found], patterns: Sequence[str]
+) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
+    """What matches, what lies behind its links, and the patterns that are missing."""
+    matches = {pattern: _matching(pattern, everything) for pattern in patterns}
+    chosen = {path for paths in matches.values() for path in paths if path}
+    behind, dangling = _behind_links(links, everything, chosen)
+    return chosen, behind, tuple(pattern for pattern, paths in matches.items() if dangling.issuperset(paths))
 
 
 def _behind_links(

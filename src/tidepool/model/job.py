@@ -268,6 +268,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go
     signal_after: float = 0.0  # seconds after each start of its command, before it gets its checkpoint signal
     gaps: tuple[Gap, ...] = ()  # in order, for each stream
+    faults_until: float = 0.0  # a save clears `faults` only once its instance has run for so many seconds
 
     @property
     def is_settled(self) -> bool:

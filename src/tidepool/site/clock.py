@@ -2,6 +2,8 @@
 
 from math import inf
 
+from tidepool.model.host_messages import SILENCE_SECONDS
+
 
 class Clock:
     """Decisions compare times through `reached`, so none can wait for a time and forget to set a timer."""
@@ -9,6 +11,7 @@ class Clock:
     def __init__(self, now: float) -> None:
         self.now = now
         self.wall_offset = 0.0  # the wall clock less `now`
+        self.stall = (-inf, -inf)  # the latest time in which the controller did not run
         self.deadline = inf  # the earliest time that has been asked about and not yet reached
 
     def reached(self, at: float) -> bool:
@@ -17,6 +20,11 @@ class Clock:
         if at < self.deadline:
             self.deadline = at
         return False
+
+    def earliest_for(self, noticed_at: float) -> float:
+        """When something may really have happened, if we were asleep until just before we noticed it."""
+        began, ended = self.stall
+        return began if began < noticed_at <= ended + 2 * SILENCE_SECONDS else noticed_at
 
     def again_in(self, seconds: float) -> None:
         self.reached(self.now + seconds)

@@ -289,8 +289,10 @@ class ControllerCore:
 
     def _notice_lag(self, now: float) -> None:
         self._was_away |= now > self._awake_at + SITE_SILENCE_SECONDS
-        self._awake_at = now
+        stall, self._awake_at = (self._awake_at, now), now
         if self._liveness.lagged(now):
+            for campus in self._campuses.values():
+                campus.state.clock.stall = stall
             self._begin_grace(now, is_busy=True)
 
     def _begin_grace(self, now: float, *, is_busy: bool) -> None:

@@ -213,7 +213,11 @@ class Job:
         self.deadline = inf
         self.asked_remote_at = -inf
         self.shed_at = -inf  # when a host was last told to give up a surplus copy
+        self.refused_export: set[Host] = set()
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
+
+    def may_export(self, host: Host) -> bool:
+        return host.state.is_lent and host.cut_off_since == inf and host not in self.refused_export
 
     @property
     def is_restore(self) -> bool:

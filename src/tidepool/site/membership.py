@@ -132,7 +132,7 @@ class Membership:
         host.room, host.unused_memory = vitals.room, vitals.unused_memory
         host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
-        host.errors = vitals.errors
+        host.errors, host.is_unfit = vitals.errors, not vitals.fit
         if not vitals.fit:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:

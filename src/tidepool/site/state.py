@@ -61,10 +61,10 @@ class CampusState:
         return [h for h in self.present.get(job.id, ()) if h.in_touch and h.can_send(job.id, checkpoint)]
 
     def lacks_exporter(self, job: Job) -> bool:
-        """An export is wanted, and its holders are reclaimed. They serve a copy, but write nothing out."""
+        """An export is wanted, and its holders are reclaimed, full or cut off. They still serve a copy."""
         saved = job.record.saved
         holders = self.holders(job, saved.checkpoint) if saved and job.record.export else []
-        return bool(holders) and not any(host.state.is_lent for host in holders)
+        return bool(holders) and not any(map(job.may_export, holders))
 
     # What is said
 

@@ -166,7 +166,7 @@ class Changes:
             holders=save.holders,
             former_holders=(),
             output=proposal.output,
-            faults=(),
+            faults=record.faults if proposal.ran_seconds < record.faults_until else (),
         )
         if growth and growth > self._storage.quota_left(record.user):
             return replace(_held_for(new, Outcome(Cause.OVER_QUOTA), 0.0), version=new.version)
@@ -238,6 +238,7 @@ class Changes:
         if verdict is Verdict.BLAME_HOST:
             starts = (*(record.failed_starts if record.faults else ()), *[host] * outcome.is_failed_start)
             faults = (*record.faults, host)
+            again = replace(again, faults_until=endings.seconds_to_get_past(record, end))
             return replace(again, faults=faults[-MAX_FAULTS_KEPT:], failed_starts=starts[-MAX_FAULTS_KEPT:])
         return again
 

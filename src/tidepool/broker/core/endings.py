@@ -10,6 +10,7 @@ from tidepool.model.units import format_duration, format_size
 
 OWN_FAILURES = (Cause.EXITED, Cause.MISSING_RESULT, Cause.KILLED, Cause.CANNOT_START)  # or a host's
 MAX_FAULTS = 3  # with no save between them. Only kills are evidence against a job that is killed.
+SLOW_START_SECONDS = 10.0
 
 
 class Verdict(Enum):
@@ -48,6 +49,15 @@ def judge(
             return failure if repeats or end.last_resort else Verdict.BLAME_HOST
         case Cause.LOST | Cause.HOST_FAULT | Cause.NO_ROOM | Cause.BAD_COPY:
             return Verdict.RESTORE
+
+
+def seconds_to_get_past(record: JobRecord, end: End) -> float:
+    """For the next instance, to be well beyond the step at which this one exited. A kill is of no step."""
+    if end.ending.outcome.cause is Cause.KILLED:
+        return 0.0
+    saved = record.saved
+    was_saved = saved.ran_seconds if saved and saved.checkpoint.epoch == record.epoch else 0.0
+    return 2 * max(end.ran_seconds - was_saved, 0.0) + SLOW_START_SECONDS
 
 
 def describe(outcome: Outcome, record: JobRecord) -> str:

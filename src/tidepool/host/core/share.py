@@ -3,7 +3,7 @@
 from tidepool.host.core.copies import Copies, DiskUse
 from tidepool.host.core.effects import Effect
 from tidepool.host.core.instance import Instance
-from tidepool.model.host_messages import TransferFailed, TransferFault
+from tidepool.model.host_messages import Phase, TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import CommittedSave, JobRecord
 
@@ -48,8 +48,12 @@ class Share:
 
     def give_up_surplus(self, record: JobRecord) -> None:
         saved = record.checkpoint
-        is_unneeded = record == self.record and self._host not in record.holders and not self.instance
+        instance = self.instance
+        is_read = instance is not None and not (instance.is_runner and instance.phase is Phase.RUNNING)
+        is_unneeded = record == self.record and self._host not in record.holders and not is_read
         if saved and is_unneeded and self.copies.is_on_disk(saved):
+            if instance:
+                instance.shared_disk = 0
             self.copies.drop(saved)
             self.must_report = True
 

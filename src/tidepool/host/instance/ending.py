@@ -5,7 +5,7 @@ import logging
 from contextlib import AsyncExitStack
 
 from tidepool.files.pack import Packed
-from tidepool.files.results import pack_results
+from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.retry import with_retries
@@ -31,6 +31,11 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
         results = await _upload_results(place, order.epoch, packed, output)
     place.require_intact()
     return Ending(_judge(order.outcome, missing), output, receipts, results)
+
+
+async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:
+    async with place.reading, place.services.runtime.job_files(place.launch(epoch)) as files:
+        return _judge(outcome, await in_thread(missing_results, files, place.order.spec.results))
 
 
 async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: Output) -> ResultsReceipt:

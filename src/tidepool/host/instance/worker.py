@@ -18,7 +18,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.inputs import OverDiskLimit
 from tidepool.host.instance.cost import CostMeter
-from tidepool.host.instance.ending import upload_end
+from tidepool.host.instance.ending import unless_a_result_is_missing, upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
 from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, get_ready, restore
 from tidepool.host.instance.workplace import Workplace
@@ -66,7 +66,7 @@ class Worker:
             case effects.MakeCandidate():
                 self._begin(lambda: self._prepare(effect.memory_room))
             case effects.Start():
-                self._begin(lambda: self._run(effect.epoch))
+                self._begin(lambda: self._run(effect.epoch, effect.is_trial))
             case effects.SetDue():
                 self._due = True
                 if self._sandbox:
@@ -164,7 +164,7 @@ class Worker:
             raise OSError("The directory's checkpoints cannot be tracked")
         return SaveAttempt(self.place, self._tracker, order)
 
-    async def _run(self, epoch: int) -> None:
+    async def _run(self, epoch: int, is_trial: bool) -> None:
         if self._refusal:
             self._stop(self._refusal)
             return
@@ -180,6 +180,8 @@ class Worker:
                 break
             if isinstance(event, Outcome):
                 self.place.require_intact()
+                if is_trial and event.is_success and self.place.order.spec.results:
+                    event = await unless_a_result_is_missing(self.place, epoch, event)
                 self._stop(unless_outgrown(self.place, event))
                 break
             self._point = event

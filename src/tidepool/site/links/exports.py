@@ -15,6 +15,8 @@ from tidepool.site.job import Job
 from tidepool.site.services.health import doubled
 from tidepool.site.state import CampusState
 
+MOST_REFUSALS = 4  # after which the trouble is hardly the hosts', and the copy is moved no further
+
 
 @dataclass
 class _Upload:
@@ -55,6 +57,8 @@ class Exports:
             return
         self._stop(effort)
         effort.ended = ended
+        if ended.trouble and not ended.for_good and len(job.refused_export) < MOST_REFUSALS:
+            job.refused_export.add(host)
         effort.failures += 1  # if it was none, the record will soon want no more
         tuning = self._state.tuning
         rest = doubled(tuning.backoff_seconds, effort.failures, tuning.longest_export_backoff_seconds)
@@ -63,6 +67,7 @@ class Exports:
     def forget(self, job: Job) -> None:
         if effort := self._efforts.pop(job, None):
             self._stop(effort)
+            job.refused_export.clear()
 
     def _advance(self, job: Job, wanted: WantedExport, checkpoint: Checkpoint) -> None:
         state = self._state
@@ -92,7 +97,8 @@ class Exports:
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
         lent = (host for host in self._state.holders(job, checkpoint) if host.state.is_lent)
-        return [host for host in lent if host.offer and RESUME in host.offer.features]
+        able = [host for host in lent if host.offer and RESUME in host.offer.features]
+        return [host for host in able if job.may_export(host)] or [h for h in able if h.cut_off_since == inf]
 
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:
         state = self._state
@@ -105,7 +111,7 @@ class Exports:
         elif state.detector.is_in_grace():
             return
         elif state.lacks_exporter(job) and (
-            any(host.state.is_lent for host in job.save.holders)
+            any(map(job.may_export, job.save.holders))
             or not state.clock.reached(effort.since + state.tuning.recheck_seconds)
         ):
             state.clock.again_in(state.tuning.retry_seconds)  # a copy goes to a host that is lent
@@ -165,4 +171,5 @@ def _priority(wanted: WantedExport) -> Priority:
 
 
 def _can_go_on(upload: _Upload, wanted: WantedExport) -> bool:
-    return upload.host.in_touch and (upload.order is None or upload.order.checkpoint.number >= wanted.number)
+    is_there = upload.host.in_touch and upload.host.cut_off_since == inf
+    return is_there and (upload.order is None or upload.order.checkpoint.number >= wanted.number)

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Ask, News, Persist
-from tidepool.model.job import Checkpoint, beyond
+from tidepool.model.job import Checkpoint, JobState, beyond
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.bandwidth import Priority
@@ -13,7 +13,7 @@ from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.reconcile.holders import HOLDERS, Holders
 from tidepool.site.reconcile.moves import leave_at
-from tidepool.site.services.placement import disk_that_no_host_lends
+from tidepool.site.services.placement import disk_shared_with_copy, disk_that_no_host_lends
 from tidepool.site.state import CampusState
 
 MOST_HOLDERS = 6  # keeps a job's record small
@@ -133,6 +133,9 @@ class Copies:
         state, record = self._state, job.record
         needed = (*job.save.holders, runner, *state.named(record.holders))
         surplus = [host for host in holders if host.is_in_the_way(job.id) and host not in needed]
+        is_running = runner is state.runner_of(job) and record.state is JobState.RUNNING
+        if runner and is_running and runner in holders and runner.name not in record.holders:
+            surplus += [runner] if disk_shared_with_copy(job, runner, holders) else []
         named = [host for host in holders if host.name in record.holders and host is not runner]
         if (
             surplus

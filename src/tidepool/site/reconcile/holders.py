@@ -70,7 +70,7 @@ class Holders:
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
         state, placement = self._state, self._placement
-        needs_lender = state.lacks_exporter(job) and not any(host.state.is_lent for host in kept)
+        needs_lender = state.lacks_exporter(job) and not any(map(job.may_export, kept))
         for index, host in enumerate(kept):
             place = Place.NOWHERE if host.drained or needs_lender else placement.place(host.lab, runner)
             must_leave = state.clock.reached(leave_at(job, host, state)) or place is Place.NOWHERE
@@ -80,7 +80,9 @@ class Holders:
                 continue
             if must_leave:
                 state.clock.again_in(state.tuning.recheck_seconds)
-            if better := placement.holder(job, runner, kept[:index] + kept[index + 1 :], better_than=place):
+            others = kept[:index] + kept[index + 1 :]
+            better = placement.exporter(job, runner, others) if needs_lender else None
+            if better := better or placement.holder(job, runner, others, better_than=place):
                 kept[index] = better
                 return
         is_steady = job.record.runner is not None and not (

@@ -186,7 +186,8 @@ class Restoring:
         """`why` is given if the old runner is healthy."""
         ran = 0.0
         if old and job.run.started_at is not None:
-            ran = max(0.0, (self._state.clock.now if why else job.run.heard_at) - job.run.started_at)
+            clock = self._state.clock
+            ran = max(0.0, (clock.now if why else clock.earliest_for(job.run.heard_at)) - job.run.started_at)
         if old and not why:
             why = reasons.fate_of(old)
         self._state.change(job, Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why))

@@ -363,9 +363,11 @@ class Health:
         return [self._fleet.hosts[name] for name in names.elements()]
 
     def _within_reach(self, job: Job) -> list[Host]:
-        """Those that could give a second opinion soon. One that is away or drained may return."""
+        """Those that could give a second opinion soon. One that is away, drained or in use may return."""
         known, lately = self._jobs.get(job.id), self._clock.now - self._tuning.cheap_rerun_seconds
-        return list(self._eligible(job, lately, drained_too=known is None or known.first_at > lately))
+        is_fresh = known is None or known.first_at > lately
+        hosts = (host for host in self._eligible(job, lately, drained_too=is_fresh) if not host.is_unfit)
+        return [host for host in hosts if is_fresh or host.takes_more or not host.in_touch]
 
     def _eligible(self, job: Job, away_since: float = inf, *, drained_too: bool = False) -> Iterator[Host]:
         """The hosts that could run it, counting those that went out of touch after that time."""

@@ -167,6 +167,15 @@ class Placement:
         tiers = self._tiers(job, runner, {host.lab for host in beside}, better_than)
         return self._best_holder(job, runner, beside, tiers, lambda host: self._takes_copy(job, host, runner))
 
+    def exporter(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """As `holder`, but one that may also write the checkpoint out."""
+
+        def will_do(host: Host) -> bool:
+            return job.may_export(host) and self._takes_copy(job, host, runner)
+
+        tiers = self._tiers(job, runner, {host.lab for host in beside}, Place.NOWHERE)
+        return self._best_holder(job, runner, beside, tiers, will_do)
+
     def holder_in_the_way(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """One that is being cleared for a waiting job, which matters less than a second copy."""
         taken = {host.lab for host in beside}

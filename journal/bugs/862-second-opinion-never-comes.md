@@ -1,0 +1,13 @@
+# 862: a job that really failed was tried for ever while the only other lab was unfit
+
+State: fixed.
+
+**Found by** independent testing of the fix of [405](405-broken-lab-fails-the-queue.md). It was still queued after 8 instances. That fix caused it.
+
+**Cause.** Any host that was in touch counted as able to give a second opinion.
+
+**Fix.** One that says that it is unfit does not. One that is reclaimed or benched counts for ten minutes from the first failure, as a drained one does.
+
+**Cost.** A broken lab's word is believed once every other lab has been in use for that long.
+
+**Test.** `tests/site/test_site_evidence.py`: `test_no_second_opinion_is_awaited_for_ever_from_a_lab_that_is_in_use`.
