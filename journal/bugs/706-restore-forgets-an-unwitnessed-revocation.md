@@ -17,4 +17,4 @@ Believing any user's stamp would let one cancellation stop the pool.
 
 **Still open.** If no controller heard of it, and no administrator's client was answered after it, nothing that the pool believes knows of it. That leaves another user's cancellation, or a restore with a new client file.
 
-**Tests.** Three in `tests/broker_core/test_core_access.py`, the last an expected failure, and the last of `tests/server/test_two_histories.py`.
+**Tests.** Three in `tests/broker_core/test_core_access.py`, the last an expected failure, and the third of `tests/server/test_two_histories.py`.

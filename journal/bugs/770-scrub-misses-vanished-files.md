@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** A scrub checked only the bytes that exist. Only the full comparison saw what was missing.
 
-**Fix** (`vault/census.py`). A vault remembers how much each namespace has held, from its writes and its scrubs. One that has shrunk other than by collection is damaged, and is refilled. A restart forgets this, but begins with a full comparison.
+**Fix** (`vault/census.py`). A vault remembers how much each namespace has held, from its writes and its scrubs. One that has shrunk other than by collection is damaged, and is refilled. The first version looked only in the scrub, and the collector or a write that came sooner hid the loss, so both now look too. A restart forgets this, but begins with a full comparison.
 
 **Cost.** A `stat` for each write, and an entry in memory for each namespace.
 

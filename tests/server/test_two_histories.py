@@ -6,16 +6,23 @@ from functools import partial
 from unittest.mock import Mock
 
 import aiohttp
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
 
 from tests.server.test_damaged_and_copied_folders import controllers
 from tests.server.test_group_commit import leading
 from tidepool.broker.api.mount import api_routes
+from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.echo import Echo
 from tidepool.broker.recovery import start_without
 from tidepool.broker.signer import Signer
+from tidepool.client.deployment import join_pool
+from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
+from tidepool.model.views import Role
+from tidepool.node.tokens import JoinToken
 
 
 async def test_a_lone_broker_that_resumes_from_a_snapshot_hears_a_controller_before_it_takes_a_job():
@@ -81,3 +88,21 @@ def test_a_restore_asks_the_administrators_client_about_a_revocation_that_no_con
     )
     assert not pool.status("broker1")["ready"]
     assert "repeat any lost `revoke`" in admin("brokers").stdout
+
+
+def test_only_the_node_that_a_restore_took_back_can_repeat_its_join(brokers, tidepool, tmp_path):
+    pool = brokers(1, hosts=1)
+    folder, [host] = pool.folder("broker1").path, pool.pool.with_role(Role.HOST)
+    tidepool("backup", "take", folder, tmp_path / "backup")
+    taken = (backup := BackupFolder(tmp_path / "backup")).read()
+    backup.commit(replace(taken, records=[each for each in taken.records if not each[0].endswith(host.name)]))
+    pool.pool.kill("broker1")
+    shutil.rmtree(folder)
+    tidepool("backup", "restore", tmp_path / "backup", folder)
+    pool.pool.start("broker1")
+    with pool.client() as client:
+        pool.eventually(lambda: list(client.hosts()))
+        token = JoinToken.decode(client.admin.add_join_token(host.grant))
+    with pytest.raises(TidepoolError, match="Another machine"):
+        join_pool(tmp_path / "stranger", token, host.name, host.settings)
+    assert join_pool(pool.folder(host.name).path, token, host.name, host.settings).name == host.name

@@ -233,7 +233,8 @@ def test_reading_another_users_vault_of_an_earlier_release_leaves_it_as_it_was(t
 
 
 @pytest.mark.parametrize("what", ["an emptied pack", "a deleted pack", "a deleted blob", "a deleted folder"])
-async def test_a_scrub_finds_and_mends(one, what):
+@pytest.mark.parametrize("then", ["nothing", "a write", "a trim"])
+async def test_a_scrub_finds_and_mends(one, what, then):
     await one.start("b2")
     stored = dict(map(blobs.encode, (b"small", random.Random(1).randbytes(40_000))))
     for vault in one.running.values():
@@ -245,7 +246,12 @@ async def test_a_scrub_finds_and_mends(one, what):
         "a deleted blob": (folder / list(stored)[1]).unlink,
         "a deleted folder": lambda: shutil.rmtree(folder),
     }[what]()
+    if then == "a write":
+        replicas.disk.put(FIRST, *blobs.encode(random.Random(2).randbytes(500)))
+    elif then == "a trim":
+        replicas.disk.trim(FIRST, stored)
     await scrub(replicas)
+    await mend(replicas)
     assert not replicas.disk.lacking(FIRST, stored)
     replicas.disk.trim(FIRST, list(stored)[:1])
     assert not replicas.disk.has_shrunk(FIRST)

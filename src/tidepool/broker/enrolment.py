@@ -78,9 +78,13 @@ def enrolment_routes(
         secret = bearer_token(request)
         asked = _checked(await _read(request, EnrolRequest))
         owns_key = proves_key(asked.proof, asked.public_key, secret)
+        holder, certified = authority.holder_of(asked.certificate) if asked.certificate else (None, None)
 
         def admit(core: BrokerCore) -> tuple[Member, tuple[Address, ...]]:
             key = fingerprint(asked.public_key)
+            known = core.members.get(asked.name)
+            if known and owns_key and (holder, certified) == (_identity_of(known), asked.public_key):
+                core.members.learn_key(known, key)
             member = core.members.enrol(secret, asked.name, key, asked.address, owns_key=owns_key)
             return member, core.members.brokers()
 

@@ -1,7 +1,7 @@
 """Founding a pool and joining one. A real deployment and a local pool are both made with these."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -46,12 +46,24 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     is_new = not layout.keys.exists()
     key = node_key(path)
     try:
-        enrolled = _enrol(token, EnrolRequest(name, public_key_of(key), address), key)
+        enrolled = _enrol_again_if_known(token, EnrolRequest(name, public_key_of(key), address), key, path)
     except TidepoolError as error:
         if is_new and error.code is not Code.UNAVAILABLE:  # after silence, the pool may know this key
             shutil.rmtree(layout.keys)
         raise
     return complete(path, settings, token.authority_pem, enrolled)
+
+
+def _enrol_again_if_known(token: JoinToken, request: EnrolRequest, key: str, path: Path) -> Enrolled:
+    """Brokers before 0.4.0 refuse a request with a certificate, so it is not sent at first."""
+    try:
+        return _enrol(token, request, key)
+    except TidepoolError as error:
+        if error.code is Code.CONFLICT and Layout(path).identity.exists():
+            with suppress(TidepoolError):
+                certificate = Folder.load(path).credentials.certificate.read_text()
+                return _enrol(token, msgspec.structs.replace(request, certificate=certificate), key)
+        raise
 
 
 def _enrol(token: JoinToken, request: EnrolRequest, key: str) -> Enrolled:

@@ -25,6 +25,7 @@ class EnrolRequest(Request, frozen=True, omit_defaults=True):
     public_key: bytes
     address: Address | None = None  # of a broker or a controller
     proof: bytes = b""  # the token's secret, signed with that key; it lets a used token repeat its join
+    certificate: str = ""  # that it has, for a recovered ledger which has no record of its key
 
 
 class Enrolled(Struct, frozen=True):

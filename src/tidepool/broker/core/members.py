@@ -154,6 +154,11 @@ class Members:
             self._store(member)
         return member
 
+    def learn_key(self, member: Member, key: str) -> None:
+        """From its certificate. One that a recovery took back has none on record."""
+        if not (member.key or member.revoked):
+            self._store(replace(member, key=key))
+
     def revoke(self, name: str) -> Member:
         member = self._members.get(name)
         if member is None:

@@ -23,6 +23,7 @@ from tidepool.net.identity import Role, tls_name
 
 BEAT_SECONDS = 0.5
 REQUEST_SECONDS = 3600.0  # a whole ledger may cross a thin link. Silence ends a request long before.
+MOST_GUESSES = 64  # at a mirror's checksum. If none is right, it is sent the whole ledger.
 MOST_BYTES = 8 << 30
 _FLOORS = Table.FLOORS.key(ONLY)
 
@@ -157,7 +158,7 @@ class Mirrors:
             except TidepoolError as error:
                 if mirror.is_awaited:
                     log.warning("The mirror of the ledger on %s falls behind: %s", name, error)
-                mirror.is_awaited = False
+                mirror.is_awaited, mirror.follows = False, mirror.follows[-MOST_GUESSES:]
                 self._progress.set()
                 await asyncio.sleep(BEAT_SECONDS)
             self._progress.set()

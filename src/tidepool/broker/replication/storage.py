@@ -69,7 +69,8 @@ class Storage:
         if self.sqlite.exists():
             records = await asyncio.to_thread(spare.sound_records, self.sqlite)
             disk = Disk(0, 0, brokers, opened=False, sequence=position(records))
-            await asyncio.to_thread(self._keep, Salvage(disk, records))
+            if records:  # a mirror may have been sent nothing yet
+                await asyncio.to_thread(self._keep, Salvage(disk, records))
             self.sqlite.unlink()
         if self.etcd.exists() and not self._learner.exists() and (found := await self._read_member()):
             await asyncio.to_thread(self._keep, found)

@@ -187,6 +187,10 @@ class Disk:
                         self.packer.settle(namespace)
             except (OSError, TidepoolError) as error:
                 failures[number] = error
+        for namespace in small:  # or it could grow past the mark again
+            if self.census.least(namespace).pack_bytes > self._pack_bytes(namespace):
+                with suppress(OSError):
+                    self._note_shrinking(namespace)
         unpacked = self.packer.put(small) if small else {}
         for namespace in small:
             self.census.note_write(namespace, self._pack_bytes(namespace))
@@ -301,6 +305,10 @@ class Disk:
         before, files = self.census.least(namespace), {*self.unpacked(namespace), *self.set_aside(namespace)}
         return self.census.has_shrunk(namespace, before, Holding(self._pack_bytes(namespace), len(files)))
 
+    def _note_shrinking(self, namespace: Namespace) -> None:
+        if self.has_shrunk(namespace):
+            self.damaged.add(Damage(namespace, None))
+
     def _pack_bytes(self, namespace: Namespace) -> int:
         with suppress(OSError):
             return os.stat(f"{self._users}/{namespace}/{pack.NAME}").st_size
@@ -373,6 +381,7 @@ class Disk:
     def trim(self, namespace: Namespace, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
         path, present = self._folder(namespace).path, set(self.digests(namespace))
+        self._note_shrinking(namespace)
         with self.census.collecting(namespace):
             for name in _names(path):
                 digest = name.partition(".")[0]
