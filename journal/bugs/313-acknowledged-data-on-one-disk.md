@@ -38,4 +38,7 @@ for 39 frames of 73. A redo log of our own would have needed a snapshot too, for
 
 **Cost.** Two syncs a commit, not one.
 
+**Measured,** with 315's round trip, in two runs on a busy machine. The median of 400 submissions in a row went from 1.3 and 1.5 ms to 1.8 and 4.7 with one broker, and from 1.3 and 2.6 ms to 7.1 and 9.0 with two.
+A pool of two under load took 34 kills, pauses and wipes of either broker, each once both were ready, and kept all 11,623 jobs.
+
 **Tests.** `tests/server/test_two_disks.py`, and the two about logs in `tests/server/test_damaged_and_copied_folders.py`.
