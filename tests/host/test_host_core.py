@@ -27,6 +27,7 @@ from tidepool.model.job import (
     Cause,
     Checkpoint,
     Ending,
+    Head,
     JobRecord,
     JobState,
     Outcome,
@@ -34,7 +35,9 @@ from tidepool.model.job import (
     Placement,
     Proposal,
     Saved,
+    SegmentReceipt,
     Stamp,
+    Stream,
 )
 from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
 
@@ -420,3 +423,16 @@ def test_copies_are_scrubbed_but_not_while_the_owner_is_there():
     assert host.work == [effects.VerifyCopy("7", FIRST)]
     host.tell(events.Lending(False))
     assert host.wait(2 * SCRUB_EVERY_SECONDS) == ""
+
+
+def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end():
+    host, receipts = Script().run(), ()
+    for _ in range(30 * 60):
+        host.wait(60)
+        if host.step(events.SafePoint) == "Capture":
+            receipts += (SegmentReceipt(Stream.STDOUT, Head(), Head(), ""),) * 2
+            checkpoint = Checkpoint(1, len(receipts) // 2, "root")
+            proposal = Proposal(checkpoint, Output(), receipts, GIB, 1, 0.0, host.now)
+            host.step(events.Captured, proposal, events.Copy(checkpoint, 0, 0, in_memory=True))
+            host.news(draft=checkpoint)
+    assert 200 < len(receipts) < 400

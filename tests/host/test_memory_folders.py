@@ -29,3 +29,7 @@ def test_the_kernel_takes_the_services_own_options():
     """systemd passes them on as they are: `%%` is no escape there."""
     [options] = re.findall(r"^TemporaryFileSystem=/dev/shm:(.*)", unit_text(Role.HOST), re.MULTILINE)
     assert size_when_mounted(options) > 0
+
+
+def test_the_services_memory_has_no_limit_on_files_as_systemd_would_give_it():
+    assert re.search(r"^TemporaryFileSystem=/dev/shm:.*\bnr_inodes=0\b", unit_text(Role.HOST), re.MULTILINE)

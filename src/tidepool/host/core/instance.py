@@ -38,6 +38,8 @@ SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also 
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
 CAPTURE_RETRY_SECONDS = 5.0
+# Every capture adds receipts to each report until one is saved. With so many, they thin out.
+MANY_RECEIPTS, GAP_OF_UNSAVED = 200, 1 / 16
 LATE_SECONDS = 0.25
 RARE_GAP_INTERVALS = 0.5  # taking safe points this far apart at most doubles the rate of saves
 ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
@@ -89,7 +91,8 @@ class Instance:
 
         self._number = self.origin.number if self.origin else 0  # of the latest capture
         self._capturing = False
-        self._capture_after = -inf
+        self._capture_after = self._thinned_until = -inf
+        self._saved_at = 0.0  # of its running time
         self._retry_seconds = CAPTURE_RETRY_SECONDS
         self._due: Due | None = None
         self._due_at = inf
@@ -162,6 +165,7 @@ class Instance:
             self.draft, self.proposal = self.proposal, None
         if self.draft and self.draft.checkpoint == record.checkpoint:
             self._saved_end = self.draft.end
+            self._saved_at, self._thinned_until = self.draft.ran_seconds, -inf
         if self.draft and self.draft.checkpoint != record.draft:
             self.draft = None
 
@@ -208,6 +212,8 @@ class Instance:
 
     def captured(self, proposal: Proposal) -> None:
         self._capturing = False
+        if len(proposal.receipts) > MANY_RECEIPTS:
+            self._thinned_until = self._captured_at + GAP_OF_UNSAVED * (proposal.ran_seconds - self._saved_at)
         self._steady_bytes = proposal.size - 2 * proposal.changed
         self.trouble, self._retry_seconds = "", CAPTURE_RETRY_SECONDS
         if self.phase is not Phase.ENDED:
@@ -332,7 +338,8 @@ class Instance:
 
     def _can_capture(self, now: float) -> bool:
         saving = self._capturing or self.proposal is not None
-        return self.is_runner and not saving and self._has_come(self._capture_after, now)
+        after = self._capture_after if self._outcome else max(self._capture_after, self._thinned_until)
+        return self.is_runner and not saving and self._has_come(after, now)
 
     def _capture(self, record: JobRecord, now: float) -> None:
         self._number += 1
