@@ -425,7 +425,8 @@ def test_copies_are_scrubbed_but_not_while_the_owner_is_there():
     assert host.wait(2 * SCRUB_EVERY_SECONDS) == ""
 
 
-def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end():
+def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monkeypatch):
+    monkeypatch.setattr("tidepool.host.core.scrubs.Scrubs.copy_added", lambda *_: None)
     host, receipts = Script().run(), ()
     for _ in range(30 * 60):
         host.wait(60)
