@@ -136,8 +136,7 @@ def test_a_submission_cannot_name_a_checkpoint(pool):
     assert "rerun" in refused(Code.INVALID, pool.core.admission.submit, "ada", request)
 
 
-@pytest.mark.parametrize("saves", [0, 1])
-def test_a_resumed_job_whose_end_is_saved_gives_its_origin_only_if_it_saved_nothing_later(pool, saves):
+def resumed_and_ended(pool, saves, exit_code):
     old = saved(pool)
     pool.core.control.cancel("ada", old)
     export(pool, old)
@@ -146,10 +145,27 @@ def test_a_resumed_job_whose_end_is_saved_gives_its_origin_only_if_it_saved_noth
     assert not pool.claim(job, "north-a1")
     for _ in range(saves):
         assert not pool.save(job, written=0)
-    assert not pool.save(job, written=0, end=Outcome(Cause.EXITED, 1))
+    assert not pool.save(job, written=0, end=Outcome(Cause.EXITED, exit_code))
+    return job
+
+
+@pytest.mark.parametrize("saves", [0, 1])
+def test_a_resumed_job_whose_failure_is_saved_gives_its_origin_only_if_it_saved_nothing_later(pool, saves):
+    job = resumed_and_ended(pool, saves, exit_code=1)
     assert view(pool, job).files == (None if saves else FILES)
     pool.core.control.cancel("ada", job)
     assert view(pool, job).files == (None if saves else FILES)
+
+
+@pytest.mark.parametrize("saves", [0, 1])
+def test_a_resumed_job_whose_success_is_saved_gives_that_end_and_never_its_origin(pool, saves):
+    job = resumed_and_ended(pool, saves, exit_code=0)
+    assert (view(pool, job).number, view(pool, job).files) == (saves + 1, None)
+    pool.core.control.cancel("ada", job)
+    assert (view(pool, job).number, view(pool, job).files, view(pool, job).pending) == (saves + 1, None, True)
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
+    export(pool, job, end := Bundle("d" * 64, 1000))
+    assert resumed_from(pool, job) == {0: Origin(end, saves + 1, is_end=True)}
 
 
 def resumed_from(pool, job, request=RESUME):
