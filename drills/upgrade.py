@@ -6,11 +6,7 @@ Users keep the old client throughout. Long jobs run across the whole upgrade, an
 """
 
 import argparse
-import json
-import math
-import os
 import signal
-import subprocess
 import sys
 import tempfile
 import threading
@@ -20,10 +16,9 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
-from drills.real.answers import WrongAnswer, check_standard
-from drills.real.researcher import submit_arguments
+from drills.real.answers import WrongAnswer
+from drills.real.version import PATIENCE_SECONDS, Version
 from drills.scenario import MB, JobClass
-from drills.trace import Batch, Task
 from tidepool.local import processes
 from tidepool.local.processes import Process
 from tidepool.node.folder import Folder
@@ -33,33 +28,7 @@ LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
 SHORT_SECONDS = 2.0
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
-PATIENCE_SECONDS = 600
 KIND = JobClass("upgrade", (1.0,), memory=256 * MB, disk=256 * MB, checkpoint_every=2.0, input_size=MB)
-
-
-class Version:
-    """The `tidepool` command of one commit."""
-
-    def __init__(self, commit: str, folder: Path, client_file: Path) -> None:
-        folder.mkdir()
-        archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=Path(__file__).parents[1])
-        subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
-        self._environment = os.environ | {
-            "PYTHONPATH": str(folder / "src"),
-            "TIDEPOOL_CONFIG": str(client_file),
-        }
-
-    def __call__(self, *arguments: object) -> str:
-        command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
-        done = subprocess.run(
-            command, env=self._environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS
-        )
-        if done.returncode:
-            raise WrongAnswer(f"`tidepool {' '.join(command[3:])[:200]}` failed: {done.stderr.strip()}")
-        return done.stdout
-
-    def json(self, *arguments: object) -> Any:
-        return json.loads(self(*arguments, "--json"))
 
 
 class Drill:
@@ -74,7 +43,7 @@ class Drill:
 
     def run(self, length: float, *, hosts_first: bool) -> None:
         with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
-            jobs = [self._submit(f"long-{number}", length) for number in range(LONG_JOBS)]
+            jobs = [self.old.submit(f"long-{number}", KIND, length) for number in range(LONG_JOBS)]
             work = [users.submit(self._see_through, job, length) for job in jobs]
             work += [users.submit(self._keep_submitting, number) for number in range(STREAMS_OF_SHORT_JOBS)]
             try:
@@ -167,24 +136,14 @@ class Drill:
 
     def _keep_submitting(self, stream: int) -> None:
         for number in count():
-            self._see_through(self._submit(f"short-{stream}-{number}", SHORT_SECONDS), SHORT_SECONDS)
+            self._see_through(self.old.submit(f"short-{stream}-{number}", KIND, SHORT_SECONDS), SHORT_SECONDS)
             if self._upgraded.is_set():
                 return
 
-    def _submit(self, key: str, length: float) -> str:
-        batch = Batch("admin", KIND, (Task(length, 8 * MB),))
-        with tempfile.TemporaryDirectory() as scratch:
-            return self.old("submit", *submit_arguments(key, batch, Path(scratch))).strip()
-
     def _see_through(self, job: str, length: float) -> None:
         """Checks the output as it was followed, and that the new client reads the same."""
-        folder = self._folder / "answers" / job
-        folder.mkdir(parents=True)
-        (folder / "stdout").write_text(followed := self.old("logs", job, "-f"))
-        self.old("wait", job)
-        self.old("fetch", job, folder / "results")
-        instances = self.old.json("history", job)["instances"]
-        check_standard(job, KIND, Task(length, 0), folder, instances, math.inf)
+        followed = self.old("logs", job, "-f")
+        self.old.check(job, KIND, length, followed, self._folder / "answers" / job)
         if self.new("logs", job) != followed:
             raise WrongAnswer(f"the output of job {job} changed after it was followed")
         self._right.append(job)

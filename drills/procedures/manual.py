@@ -1,0 +1,247 @@
+"""The procedures of docs/administering.md and docs/brokers.md, with no wait that they do not ask for."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from drills.procedures.machines import CAMPUSES, LABS, Machines
+from drills.procedures.users import Users
+
+RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de"}
+
+
+@dataclass(frozen=True)
+class Procedure:
+    follow: Callable[[Machines, Users], None]
+    brokers: int
+    old: str | None = None  # the commit that the pool runs at first
+
+
+def add_brokers(pool: Machines, count: int) -> None:
+    for _ in range(count):
+        pool.join("broker", pool.chance.choice(CAMPUSES))
+    pool.wait_for_brokers()
+    pool.hand_out(pool.step("token", "user", "admin"))
+
+
+def grow(pool: Machines, _: Users) -> None:
+    with pool.kills():
+        add_brokers(pool, 2)
+    pool.wait_for_brokers()
+    pool.set_aside("broker1")
+    pool.step("revoke", "broker1")
+
+
+def move(pool: Machines, _: Users) -> None:
+    with pool.kills():
+        for old in list(pool.brokers):
+            add_brokers(pool, 1)
+            pool.step("revoke", old)
+            pool.set_aside(old)
+
+
+def replace_gone(pool: Machines, _: Users) -> None:
+    for _round in range(2):
+        pool.set_aside(gone := pool.leader())
+        with pool.kills():
+            pool.step("revoke", gone)
+            add_brokers(pool, 1)
+        pool.wait_for_brokers()
+
+
+def wipe_in_turn(pool: Machines, _: Users) -> None:
+    with pool.kills():
+        for broker in pool.brokers:
+            pool.wait_for_brokers()
+            pool.stop(broker)
+            pool.wipe(broker)
+            pool.start(broker)
+
+
+def old_disk(pool: Machines, users: Users) -> None:
+    """Of the leader."""
+    pool.stop(broker := pool.leader())
+    copy = pool.copy_data(broker)
+    pool.start(broker)
+    users.await_progress()
+    pool.wait_for_brokers()
+    pool.kill(broker)
+    pool.swap_data(broker, copy)
+    pool.start(broker)
+    with pool.kills():
+        pool.wait_for_brokers()
+
+
+def first_of_two_wiped(pool: Machines, _: Users) -> None:
+    add_brokers(pool, 1)
+    pool.kill("broker1")
+    pool.wipe("broker1")
+    pool.start("broker1")
+    with pool.kills():
+        pool.wait_for_brokers()
+
+
+def first_of_two_gone(pool: Machines, _: Users) -> None:
+    add_brokers(pool, 1)
+    go_on_without(pool, "broker1")
+
+
+def go_on_without(pool: Machines, gone: str) -> None:
+    pool.set_aside(gone)
+    pool.start(*pool.brokers)
+    with pool.kills():
+        pool.step("broker", "recover", pool.dir(pool.chance.choice(pool.brokers)), "--without", gone)
+        pool.step("revoke", gone)
+        add_brokers(pool, 1)
+
+
+def cold_start(pool: Machines, _: Users) -> None:
+    """The leader's disk comes back empty."""
+    leader = pool.leader()
+    pool.kill(*pool.brokers)
+    pool.wipe(leader)
+    pool.start(*pool.brokers)
+    with pool.kills():
+        pool.wait_for_brokers()
+
+
+def cold_start_without(pool: Machines, _: Users) -> None:
+    leader = pool.leader()
+    pool.kill(*pool.brokers)
+    go_on_without(pool, leader)
+
+
+def copied_folder(pool: Machines, _: Users) -> None:
+    pool.stop("broker1")
+    pool.swap_data("broker1", pool.copy_data("broker1"))
+    pool.start("broker1")
+    with pool.kills():
+        pool.step("broker", "recover", pool.dir("broker1"))
+        pool.wait_for_brokers()
+
+
+def halt(pool: Machines, users: Users, *, accepts_loss: bool) -> None:
+    since = time.monotonic()
+    pool.stop("broker1")
+    other = pool.copy_data("broker1")
+    pool.start("broker1")
+    users.await_progress()
+    users.await_progress()
+    pool.kill("broker1")
+    pool.swap_data("broker1", other)
+    if accepts_loss:
+        users.accept_loss(since, is_salvaged=False)
+    pool.start("broker1")
+    with pool.kills():
+        pool.await_broker("halts", lambda health: "has lost writes" in health["state"])
+        if accepts_loss:
+            pool.step("broker", "recover", pool.dir("broker1"))
+        else:
+            pool.stop("broker1")
+            pool.swap_data("broker1", other)
+            pool.start("broker1")
+        pool.wait_for_brokers()
+
+
+def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
+    backup, folder = pool.folder / "backup", pool.dir("broker1")
+    take = partial(pool.insist, lambda: pool.old("backup", "take", folder, backup))
+    take()
+    users.await_progress()
+    since = time.monotonic()
+    if pool.old is pool.new:
+        with pool.kills():
+            take()
+    else:
+        take()
+    pool.step("backup", "verify", backup)
+    users.await_progress()
+    pool.stop(*pool.brokers)
+    salvage = [f"--salvage={pool.set_aside(broker)}" for broker in list(pool.brokers)]
+    users.accept_loss(since, is_salvaged=salvages)
+    pool.step("backup", "restore", backup, folder, *salvage * salvages)
+    pool.hand_out((folder / "admin.toml").read_text())
+    pool.brokers = ["broker1"]
+    pool.start("broker1")
+    with pool.kills():
+        pool.wait_for_brokers()
+        if "may lack cancellations" in pool.step("brokers"):
+            pool.step("broker", "recover", folder)
+            for job in pool.new.json("status", "--state", "held"):
+                pool.step("release", job["id"])
+        add_brokers(pool, 2)
+    if pool.old is not pool.new:
+        upgrade_the_rest(pool)
+
+
+def upgrade(pool: Machines, _: Users) -> None:
+    pool.step("backup", "take", pool.dir("broker1"), pool.folder / "backup")
+    leader = pool.leader()
+    first, *others = sorted(pool.brokers, key=lambda broker: broker == leader)
+    pool.wait_for_brokers()
+    restart(pool, first)
+    with pool.kills():
+        for broker in others:
+            pool.wait_for_brokers()
+            restart(pool, broker)
+        upgrade_the_rest(pool)
+
+
+def upgrade_the_rest(pool: Machines) -> None:
+    for campus in CAMPUSES:
+        restart(pool, f"{campus}-site")
+    for lab in (lab for labs in LABS.values() for lab in labs):
+        pool.drain(lab)
+        restart(pool, f"{lab}-host1")
+        pool.step("undrain", lab)
+
+
+def restart(pool: Machines, name: str) -> None:
+    pool.say(f"{name} restarts")
+    pool.stop(name)
+    pool.start(name)
+
+
+def reinstall(pool: Machines, _: Users) -> None:
+    """Every host in turn, so that no copy outlives it."""
+    with pool.kills():
+        for lab in (lab for labs in LABS.values() for lab in labs):
+            pool.drain(lab)
+            pool.kill(host := f"{lab}-host1")
+            pool.wipe(host)
+            pool.start(host)
+            pool.step("undrain", lab)
+
+
+def shut_out(pool: Machines, _: Users) -> None:
+    with pool.kills():
+        for campus, labs in LABS.items():
+            for name in (f"{labs[0]}-host1", f"{campus}-site"):
+                pool.step("revoke", name)
+                pool.set_aside(name)
+            pool.join("site", campus)
+
+
+PROCEDURES = {
+    "grow": Procedure(grow, 1),
+    "move-one": Procedure(move, 1),
+    "move-three": Procedure(move, 3),
+    "replace-gone": Procedure(replace_gone, 3),
+    "wipe-in-turn": Procedure(wipe_in_turn, 3),
+    "old-disk": Procedure(old_disk, 3),
+    "first-of-two-wiped": Procedure(first_of_two_wiped, 1),
+    "first-of-two-gone": Procedure(first_of_two_gone, 1),
+    "cold-start": Procedure(cold_start, 3),
+    "cold-start-without": Procedure(cold_start_without, 3),
+    "copied-folder": Procedure(copied_folder, 1),
+    "halt-and-put-back": Procedure(partial(halt, accepts_loss=False), 1),
+    "halt-and-recover": Procedure(partial(halt, accepts_loss=True), 1),
+    "restore": Procedure(partial(restore, salvages=True), 3),
+    "restore-unsalvaged": Procedure(partial(restore, salvages=False), 1),
+    "reinstall": Procedure(reinstall, 1),
+    "shut-out": Procedure(shut_out, 3),
+}
+for release, commit in RELEASES.items():
+    PROCEDURES[f"restore-{release}"] = Procedure(partial(restore, salvages=True), 3, commit)
+    PROCEDURES[f"upgrade-{release}"] = Procedure(upgrade, 3, commit)

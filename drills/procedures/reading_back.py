@@ -1,0 +1,91 @@
+"""Reads back every job, input and byte that the pool has acknowledged."""
+
+import hashlib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from random import Random
+
+from msgspec.structs import replace
+
+from drills.jobs import standard
+from drills.procedures.machines import READER, READER_LABEL, STEP_SECONDS, Machines
+from drills.procedures.users import Job, Owed
+from drills.real.answers import WrongAnswer
+from drills.real.version import Refused
+from tidepool.client import Client, JobState, Stream
+from tidepool.model.views import JobView
+
+
+def read_back(machines: Machines, jobs: list[Job]) -> Counter[str]:
+    """Returns how many jobs met each fate."""
+    machines.step("fleet", "apply", machines.fleet("10Gbit"))
+    machines.start(READER)
+    with Client(machines.client_file) as client, ThreadPoolExecutor(3) as threads:
+        listed = {view.id for view in client.jobs()}
+        if len({job.id for job in jobs}) < len(jobs) or listed - {job.id for job in jobs}:
+            raise WrongAnswer("the pool has other jobs than those that it acknowledged")
+        if lost := [job.id for job in jobs if job.id not in listed and job.owed is not Owed.NOTHING]:
+            raise WrongAnswer(f"jobs {lost} are lost")
+        fates = Counter(threads.map(partial(_fate, machines, client), (j for j in jobs if j.id in listed)))
+    machines.step("backup", "take", machines.dir(machines.leader()), machines.folder / "last-backup")
+    machines.step("backup", "verify", machines.folder / "last-backup")
+    machines.check_nodes()
+    return fates + Counter({"gone with the ledger": len(jobs) - len(listed)})
+
+
+def _fate(machines: Machines, client: Client, job: Job) -> str:
+    _check_input(client, job)
+    is_owed = job.owed in (Owed.ALL, Owed.ALL_BUT_GAPS)
+    view = _at_rest(client, job.id)
+    if view.state is JobState.HELD and not is_owed:
+        return "held, as it had ended since the backup"
+    if view.state is not JobState.SUCCEEDED or (is_owed and view.saved_checkpoint < job.saved):
+        raise WrongAnswer(f"job {job.id} is {view.state} at save {view.saved_checkpoint}: {view.reason}")
+    if view.gaps and job.owed is not Owed.ALL:
+        _check_around_gaps(machines, client, job, view)
+        return "right, but for a named gap"
+    output = machines.new("logs", job.id)
+    if is_owed and not output.startswith(job.output):
+        raise WrongAnswer(f"the output of job {job.id} changed after it was read")
+    try:
+        machines.new.check(job.id, job.kind, job.length, output, machines.folder / "answers" / job.id)
+    except WrongAnswer as error:
+        raise WrongAnswer(f"job {job.id}: {error}") from None
+    return "right"
+
+
+def _at_rest(client: Client, job: str) -> JobView:
+    try:
+        views = client.watch(job, timeout=STEP_SECONDS)
+        return next(view for view in views if view.is_over or view.state is JobState.HELD)
+    except TimeoutError:
+        raise WrongAnswer(f"job {job} does not end: {client.status(job).reason}") from None
+
+
+def _check_input(client: Client, job: Job) -> None:
+    """Only a job can read inputs."""
+    spec = replace(client.spec(job.id), command=("sha256sum", str(standard.INPUT)), labels=(READER_LABEL,))
+    view = _at_rest(client, client.submit(replace(spec, results=())))
+    right = hashlib.sha256(Random(job.key).randbytes(job.kind.input_size)).hexdigest()
+    if not b"".join(client.logs(view.id)).startswith(right.encode()):
+        raise WrongAnswer(f"the input of job {job.id} is lost or wrong: {view.reason}")
+
+
+def _check_around_gaps(machines: Machines, client: Client, job: Job, view: JobView) -> None:
+    try:
+        machines.new("logs", job.id)
+    except Refused as refusal:
+        rest = refusal.stdout
+    else:
+        raise WrongAnswer(f"`logs` passes over a gap in job {job.id}")
+    shown = job.output if job.owed is Owed.ALL_BUT_GAPS else ""
+    gaps = sorted((gap.before.length, gap.after.length) for gap in view.gaps if gap.stream is Stream.STDOUT)
+    for start, end in reversed(gaps):
+        shown = shown[:start] + shown[end:]
+    if not rest.startswith(shown) or len(rest) + sum(end - start for start, end in gaps) != view.output_bytes:
+        raise WrongAnswer(f"job {job.id} lacks more output than its gaps")
+    client.fetch(job.id, folder := machines.folder / "answers" / job.id)
+    chain = rest.split()[-1] if gaps[-1][1] < view.output_bytes else None
+    if chain and (folder / standard.RESULT).read_bytes() != standard.result_of(chain, job.kind.result_size):
+        raise WrongAnswer(f"the result of job {job.id} does not follow from its output")

@@ -1,0 +1,63 @@
+"""The `tidepool` command of one commit, and what a user does with it."""
+
+import json
+import math
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from drills.real.answers import WrongAnswer, check_standard
+from drills.real.researcher import submit_arguments
+from drills.scenario import MB, JobClass
+from drills.trace import Batch, Task
+
+PATIENCE_SECONDS = 600
+
+
+class Refused(WrongAnswer):
+    """A command exited with an error."""
+
+    def __init__(self, done: subprocess.CompletedProcess[str]) -> None:
+        super().__init__(f"`tidepool {' '.join(done.args[3:])[:200]}` failed: {done.stderr.strip()}")
+        self.stdout, self.stderr = done.stdout, done.stderr
+
+
+class Version:
+    def __init__(self, commit: str | None, folder: Path, client_file: Path) -> None:
+        """The commit is unpacked in `folder`. None stands for the code that is installed."""
+        self._environment = os.environ | {"TIDEPOOL_CONFIG": str(client_file)}
+        if commit:
+            folder.mkdir()
+            root = Path(__file__).parents[2]
+            archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=root)
+            subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
+            self._environment["PYTHONPATH"] = str(folder / "src")
+
+    def __call__(self, *arguments: object) -> str:
+        command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
+        done = subprocess.run(
+            command, env=self._environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS
+        )
+        if done.returncode:
+            raise Refused(done)
+        return done.stdout
+
+    def json(self, *arguments: object) -> Any:
+        return json.loads(self(*arguments, "--json"))
+
+    def submit(self, key: str, kind: JobClass, length: float) -> str:
+        """The standard job."""
+        batch = Batch("admin", kind, (Task(length, 8 * MB),))
+        with tempfile.TemporaryDirectory() as scratch:
+            return self("submit", *submit_arguments(key, batch, Path(scratch))).strip()
+
+    def check(self, job: str, kind: JobClass, length: float, output: str, folder: Path) -> None:
+        """That the standard job succeeds, and that its results and history go with that output."""
+        folder.mkdir(parents=True)
+        (folder / "stdout").write_text(output)
+        self("wait", job)
+        self("fetch", job, folder / "results")
+        check_standard(job, kind, Task(length, 0), folder, self.json("history", job)["instances"], math.inf)
