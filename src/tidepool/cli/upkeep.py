@@ -118,10 +118,16 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
     """Show how each broker is, and whether one may be stopped."""
     admin = connect().admin
     found: dict[Address, BrokerHealth | None] = {}
+    since = time.monotonic()
 
     def look() -> list[str]:
-        nonlocal found
-        return _unsettled(found := admin.broker_health())
+        nonlocal found, since
+        before, found = found, admin.broker_health(time.monotonic() - since)
+        have_changed = bool(before) and before.keys() != found.keys()
+        if have_changed or not all(each and each.ready for each in found.values()):
+            since = time.monotonic()  # one of a newer file's two disks may have gone
+            return _unsettled(found) or ["the brokers have just changed"]
+        return _unsettled(found)
 
     if wait or timeout is not None:
         _wait_for(look, timeout)
@@ -181,9 +187,10 @@ def _lagging(brokers: Iterable[BrokerHealth | None]) -> set[str]:
 
 
 def _unsettled(found: dict[Address, BrokerHealth | None]) -> list[str]:
+    unready = (each for each in found.values() if each and not each.ready)
     return [
         *(f"{address} does not answer" for address, each in found.items() if each is None),
-        *(f"{each.name} is not ready" for each in found.values() if each and not each.ready),
+        *(f"{each.name} is not ready ({each.state.rstrip('.')})" for each in unready),
         *(f"the vault of {name} lags" for name in sorted(_lagging(found.values()))),
     ]
 

@@ -92,23 +92,27 @@ class Admin:
         """From the month `first` to `last`, as 2027-01. Any user may ask, and sees no other user's."""
         return self._call(routes.USAGE, UsageQuery(first, last))
 
-    def broker_health(self) -> dict[Address, BrokerHealth | None]:
-        """Each broker's own word, or None if it is silent. With no leader, the client file names them."""
+    def broker_health(self, age: float = 0.0) -> dict[Address, BrokerHealth | None]:
+        """Each broker's own word, or None if it is silent. With no leader, the client file names them.
+
+        No vault lags for want of a file that is newer than `age` seconds and on two disks.
+        """
         try:
             brokers = self._call(routes.POOL, Nothing(), patience=0).brokers
         except TidepoolError as error:
             if error.code is not Code.UNAVAILABLE:
                 raise
             # The file may not name them all, so a leader that appears meanwhile must not make all seem well.
-            found = {address: self._health_of(address) for address in self._config.brokers}
+            found = {address: self._health_of(address, age) for address in self._config.brokers}
             return {address: each and replace(each, ready=False) for address, each in found.items()}
-        return {address: self._health_of(address) for address in brokers}
+        return {address: self._health_of(address, age) for address in brokers}
 
-    def _health_of(self, broker: Address) -> BrokerHealth | None:
+    def _health_of(self, broker: Address, age: float) -> BrokerHealth | None:
         config = replace(self._config, brokers=(broker,))
         try:
             with closing(Transport(config, patience=0)) as transport:
-                return msgspec.json.decode(transport.request("GET", HEALTH_PATH).body, type=BrokerHealth)
+                answer = transport.request("GET", f"{HEALTH_PATH}?age={int(age)}")
+                return msgspec.json.decode(answer.body, type=BrokerHealth)
         except TidepoolError:
             return None
 

@@ -146,7 +146,7 @@ class Reader:
             size, *(frozenset(f"{namespace}/{digest}" for digest in each) for each in (lost, in_gaps))
         )
 
-    def _not_stored(self, _name: str, _namespace: Namespace) -> None:
+    def _not_stored(self, _name: str, _namespace: Namespace, _began: float) -> None:
         raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")
 
 

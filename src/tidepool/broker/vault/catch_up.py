@@ -34,7 +34,7 @@ PUSHES_AT_ONCE = 4
 BLOBS_A_PUSH = 128  # small ones, of one namespace
 
 _Owed: TypeAlias = dict[Namespace, float]  # with when sending each last failed
-_NEVER = -inf
+_NEVER = _ALWAYS = -inf
 
 log = logging.getLogger(__name__)
 
@@ -51,8 +51,15 @@ class _Standing:
     missed: set[Namespace] = field(default_factory=set)
     owed: _Owed = field(default_factory=dict)
     unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
-    level: bool = False
+    lacks_since: float = (
+        _ALWAYS  # it has every write that began before then, or that is on its way
+    )
+    missed_since: float = inf  # when the earliest write that is in `missed` began
     filled_run: str = ""  # its latest run that has been sent all that could be read here
+
+    @property
+    def level(self) -> bool:
+        return self.lacks_since == inf
 
 
 class CatchUp:
@@ -61,28 +68,31 @@ class CatchUp:
         self.run_id = secrets.token_hex(8)  # a new one has every peer compare in full
         self._standings: dict[str, _Standing] = {}
 
-    def missed(self, name: str, namespace: Namespace) -> None:
+    def missed(self, name: str, namespace: Namespace, began: float = _ALWAYS) -> None:
         """A peer that has not been met yet needs no note, since it will be compared in full."""
         if name == self._me:
             self.run_id = secrets.token_hex(8)
         elif standing := self._standings.get(name):
-            standing.level = False
+            standing.lacks_since = min(standing.lacks_since, began)
+            standing.missed_since = min(standing.missed_since, began)
             standing.missed.add(namespace)
             if len(standing.missed) > MAX_NOTED_NAMESPACES:
                 self._standings[name] = _Standing()
 
-    def is_level(self, name: str) -> bool:
-        return name in self._standings and self._standings[name].level
+    def is_level(self, name: str, as_of: float = inf) -> bool:
+        """Writes that began after `as_of` do not count."""
+        standing = self._standings.get(name)
+        return standing is not None and (standing.level or standing.lacks_since > as_of)
 
     def filled_runs(self) -> tuple[str, ...]:
         return tuple(each.filled_run for each in self._standings.values() if each.filled_run)
 
-    async def is_still_level(self, peer: Peer) -> bool:
+    async def is_still_level(self, peer: Peer, as_of: float) -> bool:
         """Asks it, since it may have been wiped, or have failed to store something, since the last round."""
-        if not self.is_level(peer.name):
+        if not self.is_level(peer.name, as_of):
             return False
         run = await peer.post("run", None, str)
-        return self.is_level(peer.name) and self._standings[peer.name].compared_run == run
+        return self.is_level(peer.name, as_of) and self._standings[peer.name].compared_run == run
 
     async def run(self, replicas: Replicas) -> None:
         """Each peer has a task of its own, since filling one can take hours."""
@@ -106,11 +116,11 @@ class CatchUp:
         except TidepoolError as error:
             if standing.level:
                 log.warning("The vault of %s may fall behind: %s", peer.name, error)
-            standing.level = False
+            standing.lacks_since = _ALWAYS
             return
         if not standing.level and not standing.missed:
-            standing.level = True
             log.info("The vault of %s has all that this one has.", peer.name)
+        standing.lacks_since = standing.missed_since
 
 
 async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
@@ -118,9 +128,10 @@ async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
     run = await peer.post("run", None, str)
     while standing.missed:
         standing.owed.setdefault(standing.missed.pop(), _NEVER)
-    began = time.monotonic()
+    standing.missed_since, began = inf, time.monotonic()
     if run != standing.compared_run or began >= standing.compare_at:
-        standing.level &= run == standing.compared_run
+        if run != standing.compared_run:
+            standing.lacks_since = _ALWAYS
         standing.owed, standing.unlisted = await replicas.off_loop(_everything, replicas.disk, standing.owed)
         standing.compared_run = run
         try:

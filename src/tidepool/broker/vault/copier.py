@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
+from math import inf
 from typing import TypeAlias
 
 from tidepool.broker.tasks import cancel_all
@@ -25,20 +26,22 @@ OVERDUE_SECONDS = 1.5
 SYNC_GAP_SECONDS = 0.04
 
 Copy: TypeAlias = asyncio.Future[str]  # what went wrong, or nothing once it is synced
+Missed: TypeAlias = Callable[[str, Namespace, float], None]
 PutMany: TypeAlias = Callable[[list[Write]], Awaitable[list[OSError | TidepoolError | None]]]
 
 log = logging.getLogger(__name__)
 
 
 class Copier:
-    def __init__(self, me: str, put_many: PutMany, missed: Callable[[str, Namespace], None]) -> None:
-        """`missed` is told of each broker that a write to a namespace did not reach."""
+    def __init__(self, me: str, put_many: PutMany, missed: Missed) -> None:
+        """`missed` is told of each broker that a write to a namespace did not reach, and when it began."""
         self._me = me
         self._put_many = put_many
         self._missed = missed
         self._to_disk = Batcher(self._store, at_once=1, gap=SYNC_GAP_SECONDS)
         self._to_peers: dict[tuple[str, Address], Batcher[Write, str]] = {}
         self.under_way: dict[Copy, tuple[float, str]] = {}  # since when, and to which broker
+        self._vital: set[Copy] = set()  # of those, the ones whose write may be on this disk alone
         self._backlog: Counter[str] = Counter()
         self._lanes: dict[tuple[str, str], asyncio.Semaphore] = {}
 
@@ -51,6 +54,18 @@ class Copier:
         """The brokers with a write that has neither arrived nor failed, as when one is paused."""
         due = time.monotonic() - OVERDUE_SECONDS
         return {name for began, name in self.under_way.values() if began < due}
+
+    def awaited(self, name: str, as_of: float) -> list[Copy]:
+        """The copies on their way to that broker that had set out by then, or that are vital."""
+        its = (copy for copy, (_, target) in self.under_way.items() if target == name)
+        return [copy for copy in its if self._counts_from(copy) <= as_of]
+
+    def mark_vital(self, name: str, namespace: Namespace, copy: Copy) -> None:
+        """Its write is acknowledged from one disk, so no broker is level without it, as of any time."""
+        if copy in self.under_way:
+            self._vital.add(copy)
+        elif has_failed(copy):
+            self._missed(name, namespace, -inf)
 
     def store(self, write: Write) -> Copy:
         """Of a write that another broker looks after."""
@@ -79,13 +94,17 @@ class Copier:
                 return error.message
             return "It has nothing to borrow from." if lacking else ""
 
-        self._watch(peer.name, namespace, asyncio.create_task(ask()))
+        self.mark_vital(peer.name, namespace, self._watch(peer.name, namespace, asyncio.create_task(ask())))
+
+    def _counts_from(self, copy: Copy) -> float:
+        return -inf if copy in self._vital else self.under_way[copy][0]
 
     def _watch(self, name: str, namespace: Namespace, copy: Copy) -> Copy:
         def finish(_: Copy) -> None:
+            if has_failed(copy):
+                self._missed(name, namespace, self._counts_from(copy))
             del self.under_way[copy]
-            if copy.cancelled() or copy.exception() or copy.result():
-                self._missed(name, namespace)
+            self._vital.discard(copy)
 
         self.under_way[copy] = time.monotonic(), name
         copy.add_done_callback(finish)
@@ -127,6 +146,11 @@ class Copier:
             return [error.message] * len(writes)
         finally:
             self._backlog[peer.name] -= charge
+
+
+def has_failed(copy: Copy) -> bool:
+    """Of one that is done."""
+    return bool(copy.cancelled() or copy.exception() or copy.result())
 
 
 def disk_failure(error: OSError) -> TidepoolError:

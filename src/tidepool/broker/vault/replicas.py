@@ -15,7 +15,7 @@ from math import inf
 from typing import Any, ParamSpec, TypeVar
 
 from tidepool.broker.tasks import cancel_all, first_success
-from tidepool.broker.vault.copier import Copier, Copy, disk_failure
+from tidepool.broker.vault.copier import Copier, Copy, Missed, disk_failure, has_failed
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.pack import LARGEST_BLOB_BYTES
@@ -52,7 +52,7 @@ def refusal_of_room(disk: Disk, namespace: Namespace, size: int) -> Problem | No
 
 
 class Replicas:
-    def __init__(self, disk: Disk, peers: VaultPeers, missed: Callable[[str, Namespace], None]) -> None:
+    def __init__(self, disk: Disk, peers: VaultPeers, missed: Missed) -> None:
         """`missed` is told of each broker that a write to a namespace did not reach."""
         self.disk = disk
         self.peers = peers
@@ -172,6 +172,9 @@ class Replicas:
             }
         ):
             await asyncio.wait(pending, timeout=LAST_VOTE_SECONDS)
+        if needed == 1 and sum(copy.done() and not has_failed(copy) for copy in copies.values()) < 2:
+            for name, copy in copies.items():
+                self.copier.mark_vital(name, write.namespace, copy)
 
     async def require_room(self, namespace: Namespace, size: int, brokers: Brokers) -> None:
         """Refuses if so many brokers do that no majority is left. Silence is no refusal."""
@@ -307,7 +310,7 @@ class Replicas:
                 theirs = await peer.post("list", namespace, list[Digest])
             except TidepoolError as error:
                 if error.code is Code.NOT_FOUND:  # it runs 0.3.0, and must be made to compare and push
-                    self._missed(self.peers.me, namespace)
+                    self._missed(self.peers.me, namespace, -inf)
                 else:
                     failures.append(error)
                 continue
@@ -364,7 +367,7 @@ class Replicas:
         try:
             await self.off_loop(self.disk.put, namespace, digest, blob)
         except TidepoolError:
-            self._missed(self.peers.me, namespace)
+            self._missed(self.peers.me, namespace, -inf)
         return blob
 
     async def _fetch(self, peer: Peer, namespace: Namespace, digest: Digest) -> bytes:

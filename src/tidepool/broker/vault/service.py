@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
@@ -105,17 +105,19 @@ class Vault:
             return f"The disk of {name} is full, but for the ledger's reserve. Remove jobs, or free space."
         return failure
 
-    async def health(self) -> tuple[list[str], list[str]]:
-        """The brokers that lag at this moment, and warnings."""
+    async def health(self, age: float = 0.0, brokers: Sequence[str] = ()) -> tuple[list[str], list[str]]:
+        """The brokers that lack what this one had `age` seconds ago, as in `hand_over`, and warnings."""
         lost = sorted({str(each.namespace) for each in self.replicas.disk.lost.copy()})
         which = ", ".join(lost[:5]) + (f" and {len(lost) - 5} more" if lost[5:] else "")
         warnings = [f"No broker has a sound copy of part of {which}. Check the disks."] if lost else []
-        return await self._levels.lagging(), warnings
+        return [*self._unknown(brokers), *await self._levels.lagging(age)], warnings
 
     async def hand_over(self, leaver: str, brokers: list[str]) -> list[str]:
         """As `Levels.hand_over`. Of `brokers`, one that this vault has not heard of lags too."""
-        unknown = set(brokers) - self.peers.brokers().keys()
-        return [*unknown, *await self._levels.hand_over(leaver)]
+        return [*self._unknown(brokers), *await self._levels.hand_over(leaver)]
+
+    def _unknown(self, brokers: Sequence[str]) -> set[str]:
+        return set(brokers) - self.peers.brokers().keys()
 
     async def hand_over_everywhere(self, leaver: str) -> list[str]:
         """Any broker may have acknowledged a write that only `leaver` has. Gives those that lag."""
