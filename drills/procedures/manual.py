@@ -1,5 +1,6 @@
 """The procedures of docs/administering.md and docs/brokers.md, with no wait that they do not ask for."""
 
+import json
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from drills.procedures.machines import CAMPUSES, LABS, Machines
 from drills.procedures.users import Users
 
 RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de"}
+NEEDS_RECOVERY = "No controller knows of them all"
 
 
 @dataclass(frozen=True)
@@ -165,11 +167,13 @@ def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
     pool.brokers = ["broker1"]
     pool.start("broker1")
     with pool.kills():
-        pool.wait_for_brokers()
-        if "may lack cancellations" in pool.step("brokers"):
+        pool.await_broker("has heard the controllers", lambda b: b["ready"] or NEEDS_RECOVERY in b["state"])
+        if NEEDS_RECOVERY in pool.step("brokers"):
             pool.step("broker", "recover", folder)
-            for job in pool.new.json("status", "--state", "held"):
+            pool.wait_for_brokers()
+            for job in json.loads(pool.step("status", "--state", "held", "--json")):
                 pool.step("release", job["id"])
+        pool.wait_for_brokers()
         add_brokers(pool, 2)
     if pool.old is not pool.new:
         upgrade_the_rest(pool)

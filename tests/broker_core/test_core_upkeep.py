@@ -6,6 +6,7 @@ from tests.broker_core.harness import Pool, refused
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import CampusPlan, HostState
+from tidepool.model.reasons import Reason
 from tidepool.model.upkeep import CampusUsage, LabUsage, UserUsage
 from tidepool.model.views import UserRequest
 
@@ -55,6 +56,17 @@ def test_a_drain_counts_the_jobs_and_copies_that_are_left(pool):
     assert [(view.jobs, view.copies) for view in pool.core.drainer.views()] == [(1, 0), (0, 1), (0, 0)]
     pool.end(job)
     assert all(view.is_empty for view in pool.core.drainer.views())
+
+
+def test_a_drain_waits_for_no_copy_that_is_known_to_be_gone(pool):
+    job = pool.running("north-a1")
+    pool.save(job, ("north-b1", "north-c1"))
+    assert not pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
+    assert drain(pool, "north-b").is_empty
+    assert not pool.change(job, site.SetHolders(pool.record(job).checkpoint, ("north-b1",)))  # one turns up
+    assert drain(pool, "north-b").copies == 1
+    pool.core.control.hold("ada", job)
+    assert drain(pool, "north-b").copies == 1
 
 
 @pytest.mark.parametrize("name", ["north", "north-site", "nowhere"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 
 import pytest
 
@@ -21,26 +22,49 @@ async def two(one):
     return one
 
 
-async def lagging(vaults, broker, briefly=False):
+async def lagging(vaults, broker, briefly=False, since=None):
     """It asks `briefly` if a broker will never answer."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(levels, "ANSWER_SECONDS", 0.2 if briefly else 30)
-        return (await vaults.running[broker].health())[0]
+        return (await vaults.running[broker].health(time.monotonic() - since if since else 0))[0]
 
 
-async def test_a_copy_that_has_only_just_set_out_counts(two):
-    arrived, vault = asyncio.Event(), two.running["b2"]
-    store = vault.replicas.copier.store
+def hold_back_copies(vault, trouble=""):
+    """Until the event is set. With `trouble`, they then fail."""
+    arrived, store = asyncio.Event(), vault.replicas.copier.store
 
     async def slowly(write):
         await arrived.wait()
-        return await store(write)
+        return trouble or await store(write)
 
     vault.replicas.copier.store = slowly
+    return arrived
+
+
+async def test_a_copy_that_has_only_just_set_out_counts(two):
+    arrived = hold_back_copies(two.running["b2"])
     await two.print(two.host(via=["b1"]), two.run_job(), b"acknowledged")
     assert await lagging(two, "b1", briefly=True) == ["b2"]
     arrived.set()
     assert await lagging(two, "b1") == []
+
+
+@pytest.mark.parametrize("trouble", ["", "It is not keeping up."])
+@pytest.mark.parametrize(("has_three", "still_lagging"), [(True, []), (False, ["b2"])])
+async def test_a_later_write_counts_only_if_one_disk_has_it(two, has_three, still_lagging, trouble):
+    vaults, slow = two, "b2"
+    if has_three:
+        await vaults.start("b3")
+    await vaults.catch_up()
+    arrived = hold_back_copies(vaults.running[slow], trouble)
+    long_ago = time.monotonic() - 60
+    await vaults.print(vaults.host(via=["b1"]), vaults.run_job(), b"later")
+    if trouble:
+        arrived.set()
+        await vaults.settle()
+    assert await lagging(vaults, "b1", briefly=True) == [slow]
+    assert await lagging(vaults, "b1", briefly=bool(still_lagging), since=long_ago) == still_lagging
+    arrived.set()
 
 
 async def test_a_broker_that_was_wiped_a_moment_ago_lags(two):

@@ -15,6 +15,7 @@ from aiohttp.typedefs import Handler
 from tidepool.broker import metrics, peers, sites
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
+from tidepool.broker.api.requests import age_of
 from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.departures import Departures, brokers_in
@@ -163,8 +164,8 @@ class Broker:
         if require_member(request, Role.BROKER).name in self._retired:
             raise TidepoolError(Code.FORBIDDEN, peers.RETIRED)
 
-    async def _status(self, _: web.Request) -> web.Response:
-        lagging, vault_warnings = await self._vault_health()
+    async def _status(self, request: web.Request) -> web.Response:
+        lagging, vault_warnings = await self._vault_health(age_of(request))
         leading, standing = self._leadership.leading, self._peers.standing
         led = self._is_led()
         in_place = standing.voting if self._peers.roster.is_for_etcd else self._has_sqlite_ledger()
@@ -190,11 +191,11 @@ class Broker:
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         return json_response(BrokerHealth(self._folder.name, leading, ready, state, lagging, warnings))
 
-    async def _vault_health(self) -> tuple[tuple[str, ...], list[str]]:
+    async def _vault_health(self, age: int) -> tuple[tuple[str, ...], list[str]]:
         with suppress(TidepoolError, TimeoutError):
             async with asyncio.timeout(HEALTH_SECONDS):
-                lagging, warnings = await self._vault.reach(Vault.health)
-                return tuple(sorted({*lagging, *self._lagging()})), warnings
+                lagging, warnings = await self._vault.reach(Vault.health, age, sorted(self._peers.brokers()))
+                return tuple(sorted(lagging)), warnings
         return tuple(sorted(self._peers.brokers())), []
 
     def _has_sqlite_ledger(self) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import select
+from collections.abc import Mapping
 
 import msgspec
 from aiohttp import web
@@ -73,10 +74,17 @@ def refuse_if_abandoned(request: web.Request) -> None:
 
 
 def linger_of(request: web.Request) -> int:
-    given = request.headers.get(LINGER_HEADER, "0")
-    if not re.fullmatch("[0-9]{1,9}", given):
-        raise TidepoolError(Code.INVALID, f"{LINGER_HEADER} must be a whole number of seconds.")
-    return min(int(given), MAX_WAIT_SECONDS)
+    return min(_seconds(request.headers, LINGER_HEADER), MAX_WAIT_SECONDS)
+
+
+def age_of(request: web.Request) -> int:
+    return _seconds(request.query, "age")
+
+
+def _seconds(fields: Mapping[str, str], name: str) -> int:
+    if not re.fullmatch("[0-9]{1,9}", given := fields.get(name, "0")):
+        raise TidepoolError(Code.INVALID, f"{name} must be a whole number of seconds.")
+    return int(given)
 
 
 def subject_of(request: web.Request) -> str:

@@ -6,6 +6,7 @@ from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.placed import placed_jobs
 from tidepool.model.ids import CampusName, HostName
+from tidepool.model.reasons import Reason
 from tidepool.model.upkeep import DrainView, no_such_place
 
 
@@ -45,7 +46,8 @@ class Drainer:
             running = (placement.host for placement in (record.runner, record.trial) if placement)
             for name in {name for host in running for name in places_of(host)}:
                 jobs[name] += 1
-            for holder in record.holders:
+            # Those holders are known to lack it. If a copy turns up, the job is no longer held.
+            for holder in () if record.reason_code == Reason.ALL_COPIES_GONE else record.holders:
                 for name in places_of(holder):
                     copies[name] += 1
         return tuple(

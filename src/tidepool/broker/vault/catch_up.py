@@ -51,9 +51,7 @@ class _Standing:
     missed: set[Namespace] = field(default_factory=set)
     owed: _Owed = field(default_factory=dict)
     unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
-    lacks_since: float = (
-        _ALWAYS  # it has every write that began before then, or that is on its way
-    )
+    lacks_since: float = _ALWAYS  # it has every write that began before then, or that is on its way
     missed_since: float = inf  # when the earliest write that is in `missed` began
     filled_run: str = ""  # its latest run that has been sent all that could be read here
 
