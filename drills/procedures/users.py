@@ -21,6 +21,9 @@ RUNS = JobClass("runs", (1.0,), memory=256 * MB, disk=256 * MB, checkpoint_every
 WAITS = replace(RUNS, name="waits", labels=(READER_LABEL,), input_size=MB)  # only the vaults have its input
 _STREAMS, _SHORT_SECONDS, _LOOK_SECONDS = 3, 2.0, 1.0
 
+# Between a stream's uploads. The first keeps the default uplink full. Brokers before 0.4.0 then lag for ever.
+_UPLOAD_SECONDS, _OLD_UPLOAD_SECONDS = 3.0, 12.0
+
 
 class Owed(Enum):
     """What the manual promises of a job, once the ledger has gone back."""
@@ -104,7 +107,11 @@ class Users:
             self.jobs.append(job := Job(id, key, kind, length, sent_at, time.monotonic()))
             if self._lost and sent_at < self._lost[1]:
                 job.owed = Owed.NOTHING
-            while not self._over.wait(_LOOK_SECONDS) and kind is RUNS and not job.seen_over_at:
+            if kind is WAITS:
+                self._over.wait(
+                    _UPLOAD_SECONDS if self._machines.old is self._machines.new else _OLD_UPLOAD_SECONDS
+                )
+            while kind is RUNS and not job.seen_over_at and not self._over.wait(_LOOK_SECONDS):
                 if job.owed in (Owed.THE_JOB, Owed.NOTHING):
                     break
                 with suppress(Refused):  # the reading back at the end accepts no refusal

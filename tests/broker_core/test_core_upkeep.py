@@ -58,10 +58,15 @@ def test_a_drain_counts_the_jobs_and_copies_that_are_left(pool):
     assert all(view.is_empty for view in pool.core.drainer.views())
 
 
-def test_a_drain_waits_for_no_copy_that_is_known_to_be_gone(pool):
+@pytest.mark.parametrize(
+    "hold",
+    [site.Hold("No copy is left.", Reason.ALL_COPIES_GONE), site.Hold("Every copy of checkpoint 1 is gone.")],
+    ids=["today", "0.3.0"],
+)
+def test_a_drain_waits_for_no_copy_that_is_known_to_be_gone(pool, hold):
     job = pool.running("north-a1")
     pool.save(job, ("north-b1", "north-c1"))
-    assert not pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
+    assert not pool.change(job, hold)
     assert drain(pool, "north-b").is_empty
     assert not pool.change(job, site.SetHolders(pool.record(job).checkpoint, ("north-b1",)))  # one turns up
     assert drain(pool, "north-b").copies == 1

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
+from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle, Resources
 
 
@@ -289,6 +290,13 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     @property
     def checkpoint(self) -> Checkpoint | None:
         return self.saved.checkpoint if self.saved else None
+
+    @property
+    def has_no_copy_left(self) -> bool:
+        """It is held for that reason, until a copy turns up. 0.3.0 gave only the words."""
+        return self.state is JobState.HELD and (
+            self.reason_code == Reason.ALL_COPIES_GONE or self.reason.startswith("Every copy of checkpoint")
+        )
 
     @property
     def possible_holders(self) -> tuple[HostName, ...]:

@@ -32,7 +32,6 @@ from tidepool.model.job import (
     Stream,
     beyond,
 )
-from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
     Change,
@@ -202,9 +201,7 @@ class Changes:
         self._holders(change.holders)
         former = transitions.former_holders(record, (h for h in record.holders if h not in change.holders))
         new = replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
-        if (
-            record.state is JobState.HELD and record.reason_code == Reason.ALL_COPIES_GONE
-        ):  # one has turned up
+        if record.has_no_copy_left:  # one has turned up
             return replace(new, state=transitions.waiting_state(record), reason="", reason_code="")
         return new
 

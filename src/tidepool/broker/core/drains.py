@@ -6,7 +6,6 @@ from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.placed import placed_jobs
 from tidepool.model.ids import CampusName, HostName
-from tidepool.model.reasons import Reason
 from tidepool.model.upkeep import DrainView, no_such_place
 
 
@@ -46,8 +45,7 @@ class Drainer:
             running = (placement.host for placement in (record.runner, record.trial) if placement)
             for name in {name for host in running for name in places_of(host)}:
                 jobs[name] += 1
-            # Those holders are known to lack it. If a copy turns up, the job is no longer held.
-            for holder in () if record.reason_code == Reason.ALL_COPIES_GONE else record.holders:
+            for holder in () if record.has_no_copy_left else record.holders:
                 for name in places_of(holder):
                     copies[name] += 1
         return tuple(

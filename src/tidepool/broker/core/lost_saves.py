@@ -41,7 +41,7 @@ class LostSaves:
         new = replace(
             old, saved=save.saved, output=save.output, gaps=gaps, holders=tuple(each.name for each in holders)
         )
-        if old.state is JobState.HELD and old.reason_code != Reason.ALL_COPIES_GONE:
+        if old.state is JobState.HELD and not old.has_no_copy_left:
             new = replace(new, version=old.version + 1)
         else:
             new = transitions.closed(

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Ask, News, Persist
 from tidepool.model.job import Checkpoint, JobState, beyond
-from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.bandwidth import Priority
 from tidepool.policy.links import Link
@@ -248,7 +247,7 @@ class Copies:
         # Those already named stay, or with more than fit the list could change for ever.
         holders.sort(key=lambda host: (host not in job.save.holders, host.name not in record.holders))
         names = tuple(host.name for host in holders[:MOST_HOLDERS])
-        if set(names) != set(record.holders) or record.reason_code == Reason.ALL_COPIES_GONE:
+        if set(names) != set(record.holders) or record.has_no_copy_left:
             self._state.change(job, SetHolders(checkpoint, names))
 
 
