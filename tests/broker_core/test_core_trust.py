@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.broker_core.harness import Pool, commit, refused
 from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.vault.questions import WriteForJob
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostState
@@ -297,3 +298,20 @@ def test_a_revocation_during_the_review_takes_no_lost_ones_number():
     pool.core.members.revoke("south-site")
     pool.connect("north", stamp=stamp)
     assert pool.record(pool.unwanted).state is JobState.CANCELLED
+
+
+@pytest.mark.parametrize("copied", [False, True])
+def test_a_disk_that_may_be_old_takes_no_output_that_the_newest_would_lack(copied):
+    pool = Pool()
+    job, other = pool.running("north-a1"), pool.running("north-a2")
+    stamp = pool.core.stamp()
+    pool.restart()
+    pool.core.trust.begin(copied=copied)
+    refused(Code.UNAVAILABLE, WriteForJob("north-a1", job, 1).put_to, pool.core)
+    refused(Code.UNAVAILABLE, WriteForJob("north-a1", "99", 1).put_to, pool.core)  # nor stops a newer job
+    pool.connect("north", stamp=stamp)
+    if not copied:  # saves go on while it waits for the other campus
+        pool.wait(5)
+        pool.report("north", "north-a1")
+        assert pool.core.trust.is_unwitnessed and WriteForJob("north-a1", job, 1).put_to(pool.core).grant
+    refused(Code.UNAVAILABLE, WriteForJob("north-a2", other, 1).put_to, pool.core)

@@ -29,7 +29,7 @@ from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
-from tidepool.model.ids import CampusName
+from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Role, UserRequest
@@ -146,6 +146,10 @@ class LedgerTrust:
     def require_belief(self) -> None:
         """Before a user's change is acknowledged, which an old ledger would lose when it is found out."""
         self._outbox.refuse_if(self._outbox.doubt.unwitnessed)
+
+    def require_heard(self, host: HostName) -> None:
+        """Before a vault takes its output. A receipt from an old disk would outlive that disk's removal."""
+        self._outbox.refuse_if(self.is_grave or (self.is_unwitnessed and host not in self._hosts.heard))
 
     def begin(self, *, copied: bool) -> None:
         """The ledger has just been read from a lone broker's disk."""

@@ -55,6 +55,7 @@ class WriteForJob(_Question, frozen=True):
     epoch: int
 
     def put_to(self, core: BrokerCore) -> Answer:
+        core.trust.require_heard(self.host)
         record = core.storage.for_upload(self.host, self.job)
         if record.runner is None or record.runner.epoch != self.epoch:
             raise TidepoolError(
