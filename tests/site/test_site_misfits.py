@@ -59,3 +59,18 @@ def test_cores_that_are_gathered_for_a_new_job_go_to_another_campuss_restore():
     assert "gathering" in pool.status(wide).reason
     pool.runner(job).kill()
     pool.until(lambda: pool.status(job).epoch == 2, 30)
+
+
+def test_a_host_that_empties_at_once_goes_to_another_campuss_restore_before_the_new_job_that_waits_there():
+    pool = Pool((*large_hosts(1), *STORES, *large_hosts(2, "south"), *FAR_STORES))
+    [job] = start_on_north(pool, LONG, cores=4)
+    busy = [pool.submit(cores=3) for _ in range(2)]
+    pool.until(lambda: all(pool.status(each).state == "running" for each in busy))
+    pool.runner(job).kill()
+    pool.run(10)
+    pool.submit(cores=4)
+    pool.run(10)
+    [asked] = pool.controllers["north-site"].core._campuses["north"].state.jobs[job].run.kept_afar
+    [other] = [each for each in busy if pool.status(each).host != asked.name]
+    pool.call(lambda core: core.control.cancel("ada", other))
+    pool.until(lambda: pool.status(job).epoch == 2, 20)

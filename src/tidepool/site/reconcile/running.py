@@ -75,7 +75,10 @@ class Running:
             job.run.move_after = move.saved_after
             if self._restoring.move(job, runner, move):
                 return
-        if job.run.candidate or job.run.leaves_for:
+        elif job.save.capture:  # the next may always be waiting, so the move cannot begin between two
+            job.run.move_after = move.saved_after
+        is_ready_to_move = move and saved and not job.save.capture and job.save.safe_at >= move.saved_after
+        if job.run.candidate or job.run.leaves_for or is_ready_to_move:
             pass  # a save would undo the move, and wait for the links that it booked
         elif is_at_work and job.run.move_after is None and self._replicas.puts_off_saves(job):
             state.clock.again_in(state.tuning.retry_seconds)
