@@ -23,7 +23,7 @@ def free_far_slots_while_restores_wait():
 
 def test_the_oracle_objects_when_a_new_job_takes_a_far_slot_from_a_restore(monkeypatch):
     free_far_slots_while_restores_wait()
-    monkeypatch.setattr(Dispatcher, "_allowance", lambda self, intake: intake.openings)
+    monkeypatch.setattr(Dispatcher, "_begin_period", lambda self, keep_ripened: None)
     with pytest.raises(Broken, match="waited to be restored"):
         free_far_slots_while_restores_wait()
 

@@ -102,6 +102,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     prepare_seconds: float = 600.0  # to be ready, beyond its bytes' time; doubled for each that was not
     slowest_disk: float = 10e6  # bytes a second
     hand_back_seconds: float = 1.0  # a new job that finds no slot returns to the broker's queue
+    ripe_seconds: float = 4.0  # a new job that waits here leaves a freed slot to other campuses' restores
     usual_trial_seconds: float = 45.0
     longest_trial_seconds: float = 600.0
     quick_move_seconds: float = 5.0  # a restore goes to another campus if its copy gets there this soon

@@ -1,11 +1,12 @@
 """The jobs of this campus that wait for a slot. Restores go first, and then moves (rule 13)."""
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from tidepool.model.job import Cause
 from tidepool.model.site_messages import MOST_MISFITS
+from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.reconcile.earmarks import Earmarks
 from tidepool.site.reconcile.far_earmarks import gather_afar
@@ -19,6 +20,7 @@ class _Waiter:
     claims_slot: bool = True
     is_owed: bool = False  # a running job has been sent away to make room for it
     open_past: float = -inf  # a lab that closes by then is of no use to it
+    had_room: dict[Host, tuple[float, float]] = field(default_factory=dict)  # from when, and last seen when
 
 
 class SlotQueue:
@@ -51,6 +53,15 @@ class SlotQueue:
         if job.is_restore and waiter.claims_slot:
             gather_afar(job, self._state.clock.now - waiter.since, self.patience(job), -inf, self._state)
         return waiter.since
+
+    def is_unripe(self, job: Job, host: Host) -> bool:
+        """Of a host that has room for it. As the broker does for the jobs in its own queue (rule 13)."""
+        if job.is_restore or not (self.has(job) and self._state.fleet.other_labs):
+            return False
+        now, tuning, seen = self._state.clock.now, self._state.tuning, self._waiters[job].had_room
+        first, last = seen.get(host, (now, now))
+        seen[host] = (first := first if now < last + tuning.ripe_seconds else now), now
+        return now < first + tuning.ripe_seconds
 
     def leave(self, job: Job) -> None:
         if self._waiters.pop(job, None):
