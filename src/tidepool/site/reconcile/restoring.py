@@ -4,6 +4,7 @@ A silent runner may only be paused. Its replacement starts on trial, and takes o
 long as the runner's unsaved work, within limits. So whichever of the two is further ahead keeps the job.
 """
 
+from functools import partial
 from math import inf
 
 from tidepool.model.host_messages import InstanceReport, Phase
@@ -66,7 +67,9 @@ class Restoring:
         if record.saved and not holders:
             self.enter(job, RunPhase.STRANDED)
             self._strand(job, record.saved.checkpoint, lost)
-        elif job.run.candidate or self._candidates.begin(job, holders, self._queue.patience(job)):
+        elif job.run.candidate or self._candidates.begin(
+            job, holders, self._queue.patience(job), partial(self._queue.is_unripe, job)
+        ):
             self.enter(job, RunPhase.PREPARING)
             self._prepare(job, holders, lost, is_dead)
         else:
