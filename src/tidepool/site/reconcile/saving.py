@@ -148,8 +148,8 @@ class Saving:
     def _keep_as_draft(self, job: Job, capture: Capture, runner: Host) -> None:
         save, checkpoint = job.save, capture.proposal.checkpoint
         peer = job.pace.drafts_to or save.neighbour
-        if job.pace.drafts_to and save.phase is not SavePhase.DRAFTING:
-            return
+        if (job.pace.drafts_to or peer in save.holders) and save.phase is not SavePhase.DRAFTING:
+            return  # a full disk would drop it from memory without a word, and be sent it again
         if peer and peer.can_send(job.id, checkpoint):
             if save.phase is SavePhase.DRAFTING:
                 self._state.change(job, Draft(checkpoint, max(0.0, self._state.clock.now - capture.at)))
