@@ -54,9 +54,25 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
         roomy = with_room(world, record.id, run.program.size)
         labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
         can_save = run.program.safe_every and run.machine in roomy and len(labs) > 1
-        if can_save and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
+        is_on_its_way = run.program.grows_to and record.id in crossing(world)  # which may take that long
+        if (
+            can_save
+            and not is_on_its_way
+            and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0)
+        ):
             found.append(f"{record.id} runs, and is not saved")
     return found
+
+
+def crossing(world: World) -> set[str]:
+    """The jobs that have a copy on its way between campuses."""
+    machines = world.machines
+    agents = filter(None, (each.agent for each in machines.values()))
+    return {
+        order.job
+        for order in (each.order for agent in agents for each in agent.peers.sessions.values())
+        if machines[order.source.name].desktop.campus != machines[order.target.name].desktop.campus
+    }
 
 
 def unrepaired(world: World, users: Users) -> list[str]:

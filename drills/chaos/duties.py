@@ -123,19 +123,6 @@ class Duties:
         can_capture = run.program.safe_every and run.machine in audit.with_room(self._world, record.id, size)
         return bool(can_capture) and len(self._labs_with_room(record, size, run, hosts)) > 1
 
-    def _is_any_crossing(self) -> bool:
-        machines = self._world.machines
-        orders = (
-            each.order
-            for host in machines.values()
-            if host.agent
-            for each in host.agent.peers.sessions.values()
-        )
-        return any(
-            machines[each.source.name].desktop.campus != machines[each.target.name].desktop.campus
-            for each in orders
-        )
-
     def _keepers(self, record: JobRecord) -> list[Machine]:
         key, machines = (record.id, record.checkpoint), self._world.machines.values()
         return [each for each in machines if each.agent and key in each.disk.written and not each.is_revoked]
@@ -145,7 +132,7 @@ class Duties:
     ) -> set[str]:
         """A copy that must cross an uplink may wait for as long as others are crossing."""
         roomy = [each for each in audit.with_room(self._world, record.id, size) if each in hosts]
-        if self._is_any_crossing():
+        if audit.crossing(self._world):
             roomy = [each for each in roomy if each.desktop.campus == record.campus]
             roomy = [each for each in roomy if not self._is_closing(each.node)]  # which comes after a far lab
             roomy = [each for each in roomy if not run or each.desktop.lab != run.machine.desktop.lab]
@@ -161,8 +148,8 @@ def _is_in_use(host: Machine) -> bool:
 
 
 def _fits(host: Machine, record: JobRecord) -> bool:
-    """With its copy, beside all that the host has."""
+    """With its copy, beside all that the host has or is being sent."""
     assert host.agent is not None
     room, has_copy = host.agent.core._capacity.room(), (record.id, record.checkpoint) in host.disk.written
     copy = record.saved.size if record.saved and not has_copy else 0
-    return room.fits(record.needs) and record.needs.disk + copy <= room.free.disk
+    return room.fits(record.needs) and record.needs.disk + copy <= host.agent.core.spare_disk[1]

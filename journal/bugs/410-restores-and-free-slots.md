@@ -18,7 +18,7 @@ A job in the broker's queue that fits nowhere is given, at its turn, to a campus
 *misfit*, and gathers last of all. One misfit for each campus was the first plan: one that waits for days would have starved every other kind, so it is one of
 each kind, up to 8. Hiding a misfit's slots was the second: other campuses' restores would have lost them to a new job, so they are shown, as `is_promised`.
 The crowded fault simulation then showed a misfit taking a host the moment that it emptied, before a far restore could see it (seeds 2309 and 2609). So a new job
-that waits on a campus now leaves a freed slot alone for 4 s.
+that waits on a campus now leaves a freed slot alone for 4 s. Those count only while other campuses can see it (seed 3183).
 
 **Cost.** Slots stand idle while cores are gathered: at most 11 hosts for a job that has waited a day. `tidepool hosts` shows them as taken, if they are for a restore.
 `Book`, `Load` and `HostInfo` have new fields, which older servers ignore.

@@ -58,6 +58,8 @@ class SlotQueue:
         """Of a host that has room for it. As the broker does for the jobs in its own queue (rule 13)."""
         if job.is_restore or not (self.has(job) and self._state.fleet.other_labs):
             return False
+        if not host.room_for(job.id).fits(job.record.needs):
+            return True  # it is kept for another, and so hidden from other campuses
         now, tuning, seen = self._state.clock.now, self._state.tuning, self._waiters[job].had_room
         first, last = seen.get(host, (now, now))
         seen[host] = (first := first if now < last + tuning.ripe_seconds else now), now
