@@ -60,6 +60,9 @@ class Duties:
                 if _suits(host, each, specs[each.id]) and _is_in_use(host)
             )
         ]
+        # So may one for a job that must move, and whose save is still crossing an uplink.
+        slow = [each for each in unplaced if runs[each.id] and each.id in audit.crossing(world)]
+        idle = [host for host in idle if not any(_suits(host, each, specs[each.id]) for each in slow)]
         for record in active:
             run = runs[record.id]
             if record in unplaced and not record.faults:

@@ -13,7 +13,7 @@ It found [740](740-save-sticks-to-a-far-holder.md), [741](741-unsaved-move-keeps
 and 745 to 748.
 
 **Wrong turns.** The first demands were too high in four ways. A disk may be promised to a copy that is on its way. A save that must cross a full uplink may wait. So may one whose only near holder is in a closing lab.
-And a host may be kept for a larger job. They were also too low: a dead runner that the record still named counted as running, which hid most restores.
+And a host may be kept for a larger job, or for a move whose save is slow. They were also too low: a dead runner that the record still named counted as running, which hid most restores.
 
 **Limits.** On the code from before 410, 422 and 805 were fixed, only 1 of 200 crowded seeds failed. Its queues end, so it cannot see a job that is overtaken for ever, and it
 demands no start on a host whose disk is full. Scripted tests cover those. A save is demanded within 130 s only of jobs with `checkpoint_every`; the others still have 600 s. Jobs that have failed somewhere since their last save are not demanded a start.
