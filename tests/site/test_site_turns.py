@@ -3,6 +3,7 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.program import Program
@@ -51,6 +52,22 @@ def test_a_job_of_several_cores_gets_them_before_small_new_jobs(why):
     else:
         pool.call(lambda core: core.drainer.set(pool.runner(job).node, True))
     pool.until(lambda: pool.status(job).epoch == 2, 30)
+
+
+@pytest.mark.parametrize("why", ["lost", "drained"])
+def test_the_disk_that_is_kept_for_a_job_includes_its_copys(why):
+    hosts = (Desktop(name, "north", "lab", slots=8, spare_disk=(320 - 8 * 128) * MIB) for name in "ab")
+    pool = Pool((*hosts, *STORES))
+    job = pool.saved_job(replace(LONG, size=90 * MIB), disk=160 * MIB)
+    for steps in range(7, 37, 2):
+        pool.submit(Program(steps=steps, safe_every=0), disk=20 * MIB)
+    pool.submit(Program(steps=37, safe_every=0), disk=20 * MIB, array=2000)
+    pool.run(5)
+    if why == "lost":
+        pool.runner(job).kill()
+    else:
+        pool.call(lambda core: core.drainer.set(pool.runner(job).node, True))
+    pool.until(lambda: pool.status(job).epoch == 2, 40)  # by when the first small jobs have all ended
 
 
 def test_a_large_restore_does_not_wait_for_ever_on_a_host_with_one_endless_job():

@@ -5,6 +5,8 @@ from collections.abc import Collection
 from itertools import takewhile
 from math import inf
 
+from msgspec.structs import replace
+
 from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room, disk_with_copy
 from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
@@ -100,6 +102,7 @@ class Host:
         self.damaged, self.damage, self.written, self.errors = 0, "", 0, 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
+        self.booked_copies: dict[JobId, int] = {}  # the disk that those jobs' copies will take besides
         self.earmarks: dict[JobId, Resources] = {}  # kept for waiting jobs, the most urgent first
         self.guests: set[JobId] = set()  # other campuses' jobs among those
         self.misfits: set[JobId] = set()  # and new jobs, which come last
@@ -153,8 +156,13 @@ class Host:
         """What is neither booked nor kept for a job ahead of that one."""
         ahead = [self.earmarks[each] for each in takewhile(lambda each: each != job, self.earmarks)]
         room = left_of(self.unbooked, ahead)
+        if coming := sum(self._yet_to_come(each) for each in self.booked_copies if each != job):
+            room = Room(room.slots, replace(room.free, disk=room.free.disk - coming))
         is_used_up = min(room.free.memory, room.free.disk, room.free.cores) <= 0
         return Room(0, Resources(0, self.unbooked.free.disk, 0)) if ahead and is_used_up else room
+
+    def _yet_to_come(self, job: JobId) -> int:
+        return max(0, self.booked_copies[job] - (self.holdings[job].disk if job in self.holdings else 0))
 
     def room_for_guest(self, job: JobId | None) -> Room:
         """Another campus's restore goes before our new jobs."""

@@ -111,6 +111,7 @@ class CampusState:
             self.host_changed(host)
 
     def unbook(self, host: Host, job: JobId) -> None:
+        host.booked_copies.pop(job, None)
         if host.bookings.pop(job, None):
             if not host.local:
                 self.fleet.other_campuses[host.lab.campus].expects.pop(job, None)

@@ -18,7 +18,7 @@ from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.services.detector import Verdict
 from tidepool.site.services.health import doubled
-from tidepool.site.services.placement import Placement
+from tidepool.site.services.placement import Placement, disk_to_restore
 from tidepool.site.state import CampusState
 
 DISCARD_SECONDS = 0.2  # for a host to clear away a stray
@@ -145,6 +145,8 @@ class Candidates:
     def _book_slot(self, job: Job, host: Host, holders: list[Host]) -> None:
         state, record = self._state, job.record
         room = min(least_room(record.footprint), host.unbooked.free.memory)
+        if holders and host not in holders:
+            host.booked_copies[job.id] = disk_to_restore(job, host, holders) - record.needs.disk
         state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
         state.watch(job, host)
         if holders and not host.local and all(each.lab.campus != host.lab.campus for each in holders):

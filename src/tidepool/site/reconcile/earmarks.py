@@ -86,19 +86,20 @@ class Earmarks:
             room = host.room_for(job.id)
             return min(room.slots, room.free.cores / needs.cores, room.free.memory / needs.memory, 1)
 
-        shortfalls = {
-            host: self._disk_short(host, wanted)
+        wants = {
+            host: wanted
             for host in suitable
             if not state.health.avoids(job, host)
             and not job.instance_on(host)
             and (wanted := room_wanted(job, host, holders))
             and _has_place(host, wanted)
         }
+        shortfalls = {host: self._disk_short(host, wanted) for host, wanted in wants.items()}
         count = hosts_to_keep(waited, state)
         best = heapq.nlargest(count, (host for host, short in shortfalls.items() if short <= 0), key=nearness)
         self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
         for host in self._hosts[job.id]:
-            host.earmarks[job.id] = needs
+            host.earmarks[job.id] = wants[host]
             if not job.is_restore:
                 host.misfits.add(job.id)
         if not best:  # which costs transfers, and so begins only with the second count

@@ -54,9 +54,11 @@ class Placement:
             wanted = replace(needs, disk=needs.disk - shared) if shared else needs
             if not host.has_slot_for(job.spec, wanted) or barred(host) or state.health.avoids(job, host):
                 return False
-            if host.earmarks and not host.room_for(job.id).fits(wanted):
-                return False
-            return host.could_run(job.spec, needs) and can_fetch(job, host, holders)
+            room = host.room_for(job.id) if host.earmarks or host.booked_copies else host.unbooked
+            kept = host.unbooked.free.disk - room.free.disk  # which its copy may not take either
+            return (
+                room.fits(wanted) and host.could_run(job.spec, needs) and can_fetch(job, host, holders, -kept)
+            )
 
         def loss_on(host: Host) -> float:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
