@@ -159,6 +159,20 @@ def test_unpacking_changes_nothing_if_a_different_file_is_in_the_way(tmp_path):
     }
 
 
+@pytest.mark.parametrize(("overwrite", "mode"), [(True, 0o755), (False, 0o644)])
+def test_only_overwriting_replaces_a_file_that_differs_in_its_mode_alone(tmp_path, overwrite, mode):
+    source, target = (write(tmp_path / name, {"run": b"same"}) for name in ("source", "target"))
+    (source / "run").chmod(0o755)
+    (target / "run").chmod(0o644)
+    os.link(source / "run", source / "twin")
+    os.link(target / "run", target / "twin")
+    os.link(target / "run", outside := tmp_path / "outside")
+    packed = contents_of(source)
+    unpack(packed.bundle, packed.blob, target, overwrite=overwrite)
+    modes = [path.stat().st_mode & 0o777 for path in (target / "run", target / "twin", outside)]
+    assert modes == [mode, mode, 0o644]
+
+
 def test_overwriting_never_replaces_a_directory(tmp_path):
     packed = contents_of(write(tmp_path / "source", {"a": b"new"}))
     with pytest.raises(TidepoolError, match="never replaced"):

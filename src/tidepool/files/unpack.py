@@ -11,7 +11,17 @@ from pathlib import Path
 
 from tidepool.files import tree
 from tidepool.files.blobs import BlobSource
-from tidepool.files.bundle import Entry, Kind, Part, parent_of, read_index, read_manifest, read_part, shown
+from tidepool.files.bundle import (
+    PERMISSIONS,
+    Entry,
+    Kind,
+    Part,
+    parent_of,
+    read_index,
+    read_manifest,
+    read_part,
+    shown,
+)
 from tidepool.files.cursor import Cursor, Place, set_attributes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import Bundle
@@ -64,9 +74,10 @@ def survey(entries: list[Entry], directory: Path, *, overwrite: bool) -> set[byt
                 mode = os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode
             except FileNotFoundError:
                 continue
-            if _is_same(
-                cursor, place, mode, by_path[entry.target] if entry.kind is Kind.HARD_LINK else entry
-            ):
+            wanted = by_path[entry.target] if entry.kind is Kind.HARD_LINK else entry
+            has_mode = wanted.kind in (Kind.DIRECTORY, Kind.SYMLINK) or not (mode ^ wanted.mode) & PERMISSIONS
+            # A mode alone is never in the way, since some disks keep none.
+            if (has_mode or not overwrite) and _is_same(cursor, place, mode, wanted):
                 in_place.add(entry.path)
             elif stat.S_ISDIR(mode) or not overwrite:
                 in_the_way.append(entry.path)
