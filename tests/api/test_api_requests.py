@@ -92,6 +92,18 @@ def test_only_an_administrator_acts_for_another_user(admin, ada, new_user):
     assert ada.status(job).state is JobState.CANCELLED
 
 
+@pytest.mark.parametrize(
+    "bad", [b'{"spec":{"command":"true"}}', b'{"spec":{"command":["\xff"]}}', b'{"sepc":{}}', b"null"]
+)
+def test_a_submission_that_cannot_be_read_spares_the_rest_of_its_batch(ada, bad):
+    good = b'{"spec":{"command":["true"],"name":"%s"}}'
+    body = b'{"submissions":[%s,%s,%s]}' % (good % b"a", bad, good % b"b")
+    status, answer = ask(ada, "POST", "/v1/batches", body)
+    assert status == 200
+    first, problem, last = answer["outcomes"]
+    assert (ada.status(first).name, problem["code"], ada.status(last).name) == ("a", "invalid", "b")
+
+
 def test_a_revoked_token_stops_working_on_its_open_connection(admin, ada):
     admin.admin.revoke_user(ada.me().name)
     with pytest.raises(TidepoolError) as error:

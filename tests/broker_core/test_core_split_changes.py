@@ -1,8 +1,10 @@
 """Changes that take several writes, or that the ledger cannot take yet."""
 
+import msgspec
 import pytest
 
 from tests.broker_core.harness import Pool, commit
+from tidepool.broker.api.batches import RawBatch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.handlers import HANDLERS
 from tidepool.broker.core import cancellations, outbox
@@ -28,7 +30,9 @@ class Leader(Pool):
         self.flush()
         change = ChangeId("caller", 1, self.core.callers.position)
         call = Call(self, None, "token", False, None, "", None, change_id=change)
-        return await HANDLERS[routes.SUBMIT_BATCH](call, BATCH)
+        return await HANDLERS[routes.SUBMIT_BATCH](
+            call, msgspec.json.decode(msgspec.json.encode(BATCH), type=RawBatch)
+        )
 
     def die_after_one_write(self):
         first, *lost = self.core.drain()

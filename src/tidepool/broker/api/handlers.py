@@ -3,22 +3,18 @@
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeAlias
 
-from msgspec.structs import replace
-
+from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId, UserName
+from tidepool.model.ids import UserName
 from tidepool.model.job import Stream, end_of_loss, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
-from tidepool.model.problem import Problem
 from tidepool.model.routes import (
     A,
-    BatchAnswer,
-    BatchRequest,
     DefaultImage,
     FleetRequest,
     ImageRequest,
@@ -35,10 +31,12 @@ from tidepool.model.routes import (
     Users,
 )
 from tidepool.model.upkeep import Drains
-from tidepool.model.views import JobView, Member, Role, UserRequest, UserView
+from tidepool.model.views import JobView, Member, Request, Role, UserRequest, UserView
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
 HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
+# Where a handler is given less than the route's own type, and reads the rest itself.
+READ_AS: dict[Route[Any, Any], type[Request]] = {routes.SUBMIT_BATCH: RawBatch}
 
 
 def _serve(route: Route[Q, A], handler: Handler[Q, A]) -> None:
@@ -115,31 +113,6 @@ def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
     return view
 
 
-def _submit_batch(core: BrokerCore, user: UserName, request: BatchRequest) -> BatchAnswer:
-    outcomes: list[JobId | Problem] = []
-    for submission in request.submissions:
-        try:
-            outcomes.append(core.admission.submit(user, submission).id)
-        except TidepoolError as error:
-            if error.code is Code.UNAVAILABLE:  # which is no answer, so the batch must be repeated
-                raise
-            outcomes.append(Problem(error.code, error.message))
-    return BatchAnswer(tuple(outcomes))
-
-
-async def _batch(call: Call, request: BatchRequest) -> BatchAnswer:
-    """It may take several writes. Keys let a repeat find the jobs of those that a lost leader had made."""
-    if change := call.change_id:
-        keyed = (
-            replace(each, key=f"{change.caller}/{change.number}/{index}") if each.key is None else each
-            for index, each in enumerate(request.submissions)
-        )
-        request = BatchRequest(tuple(keyed))
-    return await call.change(
-        routes.SUBMIT_BATCH, request, lambda core, user: _submit_batch(core, user, request)
-    )
-
-
 def _set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
     core.accounts.set_user(request)
     return core.reports.user(request.name)
@@ -207,7 +180,7 @@ _serve(routes.STATUS, _status)
 _serve(routes.OUTPUT, _output)
 _serve(routes.TAIL, _tail)
 _step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
-_serve(routes.SUBMIT_BATCH, _batch)
+HANDLERS[routes.SUBMIT_BATCH] = submit_batch
 _step(routes.ABANDON_UPLOADS, _abandon_uploads)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))

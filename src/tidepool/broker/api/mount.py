@@ -4,13 +4,14 @@ import asyncio
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import replace
 from typing import Any
 
 from aiohttp import web
 
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.errors import refusal_for
-from tidepool.broker.api.handlers import HANDLERS
+from tidepool.broker.api.handlers import HANDLERS, READ_AS
 from tidepool.broker.api.openapi import describe_api
 from tidepool.broker.api.requests import (
     acting_as,
@@ -65,7 +66,7 @@ def api_routes(
     description = describe_api()
 
     def mount(route: Route[Any, Any]) -> web.RouteDef:
-        handler = HANDLERS[route]
+        handler, reading = HANDLERS[route], replace(route, request=READ_AS.get(route, route.request))
 
         async def handle(request: web.Request) -> web.Response:
             token = bearer_token(request)
@@ -85,7 +86,7 @@ def api_routes(
                     change_id,
                     withdrawal_shown(request),
                 )
-                arguments = await arguments_of(request, route)
+                arguments = await arguments_of(request, reading)
                 if echo and route.method != "GET" and not (leadership.halted or leadership.doubt):
                     await echo.wait()
                 refuse_if_abandoned(request)

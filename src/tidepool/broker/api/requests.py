@@ -28,6 +28,7 @@ from tidepool.model.routes import (
 )
 
 BODY_SECONDS = 30.0
+UNREADABLE = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 
 def acting_as(request: web.Request) -> str | None:
@@ -104,9 +105,13 @@ async def arguments_of(request: web.Request, route: Route[Q, A]) -> Q:
         if request.query_string:
             raise TidepoolError(Code.INVALID, "A POST takes a JSON body, and no query parameters.")
         return msgspec.json.decode(await read_body(request) or b"{}", type=route.request)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        problem = ascii(str(error)[:300])[1:-1]
-        raise TidepoolError(Code.INVALID, f"{problem}. GET /v1/openapi.json describes the API.") from None
+    except UNREADABLE as error:
+        raise refusal_to_read(error) from None
+
+
+def refusal_to_read(error: Exception) -> TidepoolError:
+    problem = ascii(str(error)[:300])[1:-1]
+    return TidepoolError(Code.INVALID, f"{problem}. GET /v1/openapi.json describes the API.")
 
 
 async def read_body(request: web.Request) -> bytes:
