@@ -65,6 +65,7 @@ def test_a_job_is_saved_just_before_its_time_limit_and_goes_on_from_there(up, tm
     new = world.run("rerun", job, "--resume", "--time-limit", "1h", "--key", "k").stdout.strip()
     assert world.run("rerun", job, "--resume", "--time-limit", "1h", "--key", "k").stdout.strip() == new
     world.run("remove", job)
+    assert world.run("rerun", job, "--resume", "--time-limit", "1h", "--key", "k").stdout.strip() == new
     world.local("kill", "broker1")
     world.local("start", "broker1", *world.hosts)
     world.run("wait", new)

@@ -110,6 +110,19 @@ def test_failures_run_again_under_a_new_id_with_their_task_numbers(pool):
     refused(Code.NOT_FOUND, pool.status, f"{again.id}.0")
 
 
+def test_a_rerun_can_be_repeated_after_its_job_is_removed(pool):
+    job, rerun = pool.submit(), pool.core.admission.rerun
+    pool.open("north", 1)
+    pool.claim(job, "north-a1")
+    pool.end(job, code=1)
+    again = rerun("ada", job, RerunRequest("k"))
+    refused(Code.CONFLICT, rerun, "ada", job, RerunRequest("k", resume=True))
+    pool.core.control.remove("ada", job)
+    assert rerun("ada", job, RerunRequest("k")).id == again.id
+    refused(Code.NOT_FOUND, rerun, "ada", job, RerunRequest("other"))
+    refused(Code.CONFLICT, rerun, "ada", again.id, RerunRequest("k"))
+
+
 def test_pages_list_everything_once(pool):
     ids = [pool.submit(array=5 if number == 2 else None) for number in range(5)]
 

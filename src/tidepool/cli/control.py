@@ -1,6 +1,7 @@
 """The commands that change a job or an array."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -67,8 +68,9 @@ def rerun(job: str, as_json: bool, **options: Any) -> None:
     """
     client = connect()
     new = client.rerun(job, **options)
-    if options["resume"] and not (old := client.status(job)).is_over and old.counts is None:
-        note(f"{job} is still {old.state}. If {new} is to replace it, run `tidepool cancel {job}`.")
+    with suppress(TidepoolError):  # the old job may be gone, and a remark must not cost the new id
+        if options["resume"] and not (old := client.status(job)).is_over and old.counts is None:
+            note(f"{job} is still {old.state}. If {new} is to replace it, run `tidepool cancel {job}`.")
     if as_json:
         print_json({"id": new})
     else:

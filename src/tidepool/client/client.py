@@ -399,7 +399,12 @@ class Client:
         """
         key = _new_key() if key is None else key
         for tries_left in reversed(range(RESUME_TRIES)):
-            views = exported(self._call, job, to_resume=True) if resume else []
+            try:
+                views = exported(self._call, job, to_resume=True) if resume else []
+            except TidepoolError as error:
+                if error.code is not Code.NOT_FOUND:
+                    raise
+                views = []  # the key may name a job that was resumed from it before it was removed
             try:
                 return self._call(routes.RERUN, RerunRequest(key, resume, time_limit, memory, disk), job).id
             except TidepoolError as error:

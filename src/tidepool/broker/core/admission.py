@@ -117,17 +117,20 @@ class Admission:
 
     def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
         """Submits the failed jobs afresh, under a new id with the same task numbers (rule 1)."""
+        if not request.resume and request != RerunRequest(request.key):
+            raise TidepoolError(Code.INVALID, "Only a job that resumes takes new limits. Add --resume.")
+        first = self._with_key(user, request.key)
+        if first and _is_rerun_by(first.submission, job, request):  # `job` may have been removed since
+            return Submitted(str(first.number), len(first.tasks), repeated=True)
         family, record = self._jobs.owned(user, job)
+        if first:
+            raise _key_is_taken(first)
         if request.resume:
             return self._resume(job, family, record, request)
-        if request != RerunRequest(request.key):
-            raise TidepoolError(Code.INVALID, "Only a job that resumes takes new limits. Add --resume.")
         spec = family.submission.spec
         asked = Submission(
             user, spec, self._clock.wall, request.key, rerun_of=job, lender=family.submission.lender
         )
-        if repeat := self._repeat_of(asked):
-            return repeat
         tasks = [task_of(record.id)] if record else family.records
         failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]
         if not failed:
@@ -139,15 +142,6 @@ class Admission:
 
     def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
         old = family.submission
-        if first := self._with_key(old.user, request.key):
-            spec = first.submission.spec
-            if not (
-                first.submission.origins
-                and first.submission.rerun_of == job
-                and spec == _with_limits(spec, request)
-            ):
-                raise _key_is_taken(first)
-            return Submitted(str(first.number), len(first.tasks), repeated=True)
         tasks = self._exports.to_resume(family, only)
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
@@ -294,6 +288,11 @@ def _key_is_taken(family: Family) -> TidepoolError:
         f"The key {family.submission.key!r} belongs to job {family.number}, which is different. "
         "Use another key for a new job.",
     )
+
+
+def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
+    has_its_limits = first.spec == _with_limits(first.spec, request)
+    return first.rerun_of == job and bool(first.origins) == request.resume and has_its_limits
 
 
 def _is_repeated_by(first: Submission, again: Submission) -> bool:
