@@ -32,6 +32,7 @@ SHUNNED_SECONDS = 70.0
 FAR_NOTICE_SECONDS = 15.0
 BROKEN_LAB_HOSTS = 3  # after so many, the rest of a lab may be set aside too
 UNREAD_SECONDS = 60.0  # rule 4, for copies as small as these
+WAITING = (JobState.QUEUED, JobState.RESTORING, JobState.STRANDED)
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
 
@@ -41,19 +42,22 @@ class Oracle:
         self.runs: dict[str, Run] = {}
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
         self.ledger_went_back = False  # no promise can outlast that, and the broker must halt instead
+        self.inputs_are_lost = False  # by a test's own doing, as no simulated fault loses them
         self.stopped_by_owner: set[JobId] = set()
         self.being_removed: set[JobId] = set()
+        self.ever_drained: set[str] = set()
         self.faults_stopped_at = inf
         self.changes_of_state: Counter[str] = Counter()  # by user
         self._world = world
         self._labels: dict[JobId, set[str]] = {}
         self._changed_at: dict[JobId, float] = {}
+        self._state_since: defaultdict[JobId, float] = defaultdict(float)
         self._captures: dict[Key, tuple[Run, State]] = {}
         self._damaged: dict[tuple[str, Key], float] = {}  # and when its blocks were last sound there
         self._saved: dict[tuple[JobId, int], Checkpoint] = {}
         self._in_vault: dict[JobId, Origin | None] = {}
         self._may_go: set[JobId] = set()  # ended jobs whose last checkpoint need no longer be held
-        self._surplus: set[tuple[str, Key]] = set()  # as that node has been told
+        self._surplus: set[tuple[str, Key]] = set()  # as that node was told, until it obeys or is named again
         self._dropped: set[Key] = set()
         self._named: defaultdict[Key, set[str]] = defaultdict(
             set
@@ -120,6 +124,7 @@ class Oracle:
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines
         if isinstance(item, News) and item.is_surplus and item.record and item.record.checkpoint:
+            self._check_surplus(machines[receiver].desktop, item.record, item.record.checkpoint)
             self._surplus.add((receiver, (item.job, item.record.checkpoint)))
         for news in item.jobs if isinstance(item, Assign) else [item]:
             if isinstance(news, JobNews) and news.spec:
@@ -183,15 +188,12 @@ class Oracle:
         needed = (
             key[1] in (record.checkpoint, record.draft) and record.id not in self._may_go | self.being_removed
         )
-        others = {self._world.machines[name].desktop.lab for name in record.holders}
-        if (
-            needed
-            and key[1] == record.checkpoint
-            and machine.desktop.name not in record.holders
-            and len(others) > 1
-        ):
+        labs = {self._world.machines[name].desktop.lab for name in record.holders}
+        is_spare = machine.desktop.name not in record.holders and len(labs) > 1
+        if needed and is_spare and (machine.node, key) in self._surplus:
             self._world.note("a copy made way for a job")
-            needed = (machine.node, key) not in self._surplus
+            needed = False
+        self._surplus.discard((machine.node, key))
         self._require(
             not needed, "rule 5", f"{machine.node} deleted the saved checkpoint or the draft of {record.id}"
         )
@@ -219,6 +221,8 @@ class Oracle:
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
         self.changes_of_state[new.user] += new.state is not old.state
+        if new.state is not old.state:
+            self._state_since[new.id] = self._world.clock.now
         if new.checkpoint:
             self._saved[new.id, new.checkpoint.number] = new.checkpoint
         if new.state in FINAL_STATES and new.id not in self._may_go:
@@ -265,6 +269,7 @@ class Oracle:
             self._check_draft(old, new, new.draft)
         if new.checkpoint:
             self._named[job, new.checkpoint].update(new.holders)
+            self._surplus -= {(name, (job, new.checkpoint)) for name in new.holders}
         for placement in (new.runner, new.trial):
             if placement:
                 self._check_grant(old, new, placement)
@@ -312,6 +317,39 @@ class Oracle:
         self._faults[job].clear()
         if state.fate:
             self._world.note("an end was saved as a checkpoint")
+
+    def _check_surplus(self, host: Desktop, record: JobRecord, checkpoint: Checkpoint) -> None:
+        """A saved copy may be ordered off a disk that a job needs, if two other labs really have it."""
+        job, key = record.id, (record.id, checkpoint)
+        runner = record.runner.host if record.runner and record.state not in WAITING else None
+        keepers = {machine.desktop.name for machine in self.keepers(key)}
+        labs = {
+            self._world.machines[name].desktop.lab
+            for name in set(record.holders) - {host.name, runner}
+            if name in keepers or (name, key) in self._damaged
+        }
+        is_outlived = self.records[job].checkpoint != checkpoint or job in self._may_go | self.being_removed
+        self._require(len(labs) > 1 or is_outlived, "rule 5", f"{job} has no copy to spare on {host.name}")
+        if host.name == runner and record.needs.disk + self._captures[key][1].size > host.offer.total.disk:
+            return
+        is_wanted = any(self._may_want(other, host) for other in self.records.values() if other.id != job)
+        self._require(is_wanted, "rule 5", f"no job needs the disk that {job} takes on {host.name}")
+
+    def _may_want(self, record: JobRecord, host: Desktop) -> bool:
+        """Whether it suits that host, and waits or may have to move, as far as a controller may know."""
+        if not (
+            record.needs.within(host.offer.total) and self._labels.get(record.id, set()) <= set(host.labels)
+        ):
+            return False
+        if record.state in WAITING or self._world.clock.now < self._state_since[record.id] + SHUNNED_SECONDS:
+            return True
+        if record.runner is None or record.runner.host == host.name:
+            return False
+        lab = self._world.machines[record.runner.host].desktop.lab
+        closing = {
+            each.name for plan in self._world.layout.plans for each in plan.labs if each.closes_at is not None
+        }
+        return bool({record.runner.host, lab} & (closing | self.ever_drained))
 
     def _check_draft(self, old: JobRecord, new: JobRecord, draft: Checkpoint) -> None:
         """Only a draft lets a save skip numbers, so it is held to a save's order."""
@@ -385,8 +423,7 @@ class Oracle:
     def _check_cannot_set_up(self, old: JobRecord) -> None:
         is_live = old.runner and self.runs[old.runner.ticket].is_executing
         require(not is_live, "rule 12", f"{old.id} was stopped, because it could not be set up elsewhere")
-        lacks_files = any(run.lacked_its_files for run in self.runs.values() if run.job == old.id)
-        is_evident = lacks_files or self._has_failed_in_several_labs(old.id)
+        is_evident = self.inputs_are_lost or self._has_failed_in_several_labs(old.id)
         require(is_evident, "rule 12", f"{old.id} was held for one lab's fault")
 
     def _has_failed_in_several_labs(self, job: JobId) -> bool:

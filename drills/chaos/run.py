@@ -23,4 +23,3 @@ class Run:
     fate: Outcome | None = None  # how its command really ended
     mishap: str = ""  # what happened to it from outside
     met_a_broken_host: bool = False
-    lacked_its_files: bool = False  # which no other host would have got either

@@ -48,4 +48,5 @@ class Upkeep(Faults):
             self._ended_drains.add(name)
 
     async def _set_drained(self, name: str, drained: bool) -> None:
+        self._world.oracle.ever_drained.add(name)
         await self._administer(lambda core: core.drainer.set(name, drained))

@@ -89,7 +89,6 @@ class Worker:
             try:
                 await work(*arguments)
             except TidepoolError as error:
-                self.run.lacked_its_files = not self._is_prepared
                 self._fail(cause_of(error, self._is_prepared), error.message)
 
         self._tasks.append(self._agent.process.spawn(guarded))

@@ -1,6 +1,13 @@
 """P1: what `status` calls saved is on two disks in different labs, and is never taken back.
 
-There is one excuse, `_harmed`: a copy that was destroyed too lately for the pool to know.
+The pool has one excuse, `_harmed`: the drill destroyed or damaged a copy too lately for the pool to know.
+The others are for what the record cannot show, as it has only some statuses:
+
+- A disk is not held to a save once a later one is decided without it. `_had_an_unseen_save` counts one that
+  only a reader of output met.
+- A disk may have, in place of its save, any later one up to the next status.
+- `_took_over`: a save that is first seen after a restore no longer names the holder that now runs the job.
+- Clocks may differ a little, and a safe point may be dated late by a failover. A guest's is not dated at all.
 """
 
 import math
@@ -24,17 +31,28 @@ def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
             holders |= {host for host in suspects - holders if _harmed(run, host, status, status.at)}
             saver, epoch = run.saver(job, number)
             is_first = status is run.saves[job][number]
-            if is_first and saver in holders and status.view["epoch"] > epoch:
-                # It was not seen until a holder had taken the job over, and the saver had stood in for it.
-                earlier = [each for each in run.saves[job].values() if _number(each) < number]
-                holders |= {status.view["host"]} & (holders_of(earlier[-1]) if earlier else set())
+            if is_first and _span_two_labs(run, holders) and _took_over(run, status):
+                holders.add(status.view["host"])
             if is_first or (status.view["host"], status.view["epoch"]) == (saver, epoch):
                 holders -= {saver}
-            if len({run.nodes[host].lab for host in holders}) < 2:
+            if not _span_two_labs(run, holders):
                 yield (
                     f"job {job} shows checkpoint {number} at {run.when(status.at)}, "
                     f"held away from its runner only by {sorted(holders)}"
                 )
+
+
+def _span_two_labs(run: Evidence, hosts: set[str]) -> bool:
+    return len({run.nodes[host].lab for host in hosts}) > 1
+
+
+def _took_over(run: Evidence, first: Status) -> bool:
+    """Whether a holder of the save before now runs the job, and the saver is named in its place."""
+    saver, epoch = run.saver(first.job, _number(first))
+    earlier = [each for each in run.saves[first.job].values() if _number(each) < _number(first)]
+    if not (earlier and first.view["epoch"] > epoch):
+        return False
+    return saver in holders_of(first) and first.view["host"] in holders_of(earlier[-1]) - holders_of(first)
 
 
 def holders_have_their_copies(run: Evidence) -> Iterator[str]:
@@ -78,18 +96,21 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
             ]
             is_replaced = newer and survey.host not in holders_of(newer[-1])
             if not newer and _number(after) > _number(claim) + 1 and survey.host not in holders_of(after):
-                is_replaced = _had_an_unseen_save(run, claim)
+                is_replaced = _had_an_unseen_save(run, claim, survey.host, moment)
             if not (is_replaced or _harmed(run, survey.host, claim, survey.at)):
                 yield survey, claim, after
 
 
-def _had_an_unseen_save(run: Evidence, before: Status) -> bool:
-    """Whether a reader of output met one, next after that save, which no status showed."""
-    shown = {heads_of(each.view)[0][0] for each in run.statuses[before.job]}
-    lengths = {each.length for each in run.reads.get(before.job, ())} - shown
+def _had_an_unseen_save(run: Evidence, before: Status, host: str, moment: float) -> bool:
+    """Whether a reader met one that no status showed, which may have replaced that host by that moment."""
     following = next(each for number, each in run.saves[before.job].items() if number > _number(before))
     least, most = (heads_of(each.view)[0][0] for each in (before, following))
-    return any(least < length < most for length in lengths)
+    reads = run.reads.get(before.job, ())
+    if host in holders_of(following) or any(each.sent > moment and each.length <= least for each in reads):
+        return False
+    later_steps = (offset for offset, at in run.steps(before.job).items() if at > moment)
+    printed = min(later_steps, default=math.inf)  # no save can cover more by then
+    return any(least < each.length < most and each.length <= printed for each in reads)
 
 
 def _harmed(run: Evidence, host: str, save: Status, until: float) -> bool:

@@ -1,12 +1,30 @@
-# 602: some of the history checker's excuses have had no second reader
+# 602: some of the checks' excuses had had no second reader
 
-State: open.
+State: fixed.
 
 **Found by.** A review of the checks.
 
-**Cause.** 902d70e and 793bab7 added excuses to the check of P1, and 6b71bd0 to the simulation's oracle. `drills/history/saved.py` still
-says that it has one.
+**Cause.** Each excuse was added to end one false alarm, and nobody asked what else it let through. `drills/history/saved.py` said that it had one.
 
-**To try.** Nothing has been tried.
+**Verdicts,** by a reader who wrote none of them.
 
-**Test.** None, as it is a matter of reading.
+| Excuse | Verdict | What it let through, and what it is now |
+|---|---|---|
+| 902d70e: a save is first seen after a holder took the job over | Needed, and too wide | The named holders could be in one lab, which no later status may show. They must now span two labs themselves. |
+| 793bab7: a save that only a reader met may have replaced a holder | Needed, and too wide | It never asked when that save was made, so it excused a copy that was gone long before. It no longer holds if a later read lacks the save, if its work was not yet done, or if the next status still names the host. |
+| 6b71bd0: a hold for inputs that no host can get | Too wide, and removed | Any refusal by the vault, to any instance that the job ever had, excused a hold. No simulated fault loses inputs, so in a seeded run it could only hide the pool's own mistake. The one test that loses them now tells the oracle. |
+| Rule 5: a surplus copy ([422](422-copy-keeps-job-off-its-host.md)) | Needed, and too wide | The controller's order was enough, for ever. Now two labs besides the runner must really have the copy as the order goes out, and a job that suits the host must wait or have to move, or the runner must need the disk itself. An order ends when it is obeyed, or the host is named again. |
+| `drills.upgrade --hosts-first`: a job may wait in place of saving | Right for 0.3.0 ([312](312-new-host-under-old-controller.md)), too wide for f0639de | Those controllers can save, so every job must now save after every step, and upgrading the servers may interrupt none. |
+
+The docstring lists the rest. They allow for what the record cannot show, and stand.
+
+**What is still excused.** If a save wrongly counted its runner, and was first seen only after a holder of the save before had fetched it and taken over, the record cannot tell. The simulation's
+oracle sees every commit. That oracle asks whether a job waits, but not whether disk is all that it lacks. From 0.3.0, a job that is seen waiting is not looked at again until the next step.
+
+**Wrong turns.** The first narrowing of rule 5 took a lost runner, which the record still names, for a live one, and raised a false alarm on seed 880222 of `--crowd`. It also let any job that had
+lately saved count as waiting.
+
+**Runs.** Thirteen records of real drills pass as before. None of them needs either excuse of P1, so only forged records exercise those.
+Seeds 880000 to 880299 pass with `--crowd`, where 28 met a surplus copy, and 881000 to 881299 with `--streams --upkeep`, where none did.
+
+**Test.** `tests/history/test_doctored_records.py` and `tests/chaos/test_checks_can_fail.py` have a case for each of the first four that the wider excuse passed.

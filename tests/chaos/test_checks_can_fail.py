@@ -7,11 +7,15 @@ import pytest
 from drills.chaos.disk import Disk
 from drills.chaos.layout import grid
 from drills.chaos.machine import Machine
-from drills.chaos.program import Program
+from drills.chaos.program import Program, digest_of
 from drills.chaos.verdict import Broken
 from tests.chaos import mutants
 from tests.chaos.scripted import Pool
+from tidepool.broker.vault.questions import ReadInputs
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import News
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import Bundle
 
 
 def a_stale_runner_wakes_and_then_every_copy_rots():
@@ -191,6 +195,35 @@ def test_a_missing_safeguard_is_caught(mutant, monkeypatch):
 
 def test_each_of_rules_4_to_13_has_a_mutant():
     assert {promise for _, promise in CAUGHT.values()} >= {f"rule {number}" for number in range(4, 14)}
+
+
+@pytest.mark.parametrize("flaw", ["no copy to spare", "no job needs"])
+def test_an_order_alone_does_not_make_a_copy_surplus(flaw):
+    pool = Pool()
+    job = pool.saved_job()
+    record = pool.oracle.records[job]
+    (other,) = set(pool.machines.values()) - {pool.runner(job), *pool.holders(job)}
+    if flaw == "no copy to spare":
+        pool.holders(job)[0].disk.written.clear()
+    with pytest.raises(Broken, match=flaw):
+        pool.oracle.overhear(other.node, News(job, record, pool.leader.stamp(), is_surplus=True))
+
+
+def test_a_hold_for_inputs_that_the_vault_refused_is_caught(monkeypatch):
+    """No simulated fault loses inputs, so the pool itself has."""
+
+    def refuse(*_):
+        raise TidepoolError(Code.NOT_FOUND, "It has no such inputs.")
+
+    monkeypatch.setattr(ReadInputs, "put_to", refuse)
+    mutants.one_broken_lab_holds_a_job(monkeypatch.setattr)
+    pool = Pool()
+    inputs = Bundle(digest_of(0), 1000)
+    pool.call(
+        lambda core: core.storage.finish_inputs("ada", inputs.digest, core.storage.open_inputs("ada", inputs))
+    )
+    with pytest.raises(Broken, match="held for one lab's fault"):
+        pool.until_state(pool.submit(inputs=inputs), "held")
 
 
 def test_a_clone_excuses_giving_up_a_job_only_until_its_twin_is_back():

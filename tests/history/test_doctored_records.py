@@ -151,6 +151,31 @@ def test_a_save_that_is_first_seen_after_its_holder_took_the_job_over(runner, ho
     assert is_sound != any(saved.two_labs_hold_each_save(evidence({"second save": late})))
 
 
+def test_a_takeover_does_not_excuse_holders_in_one_lab():
+    late = status(22, 2, epoch=2, host="c1", holders=[{"host": "b1"}, {"host": "b2"}])
+    changes = {
+        "first save": status(2, 1, host="b2", holders=[{"host": "a1"}, {"host": "c1"}]),
+        "first save again": None,
+        "second save": late,
+        "history": History("1", [instance(1, "b2", 0, 2), instance(2, "c1", 2, 3)], at=32),
+    }
+    assert any("checkpoint 2" in each for each in saved.two_labs_hold_each_save(evidence(changes)))
+
+
+@pytest.mark.parametrize(
+    "proof",
+    [
+        on_disk(at=3) | {"slow": read(5, 0, 1)},
+        on_disk(at=1.3) | {"first save": status(1.1, 1), "first read": None},
+    ],
+    ids=["a later read lacks it", "its work was not done yet"],
+)
+def test_an_unseen_save_does_not_excuse_a_copy_that_was_gone_before_it(proof):
+    changes = {"first save again": None, "second save": None} | proof
+    changes["third save"] = status(23, 3, epoch=2, holders=[{"host": "d1"}, {"host": "c1"}])
+    assert any(saved.holders_have_their_copies(evidence(changes)))
+
+
 @pytest.mark.parametrize(
     ("holder", "was_read", "is_sound"), [("d1", True, True), ("d1", False, False), ("b1", True, False)]
 )

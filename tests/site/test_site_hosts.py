@@ -67,6 +67,7 @@ def test_a_running_job_that_could_start_nowhere_else_is_not_held_and_benches_no_
 
 def test_a_job_whose_inputs_are_lost_is_held_and_says_so(monkeypatch):
     pool = Pool()
+    pool.oracle.inputs_are_lost = True
     with monkeypatch.context() as patch:
         patch.setattr(Worker, "_prepare", lost)
         job = pool.submit(SHORT)
