@@ -30,7 +30,7 @@ class Owed(Enum):
 
     ALL = auto()
     ALL_BUT_GAPS = auto()  # its output may have gaps, which are named
-    THE_JOB = auto()  # it may have ended since, so it may run again or be held
+    THE_JOB = auto()  # its saves since may not return, so it may run again or be held
     NOTHING = auto()  # it may be gone too
 
 
@@ -85,7 +85,7 @@ class Users:
                 raise WrongAnswer("the pool takes no jobs, or saves none")
             time.sleep(0.05)
 
-    def accept_loss(self, since: float, *, is_salvaged: bool) -> None:
+    def accept_loss(self, since: float, *, is_salvaged: bool, saves_return: bool = True) -> None:
         """Call it while the brokers are stopped. Their ledger goes back to then."""
         self._lost = since, time.monotonic()
         for job in self.jobs:
@@ -93,7 +93,7 @@ class Users:
                 job.owed = Owed.NOTHING
             elif job.kind is WAITS or (job.seen_over_at and job.seen_over_at < since):
                 continue
-            elif job.sent_at + job.length < time.monotonic():
+            elif job.sent_at + job.length < time.monotonic() or not saves_return:
                 job.owed = Owed.THE_JOB
             elif not is_salvaged:
                 job.owed = Owed.ALL_BUT_GAPS

@@ -1,0 +1,9 @@
+# 854: the manual promised that saves made by 0.3.0 come back after a restore
+
+State: the manual is corrected. No fix is possible.
+
+**Found by** `drills.procedures restore-0.3.0`: the three jobs that had saved since the backup were held, because every copy of the backed-up checkpoint was gone.
+
+**Cause.** A save is given back with its signed record, which says where the job's output stood. Brokers of 0.3.0 signed none, and its holders kept none. Resuming from such a copy would mean guessing the output. The manual of 0.3.0 says that these jobs are held, and today's left the case out.
+
+**What the drill asks.** Of a backup of 0.3.0, every input and every job that had ended must read back whole, and a running job must be right or be held. Of f0639de's, running jobs must resume with all their output.
