@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** If what is left would take longer across the uplink than a whole copy at home, a holder at home takes its place. Restores had that rule, and now share it.
 
+**Wrong turns.** At first this held for repairs too. A far host that had been chosen for an export was then swapped out and in for ever (seeds 5053 and 5559).
+
 **Cost.** The bytes that had crossed are wasted.
 
 **Test.** `tests/site/test_site_crowded_pools.py`.

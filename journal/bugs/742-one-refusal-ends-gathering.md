@@ -8,4 +8,6 @@ State: fixed.
 
 **Fix.** Both last only while the job backs off from that host. That doubles with each failure, so a job that is always refused still keeps little from others.
 
+**Wrong turns.** At first a host was also kept for a job that was waiting for a second opinion from another, and stood idle (seed 5092).
+
 **Test.** `tests/site/test_site_crowded_pools.py`.

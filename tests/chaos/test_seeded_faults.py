@@ -80,7 +80,9 @@ def test_a_job_whose_save_was_given_back_to_a_ledger_that_never_saw_it_run_waits
     assert not result.promise, result.how
 
 
-@pytest.mark.parametrize("seed", [*range(6), 209, 223, 225, 259, 265, 1173, 2309, 2609, 3183])
+@pytest.mark.parametrize(
+    "seed", [*range(6), 209, 223, 225, 259, 265, 1173, 2309, 2609, 3183, 5053, 5092, 5559]
+)
 def test_nor_in_a_crowded_pool(seed):
     result = run_seed(seed, crowd=True, streams=True)
     assert not result.promise, result.how

@@ -86,10 +86,11 @@ class Earmarks:
             room = host.room_for(job.id)
             return min(room.slots, room.free.cores / needs.cores, room.free.memory / needs.memory, 1)
 
+        barred = job.record.faults if job.record.faults and state.health.bars_faults(job) else ()
         wants = {
             host: wanted
             for host in suitable
-            if not state.health.avoids(job, host)
+            if not (host.name in barred or state.health.avoids(job, host))
             and not job.instance_on(host)
             and (wanted := room_wanted(job, host, holders))
             and _has_place(host, wanted)

@@ -102,7 +102,12 @@ class Holders:
             others = kept[:index] + kept[index + 1 :]
             if job.is_prepared_on(host):
                 continue
-            if not host.local and self._transfers.is_far_off(job, host, shipment.legs[0].flow.size):
+            is_save = job.save.capture is not None  # between saves, `_improve` may have wanted that far host
+            if (
+                is_save
+                and not host.local
+                and self._transfers.is_far_off(job, host, shipment.legs[0].flow.size)
+            ):
                 state.clock.again_in(state.tuning.retry_seconds)
                 kept[index] = self._placement.holder(job, runner, others, better_than=Place.REMOTE) or host
             if kept[index] is host and not (shipment.rate or host.has_base(job.id)):
