@@ -55,10 +55,18 @@ def test_a_job_of_several_cores_gets_them_before_small_new_jobs(why):
 
 
 @pytest.mark.parametrize("why", ["lost", "drained"])
-def test_the_disk_that_is_kept_for_a_job_includes_its_copys(why):
-    hosts = (Desktop(name, "north", "lab", slots=8, spare_disk=(320 - 8 * 128) * MIB) for name in "ab")
-    pool = Pool((*hosts, *STORES))
-    job = pool.saved_job(replace(LONG, size=90 * MIB), disk=160 * MIB)
+@pytest.mark.parametrize("campus", ["north", "south"])
+def test_the_disk_that_is_kept_for_a_job_includes_its_copys(why, campus):
+    first = Desktop("a", "north", "north-lab", slots=8, spare_disk=(320 - 8 * 128) * MIB)
+    second = dataclasses.replace(first, name="b", campus=campus, lab=f"{campus}-lab")
+    far_stores = (Desktop(f"far{n}", "south", f"far{n}-lab", architecture="none") for n in (1, 2))
+    pool = Pool((first, second, *STORES, *(far_stores if campus == "south" else ())))
+    program, options = replace(LONG, size=90 * MIB), {"disk": 160 * MIB}
+    job = (
+        start_on_north(pool, program, **options)[0]
+        if campus == "south"
+        else pool.saved_job(program, **options)
+    )
     for steps in range(7, 37, 2):
         pool.submit(Program(steps=steps, safe_every=0), disk=20 * MIB)
     pool.submit(Program(steps=37, safe_every=0), disk=20 * MIB, array=2000)

@@ -123,6 +123,7 @@ class Book(Message, frozen=True):
     job: JobId
     needs: Resources
     gathers: bool = False  # it does not fit yet, so keep what comes free, and say when it does in `HostInfo`
+    copy: int = 0  # the disk that its copy will take besides
 
 
 class Tell(Message, frozen=True):

@@ -328,6 +328,7 @@ class CampusCore:
         elif order.job in host.bookings or host.room_for_guest(order.job).fits(order.needs):
             earmarks.dismiss_guest(order.job)
             self._remote_slots[host, order.job] = state.clock.now + state.tuning.lease_seconds
+            host.booked_copies[order.job] = order.copy
             state.book(host, order.job, order.needs)
 
     def _replan(self, plans: tuple[CampusPlan, ...]) -> None:

@@ -105,7 +105,7 @@ class CampusState:
 
     def book(self, host: Host, job: JobId, needs: Resources) -> None:
         if not host.local:
-            self.to_broker.append(Tell(host.name, Book(job, needs)))
+            self.to_broker.append(Tell(host.name, Book(job, needs, copy=host.booked_copies.get(job, 0))))
         if job not in host.bookings:
             host.bookings[job] = needs
             self.host_changed(host)
