@@ -7,7 +7,7 @@ import time
 import pytest
 
 from tests.vault.test_vault_replication import NO_REST, rot
-from tidepool.broker.vault import levels
+from tidepool.broker.vault import catch_up, levels
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.upkeep import mend, scrub
 from tidepool.client.vault import upload_inputs
@@ -134,3 +134,23 @@ async def test_a_file_that_no_broker_has_is_named_until_its_job_is_removed(one):
     one.core.control.remove("ada", job)
     await one.collect()
     assert await one.running["b1"].health() == ([], [])
+
+
+async def test_a_new_broker_is_not_sent_what_another_has_sent_it_meanwhile(two, tmp_path, monkeypatch):
+    for number in range(6):
+        (tmp_path / "input").write_bytes(random.Random(number).randbytes(1 << 20))
+        await two.as_user(upload_inputs, [("input", tmp_path / "input")])
+    await two.settle()
+    await two.start("b3")
+    far, near, send, sent = two.running["b1"], two.running["b2"], catch_up._send, []
+
+    async def overtaken(replicas, *rest):
+        if replicas is far.replicas:
+            await two.catch_up_once("b2")
+            two.on_request = lambda request: sent.append(request.content_length or 0)
+        await send(replicas, *rest)
+
+    monkeypatch.setattr(catch_up, "_send", overtaken)
+    await two.catch_up_once("b1")
+    assert far.catch_up.is_level("b3") and near.catch_up.is_level("b3")
+    assert sent and max(sent) < 1 << 19

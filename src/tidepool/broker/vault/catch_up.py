@@ -209,9 +209,10 @@ async def _push_some(replicas: Replicas, peer: Peer, push: _Push) -> None:
     small = await replicas.off_loop(replicas.disk.get_small, *push)
     if small and (trouble := (await peer.put_many([Write(push.namespace, small)]))[0]):
         raise TidepoolError(Code.UNAVAILABLE, trouble)
-    sent = [
-        await _push_one(replicas, peer, push.namespace, each) for each in push.digests if each not in small
-    ]
+    large = [each for each in push.digests if each not in small]
+    if large:  # behind a thin link, a nearer broker has often sent them since the comparison
+        [large] = await peer.post("compare", [(push.namespace, large)], list[list[Digest]])
+    sent = [await _push_one(replicas, peer, push.namespace, each) for each in large]
     if push.namespace.section is Section.JOBS and not (push.digests and all(sent)):
         await _push_remnants(replicas, peer, push.namespace)
 
