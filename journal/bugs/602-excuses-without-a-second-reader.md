@@ -26,5 +26,10 @@ lately saved count as waiting.
 
 **Runs.** Thirteen records of real drills pass as before. None of them needs either excuse of P1, so only forged records exercise those.
 Seeds 880000 to 880299 pass with `--crowd`, where 28 met a surplus copy, and 881000 to 881299 with `--streams --upkeep`, where none did.
+At 7aa8918, 300 more with `--streams --upkeep` and 200 with `--crowd --streams` pass, but one of 300 with `--crowd` (883000 to 883299) fails. In seed 883088 a job whose holder is full needs a whole copy of 96 MiB over a lab's
+link that smaller saves keep at its budget, and is not saved within the 130 s of `duties.py`. It gets its band's tenth and `status` names the link, as the manual says, so the demand may be too high. No excuse was added. The seed takes
+another course, and passes, without the earmark of [883](883-restore-starves-for-its-copys-disk.md).
+
+The upgrade drill passes hosts first from both releases. From f0639de no job waited.
 
 **Test.** `tests/history/test_doctored_records.py` and `tests/chaos/test_checks_can_fail.py` have a case for each of the first four that the wider excuse passed.

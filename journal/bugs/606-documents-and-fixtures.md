@@ -5,7 +5,7 @@ State: fixed, but for the promises that other bugs break.
 **Found by** an independent listing of the manual's promises, which found 22 contradictions.
 
 **Fix.** The package now calls itself 0.4.0. A pool that f0639de wrote, with three brokers, a cold file and blobs in a vault's log, is among the fixtures.
-Only blobs that arrive together reach that log, so a first try with one submission at a time left it empty.
+So are two of 38fe6f9, for this release's formats: one like that, and one with a lone broker. Only blobs that arrive together reach that log, so a first try with one submission at a time left it empty.
 
 | Contradictions | How they were settled |
 |---|---|
