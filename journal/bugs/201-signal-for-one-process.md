@@ -29,6 +29,6 @@ same hosts started as the unit starts them, it was restored and exact. `setpriv`
 Every way without rights has to tell the job's own `kill` from a stranger's. Handing `kill` over by seccomp was tried for that: in 300 rounds of dash's `kill -9 $a $b $c`, 31 calls failed
 with EINTR, against none without the filter. That would be a new wrong answer in jobs that nobody disturbs, so it was dropped. Only a tracer is left to try.
 
-**Cost.** Each agent's programs run at every fork, exit and signal of the machine, which was not measured, and its table takes a few MB. Without root, each exit of the command takes up to 2 s longer.
+**Cost.** Each agent's programs run at every fork, exit and signal of the machine, which made a job of 20,000 brief commands take 16.4 s for 14.4 (medians of three; the other fixes are in that too), and its table takes a few MB. Without root, each exit of the command takes up to 2 s longer.
 
 **Tests.** `tests/runtime/test_strangers_signals.py`, with an expected failure for the open part, and `test_service_witness.py`. The drill `promises-signals` aims at single processes again: in one run, all 22 signalled jobs ended right.

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
+from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
 from tidepool.files import wire
 from tidepool.files.results import pack_results
@@ -73,3 +74,8 @@ def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines(
 def test_a_host_says_when_it_has_gained_the_disk_for_a_job():
     told, now = (Room(1, Resources(256 * MIB, disk * MIB, 1)) for disk in (194, 201))
     assert is_worth_telling(now, told)
+
+
+@open_bug("bug 868: a whole copy waits behind a full link")
+def test_a_job_whose_holder_is_full_is_saved_soon_after_the_faults_stop():
+    assert not run_seed(883088, crowd=True).promise

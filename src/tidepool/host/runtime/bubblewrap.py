@@ -178,14 +178,14 @@ def _order(launch: Launch) -> tuple[object, ...]:
 
 def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
     package = f"{OWN_FILES}/{_site_packages()}/tidepool"
+    whole_writes = own_files.read("tidepool.host.runtime", "safe_points/whole_writes.py")
+    customs = {f"{OWN_FILES}/{_CUSTOMS}/sitecustomize.py": whole_writes}
     return {
         "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
         "/etc/group": b"job:x:1000:\n",
         "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
         f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
-        f"{OWN_FILES}/{_CUSTOMS}/sitecustomize.py": own_files.read(
-            "tidepool.host.runtime", "safe_points/whole_writes.py"
-        ),
+        **(customs if launch.spec.restart_files else {}),
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
     } | {path: text.encode() for path, text in machine.files(launch.limits).items()}

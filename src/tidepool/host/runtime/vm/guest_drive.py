@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+JOB_USER = 1000
 MOUNT = "/mnt"
 BUSY_SECONDS, QUIET_SECONDS = 0.1, 0.5  # between looks, each of which is dear under emulation
 SPARE_SHARE = 0.15  # of the drive, which is more than a job can write between two looks

@@ -12,12 +12,11 @@ import threading
 import time
 from pathlib import Path
 
-from tidepool.host.runtime.vm.guest_drive import MOUNT, Drive
+from tidepool.host.runtime.vm.guest_drive import JOB_USER, MOUNT, Drive
 from tidepool.model.job_paths import OFFER_DESCRIPTOR
 
 DISK, PARCEL = "/dev/vdb", "/dev/vdd"
 NEW_ROOT = "/run/root"
-JOB_USER = 1000
 LOCK_WHAT_IS_TOUCHED = 7  # MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT
 FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
 

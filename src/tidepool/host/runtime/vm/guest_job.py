@@ -22,8 +22,7 @@ from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
 from tidepool.host.runtime.safe_points import logs
 from tidepool.host.runtime.safe_points.lingering import Lingering
-from tidepool.host.runtime.vm.guest_drive import MOUNT, Drive
-from tidepool.host.runtime.vm.guest_init import JOB_USER
+from tidepool.host.runtime.vm.guest_drive import JOB_USER, MOUNT, Drive
 from tidepool.model.job_paths import OFFER_DESCRIPTOR, SHARED_MEMORY, WORK
 
 CONTROL = Path("/run/tidepool")
