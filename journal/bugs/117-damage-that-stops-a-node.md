@@ -15,5 +15,8 @@ invalid, and the change is not from one digit to another. A change time is trust
 
 **Test.** `tests/host/test_spare_keys.py`. The test that a node refuses a damaged certificate now removes the second copy first.
 
-**Still open.** SIGBUS ends the agent like any crash, and the service starts it again. Avoiding it needs tables that are not mapped. One job's
+**Still open.** `promises-flips` fails, before this fix and after it. Nodes exit at their start for a damaged `identity.json`, certificate or `node.toml`, and in the later run some did so outside the fault.
+Whether the second copy had kept a damaged file was not traced.
+
+SIGBUS ends the agent like any crash, and the service starts it again. Avoiding it needs tables that are not mapped. One job's
 copy takes 184 bytes of a report, so 8 MiB needs copies of about 45,000 jobs on one host. Neither was reproduced, or has a test.

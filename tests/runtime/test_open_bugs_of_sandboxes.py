@@ -37,7 +37,9 @@ async def test_a_new_session_of_a_job_gives_way_to_the_owner_at_once(start):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 225: a brief fill of the disk")
-async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(mount, tmp_path):
+async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(mount, tmp_path, monkeypatch):
+    # That thread would now and then look just during the fill.
+    monkeypatch.setattr(HostDisk, "_keep_sampling", lambda _: None)
     disk = mount(tmp_path / "disk", "-t", "tmpfs", "-o", "size=8g", "none")
     (work := disk / "work").mkdir()
     script = "cat $TIDEPOOL_SAFE_POINT; until [ -e go ]; do :; done; echo 1 >result; touch tried; sleep 0.5"
