@@ -1,13 +1,16 @@
 """A node's settings and keys are mended from their second copy, and its owner's edits are not."""
 
+import asyncio
+import ssl
 import time
+from contextlib import suppress
 
 import pytest
 
 from tests.host.test_host_agent import pool  # noqa: F401
 from tidepool.model.errors import TidepoolError
 from tidepool.net.identity import Role
-from tidepool.node import spares
+from tidepool.node import renewal, spares
 from tidepool.node.folder import Folder, Layout
 
 # ruff: noqa: F811
@@ -32,6 +35,30 @@ async def test_a_flipped_bit_in_a_key_is_put_back(pool, name):
     file.write_bytes(sound[:40] + bytes([sound[40] ^ 4]) + sound[41:])
     Folder.load(folder.path)
     assert file.read_bytes() == sound
+
+
+def flip(file, at):
+    content = bytearray(file.read_bytes())
+    content[at] ^= 1
+    file.write_bytes(content)
+
+
+async def test_a_key_is_put_back_although_its_second_copy_is_damaged_again_and_again(pool):
+    layout = Layout(pool.enrol(Role.HOST, "desk").path)
+    sound, (store,) = layout.credentials.key.read_bytes(), layout.keys.glob("spares.*")
+    for third in range(3):
+        flip(store, third * store.stat().st_size // 3 + 100)
+        flip(layout.credentials.key, 40)
+        layout.spares.keep()
+        assert layout.credentials.key.read_bytes() == sound
+
+
+async def test_invalid_settings_never_take_the_place_of_their_second_copy(pool):
+    layout = Layout((folder := pool.enrol(Role.HOST, "desk")).path)
+    change(layout.settings, b"listen =", b"listen <<")
+    layout.spares.keep()
+    change(layout.settings, b"listen <<", b"listen <")
+    assert Folder.load(folder.path).settings == folder.settings
 
 
 async def test_settings_that_differ_with_no_change_to_the_file_are_put_back(pool, monkeypatch):
@@ -59,3 +86,23 @@ async def test_an_edit_of_one_bit_stands_and_a_wrong_one_is_refused(pool, monkey
     change(layout.settings, b"slots = 3", b"slots = x")
     with pytest.raises(TidepoolError, match="not valid TOML"):
         Folder.load(folder.path)
+
+
+@pytest.mark.parametrize("damage", [b"\xb4", b"A"], ids=["no text", "another letter"])
+@pytest.mark.parametrize("duty", ["follow_renewals", "keep_renewed_by"])
+async def test_a_running_node_keeps_its_certificate_when_the_file_is_damaged(pool, monkeypatch, damage, duty):
+    monkeypatch.setattr(renewal, "FOLLOW_SECONDS", 0)
+    tls = renewal.NodeTls(folder := pool.enrol(Role.HOST, "desk"))
+    sound = (file := folder.credentials.certificate).read_bytes()
+    at = next(at for at in range(len(sound) - 60, 0, -1) if sound[at] not in b"A\n")  # in its signature
+    file.write_bytes(sound[:at] + damage + sound[at + 1 :])
+    with pytest.raises(TimeoutError):
+        work = tls.follow_renewals() if duty == "follow_renewals" else tls.keep_renewed_by(None)
+        await asyncio.wait_for(work, 0.5)
+    tls.client.check_hostname = False
+    there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client, server = tls.client.wrap_bio(back, there), tls.server.wrap_bio(there, back, server_side=True)
+    for side in (client, server, client):
+        with suppress(ssl.SSLWantReadError):
+            side.do_handshake()
+    assert client.getpeercert()

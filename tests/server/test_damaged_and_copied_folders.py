@@ -310,7 +310,7 @@ def test_a_node_does_not_start_on_a_damaged_certificate(brokers, tidepool, role)
     name = pool.pool.with_role(role)[0].name
     pool.pool.kill(name)
     path = pool.folder(name).credentials.certificate
-    path.with_name("spares.json").unlink()  # or it might be mended
+    path.with_name("spares.jsonl").unlink()  # or it might be mended
     label, begin, rest = path.read_text().partition("-----BEGIN")
     content = bytearray(ssl.PEM_cert_to_DER_cert(begin + rest))
     content[-1] ^= 1  # in its signature, so that it still loads

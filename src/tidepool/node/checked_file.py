@@ -14,13 +14,21 @@ _FIELD = "checksum"
 
 
 def write_checked(path: Path, value: object, mode: int = 0o600) -> None:
-    fields = msgspec.to_builtins(value)
-    write_file(path, msgspec.json.encode({**fields, _FIELD: _checksum(fields)}), mode)
+    write_file(path, encode_checked(value), mode)
 
 
 def read_checked(path: Path, kind: type[T]) -> T:
     """Raises `ValueError` if it is damaged."""
-    fields = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+    return decode_checked(path.read_bytes(), kind)
+
+
+def encode_checked(value: object) -> bytes:
+    fields = msgspec.to_builtins(value)
+    return msgspec.json.encode({**fields, _FIELD: _checksum(fields)})
+
+
+def decode_checked(content: bytes, kind: type[T]) -> T:
+    fields = msgspec.json.decode(content, type=dict[str, Any])
     if _FIELD in fields and fields.pop(_FIELD) != _checksum(fields):
         raise ValueError("it does not match its checksum")
     return msgspec.convert(fields, kind, str_keys=True)

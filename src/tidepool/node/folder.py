@@ -40,7 +40,7 @@ class Layout:
         self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
         self.pool_keys = keys / "pool.json"  # brokers only
         tls = (self.credentials.authority, self.credentials.certificate, self.credentials.key)
-        self.spares = Spares(keys / "spares.json", self.settings, (self.identity, self.pool_keys, *tls))
+        self.spares = Spares(keys / "spares.jsonl", self.settings, (self.identity, self.pool_keys, *tls))
 
 
 class PoolKeys(msgspec.Struct, frozen=True):
@@ -92,11 +92,7 @@ class Folder:
             raise TidepoolError(
                 Code.INVALID, f"{path} belongs to a {identity.role}. Use `tidepool {identity.role}` with it."
             )
-        try:
-            settings = read_toml(layout.settings, NodeFile)
-        except TidepoolError:
-            layout.spares.mend(settings_are_invalid=True)
-            settings = read_toml(layout.settings, NodeFile)
+        settings = read_toml(layout.settings, NodeFile)
         if identity.role is Role.HOST and settings.host is None:
             raise TidepoolError(
                 Code.INVALID, f"{layout.settings} needs a [host] table with slots, cores, memory and disk."

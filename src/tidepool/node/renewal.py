@@ -81,7 +81,7 @@ class NodeTls:
         while True:
             try:
                 await self._renew_if_due(renew)
-            except (TidepoolError, OSError) as error:
+            except (TidepoolError, OSError, ValueError) as error:
                 log.warning("Cannot renew this node's certificate yet: %s", error)
                 await asyncio.sleep(random.uniform(retry / 2, retry))
                 retry = min(2 * retry, LAST_RETRY_SECONDS)
@@ -93,17 +93,20 @@ class NodeTls:
         """For a node's second process."""
         while True:
             await asyncio.sleep(FOLLOW_SECONDS)
-            with suppress(OSError):  # out of descriptors for a while, most likely
-                if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
-                    self._load(present)
+            with suppress(OSError, ValueError):  # out of descriptors for a while, or the file is damaged
+                await self._load()
 
-    def _load(self, certificate: str) -> None:
-        for context in (self.client, self.client_of_vault, self.client_of_bulk, self.server):
-            context.load_cert_chain(self._files.certificate, self._files.key)
-        self._loaded = certificate
+    async def _load(self) -> str:
+        """Returns the certificate. A damaged one raises, and the one in use stays."""
+        if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
+            verify_own(self._files)
+            for context in (self.client, self.client_of_vault, self.client_of_bulk, self.server):
+                context.load_cert_chain(self._files.certificate, self._files.key)
+            self._loaded = present
+        return present
 
     async def _renew_if_due(self, renew: Callable[[str], Awaitable[str]]) -> None:
-        present = await asyncio.to_thread(self._files.certificate.read_text)
+        present = await self._load()
         until = expiry_of(present) or time.time()
         if until - time.time() > RENEW_WITHIN.total_seconds():
             return
@@ -111,7 +114,7 @@ class NodeTls:
         if (expiry_of(renewed) or 0) <= until:
             raise TidepoolError(Code.INVALID, "The new one would expire sooner. Check the brokers' clocks.")
         await asyncio.to_thread(write_file, self._files.certificate, renewed.encode(), 0o644)
-        self._load(renewed)
+        await self._load()
         log.info("Renewed this node's certificate. %s", renewed.partition("\n")[0])
 
     async def _ask(self, learnt: Callable[[], Sequence[Address]], present: str) -> str:

@@ -12,6 +12,7 @@ import socket
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
+from itertools import chain, repeat
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -126,10 +127,9 @@ def _tend_loop(*, is_server: bool) -> None:
 
 
 async def _keep_spares(folder: Folder) -> None:
-    await asyncio.sleep(2 * SETTLED_SECONDS)
-    while True:
+    for pause in chain([2 * SETTLED_SECONDS], repeat(SPARES_SECONDS)):
         await asyncio.to_thread(Layout(folder.path).spares.keep)
-        await asyncio.sleep(SPARES_SECONDS)
+        await asyncio.sleep(pause)
 
 
 async def _until_signalled(folder: Folder, work: Work) -> None:

@@ -9,7 +9,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from tidepool.node.checked_file import read_checked, write_checked
+from tidepool.config.node_file import NodeFile
+from tidepool.config.reader import read_toml
+from tidepool.durable import write_file
+from tidepool.model.errors import TidepoolError
+from tidepool.node.checked_file import decode_checked, encode_checked
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +30,10 @@ class _Kept(msgspec.Struct, frozen=True):
 
 
 class Spares:
-    """They are only a help, so whatever fails here is left to the reader of the file itself."""
+    """They are only a help, so whatever fails here is left to the reader of the file itself.
+
+    The store has the same line three times, since a disk that damages one file is likely to damage another.
+    """
 
     def __init__(self, store: Path, settings: Path, keys: Iterable[Path]) -> None:
         self._store, self._settings, self._files = store, settings, [settings, *keys]
@@ -34,17 +41,20 @@ class Spares:
     def keep(self) -> None:
         """Call as the node's own user."""
         self.mend()
-        found = {}
+        found = self._read()
         for path in self._files:
             with suppress(OSError):
                 changed = path.stat().st_ctime_ns  # first, so that a change meanwhile is a later one
                 is_settled = time.time() - changed / 1e9 > SETTLED_SECONDS
-                found[path.name] = _Spare(path.read_bytes(), changed if is_settled else 0)
-        if found != self._read():
-            with suppress(OSError):
-                write_checked(self._store, _Kept(found))
+                spare = _Spare(path.read_bytes(), changed if is_settled else 0)
+                if path != self._settings or self._are_settings_valid():
+                    found[path.name] = spare
+        with suppress(OSError):
+            lines = 3 * (encode_checked(_Kept(found)) + b"\n")
+            if not self._store.exists() or self._store.read_bytes() != lines:
+                write_file(self._store, lines, 0o600)
 
-    def mend(self, *, settings_are_invalid: bool = False) -> None:
+    def mend(self) -> None:
         """One bit may be an edit of the settings, but not of a key."""
         kept = self._read()
         for path in self._files:
@@ -55,13 +65,21 @@ class Spares:
                 (old, new), *others = ((a, b) for a, b in zip(spare.content, content, strict=True) if a != b)
                 is_flip = not others and (old ^ new).bit_count() == 1
                 if path == self._settings:
-                    is_flip &= settings_are_invalid and not bytes([old, new]).isdigit()
+                    is_flip &= not (bytes([old, new]).isdigit() or self._are_settings_valid())
                 if is_flip or path.stat().st_ctime_ns == spare.changed_ns:
                     log.warning("%s was damaged, and is put back from its second copy.", path)
                     with path.open("r+b") as file:  # in place, which keeps its owner
                         file.write(spare.content)
 
+    def _are_settings_valid(self) -> bool:
+        with suppress(TidepoolError):
+            return bool(read_toml(self._settings, NodeFile))
+        return False
+
     def _read(self) -> dict[str, _Spare]:
+        """Each bit is what two of the lines say."""
         with suppress(OSError, ValueError):
-            return read_checked(self._store, _Kept).files
+            size = len(lines := self._store.read_bytes()) // 3
+            a, b, c = (int.from_bytes(lines[n * size : (n + 1) * size]) for n in range(3))
+            return decode_checked((a & b | a & c | b & c).to_bytes(size), _Kept).files
         return {}
