@@ -7,11 +7,15 @@ State: partly fixed.
 **Cause.** A node's settings and keys were stored once. A read error under a mapped table is SIGBUS. A host's report of over 8 MiB is refused
 whole, each time.
 
-**Fix.** `credentials/spares.json` has a second copy of the settings and keys, which a node renews soon after its start and every hour. A file
+**Fix.** `credentials/spares.jsonl` has a second copy of the settings and keys, which a node renews at its start and every hour. A file
 is put back from it if it differs although its change time does not, or if it is a key that differs by one bit.
 
 **Wrong turns.** One bit cannot decide for the settings, since `slots = 2` and `slots = 3` are that close. There it counts only if the file is
 invalid, and the change is not from one digit to another. A change time is trusted only once it is 2 s old, as two edits can share one.
+
+The first second copy made `promises-flips` worse. It had one checksum, so a flip in it lost all of it, and the node then kept the damaged key as its spare, and
+put that back over the sound one. It also kept settings that were invalid. The file now has its line three times and is read by a vote on each bit, and invalid settings are never kept.
+The same drill then showed a running broker's vault end on a certificate that was no longer text, or load one that no peer would accept. A node now verifies a changed certificate before it uses it.
 
 **Test.** `tests/host/test_spare_keys.py`. The test that a node refuses a damaged certificate now removes the second copy first.
 

@@ -295,3 +295,57 @@ async def test_a_script_may_read_its_log_on_a_disk_that_keeps_no_access_times(st
         assert (await job.finish(), (work / "log").read_text()) == (SUCCESS, "1\n2\n3\n")
     finally:
         subprocess.run(["umount", "--lazy", work], check=True)
+
+
+STEP = f"(echo step $TIDEPOOL_CHECKPOINT; {OFFER} >/dev/null)"
+
+
+async def after_a_restore(start, tmp_path, script, is_saved_again):
+    job = await start(bash(script))
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    shutil.copytree(job.work, tmp_path / "saved")
+    job = await start(bash(script), work=tmp_path / "saved", checkpoint=1)
+    if is_saved_again:
+        await job.reach_safe_point()
+        await job.sandbox.freeze()
+        await job.sandbox.resume()
+    return job, await job.finish()
+
+
+@pytest.mark.parametrize("is_saved_again", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"echo head >log; {STEP} >>log",
+        f": >log; {STEP} | tee -a log",
+        f"rm -f log; {STEP} >>log",
+        f"echo head >log; exec >>log; {STEP}",
+    ],
+)
+async def test_a_script_that_begins_anew_the_log_to_which_it_appends_fails(
+    start, tmp_path, script, is_saved_again
+):
+    _, outcome = await after_a_restore(start, tmp_path, script, is_saved_again)
+    assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
+
+
+async def test_so_does_one_that_exits_with_85(start):
+    outcome = await (await start(bash(f"{ROUND}echo head >log; (echo $n; {AGAIN}) >>log"))).finish()
+    assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
+
+
+@pytest.mark.parametrize(
+    ("script", "files"),
+    [
+        (f"[ -e log ] || echo head >log; {STEP} >>log", {"log": "head\nstep 0\nstep 1\n"}),
+        (f"[ ! -e log ] || mv log old; {STEP} >>log", {"old": "step 0\n", "log": "step 1\n"}),
+        (f"cat log >old; : >log; {STEP} >>log", {"old": "step 0\n", "log": "step 1\n"}),
+        (f"{STEP} >>log; echo done >log", {"log": "done\n"}),
+        (f"{STEP} >>log; rm log", {}),
+        (f"exec 200>>lock; echo $TIDEPOOL_CHECKPOINT >lock; {STEP}", {"lock": "1\n"}),
+    ],
+)
+async def test_one_that_keeps_those_lines_or_is_done_with_them_succeeds(start, tmp_path, script, files):
+    job, outcome = await after_a_restore(start, tmp_path, script, True)
+    assert (outcome, {path.name: path.read_text() for path in job.work.iterdir()}) == (SUCCESS, files)

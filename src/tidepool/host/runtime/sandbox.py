@@ -17,7 +17,7 @@ from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.gate import Gate
-from tidepool.host.runtime.safe_points.logs import APPEND, Logs, emptied_by_restart
+from tidepool.host.runtime.safe_points.logs import APPEND, Logs
 from tidepool.host.runtime.signaller import RESTART, Signaller, next_delay
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
@@ -174,8 +174,7 @@ class ProcessSandbox:
     def _judge_logs(self, lost: tuple[str, bool] | None) -> Outcome | None:
         if not lost:
             return None
-        log, can_go_back = lost
-        detail = emptied_by_restart(log)
+        detail, can_go_back = lost
         if not can_go_back:
             return Outcome(Cause.EXITED, 1, detail)
         wait = next_delay(self._launch, time.monotonic() - self._began_at)

@@ -10,7 +10,7 @@ _uses = FirstUses()
 
 
 def note(exiting: str) -> None:
-    """Writes each process and open pipe, those that this one feeds, and each file behind `>`."""
+    """Writes each process and open pipe, those that this one feeds, and each file behind `>` or `>>`."""
     files = {pid: _files_of(pid) for pid in live_pids()}
     fed, reached = set(), [exiting]
     for pid in reached:
@@ -20,8 +20,7 @@ def note(exiting: str) -> None:
     lines |= {f"fed {file}" for file in fed} | {f"alive {pid}" for pid in files}
     for pid, numbers in files.items():
         is_tee = pid in reached and read_proc(pid, "comm") == b"tee\n"
-        logs = (_log_of(pid, number) for number in numbers if is_tee or number in ("1", "2"))
-        lines |= {f"log {log}" for log in logs if log}
+        lines |= {_log_line(pid, number) for number in numbers if is_tee or number in ("1", "2")} - {""}
     try:
         os.makedirs(os.path.dirname(NOTES), exist_ok=True)
         with open(NOTES, "ab") as notes:
@@ -55,14 +54,14 @@ def _identity(link: str) -> str:
     return f"{status.st_dev}:{status.st_ino}"
 
 
-def _log_of(pid: str, number: str) -> str:
+def _log_line(pid: str, number: str) -> str:
     """Its access time is cleared, to show whether the script goes on to read it."""
     try:
         path, flags = os.readlink(f"/proc/{pid}/fd/{number}"), read_proc(pid, f"fdinfo/{number}").split()[3]
-        if not path.startswith("/work/") or int(flags, 8) & os.O_APPEND or not int(flags, 8) & os.O_ACCMODE:
+        if not path.startswith("/work/") or not int(flags, 8) & os.O_ACCMODE:
             return ""
         os.utime(path, ns=(0, os.stat(path).st_mtime_ns))
         _uses.watch(path, path, with_changes=False)
     except (OSError, IndexError):
         return ""
-    return path
+    return f"appended {path}" if int(flags, 8) & os.O_APPEND else f"log {path}"

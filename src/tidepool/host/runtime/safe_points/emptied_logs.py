@@ -24,6 +24,18 @@ def logs_of(pid: int, with_its_own: bool = False, with_empty: bool = False) -> I
                     yield path.removeprefix(f"{WORK}/")
 
 
+def appended_by(pid: int) -> Iterator[str]:
+    """The files that take its output as by `>>`, by the job's own paths."""
+    with suppress(*_GONE_OR_HIDDEN):
+        is_tee = name_of(command_of(pid)) == "tee"
+        for number in _output_descriptors(pid):
+            with suppress(*_GONE_OR_HIDDEN):
+                path, flags = os.readlink(f"/proc/{pid}/fd/{number}"), _flags(pid, number)
+                is_output = number in ("1", "2") or is_tee or flags & os.O_CLOEXEC  # not a script's lock
+                if is_output and flags & os.O_APPEND and path.startswith(f"{WORK}/"):
+                    yield path
+
+
 def is_collected(pid: int) -> bool:
     """Whether its output lies in a temporary file, for a program such as `parallel` to print later."""
     for number in ("1", "2"):

@@ -27,13 +27,13 @@ class KeptLogs:
 
     def status_of(self, log: str) -> os.stat_result | None:
         """If it is a file with something in it."""
-        with suppress(OSError), self._open(log) as file:
+        with suppress(OSError), self.open(log) as file:
             return status if (status := os.fstat(file.fileno())).st_size else None
         return None
 
     def is_text(self, log: str) -> bool:
         """By its end, which must be that of a line."""
-        with suppress(OSError), self._open(log) as file:
+        with suppress(OSError), self.open(log) as file:
             file.seek(max(file.seek(0, os.SEEK_END) - HEAD_BYTES, 0))
             return (tail := file.read(HEAD_BYTES)).endswith(b"\n") and b"\0" not in tail
         return False
@@ -47,11 +47,21 @@ class KeptLogs:
         for number, log in enumerate(dict.fromkeys(logs)):
             if status := self.status_of(log):
                 size = status.st_size if status.st_size <= min(MAX_LOG_BYTES, room) else HEAD_BYTES
-                with self._open(log) as file:
+                with self.open(log) as file:
                     room -= (copy := self._folder / str(number)).write_bytes(file.read(size))
                     os.utime(file.fileno(), ns=(0, status.st_mtime_ns))  # any later read stamps it
                     self._uses.watch(log, f"/proc/self/fd/{file.fileno()}")
                 self._kept[log] = copy, status
+
+    def has_grown(self, log: str) -> bool:
+        """With all of its lines. The job may be running."""
+        now, kept = self.status_of(log), self._kept.get(log)
+        return bool(now and kept and now.st_size > kept[1].st_size and self._begins_as_kept(log))
+
+    def is_replaced(self, log: str, old: IO[bytes]) -> bool:
+        """Whether the job has removed that file unread, and made another without its lines."""
+        is_removed = log in self._kept and not os.fstat(old.fileno()).st_nlink
+        return bool(is_removed and self.status_of(log) and not self._begins_as_kept(log))
 
     def forget_read(self) -> None:
         for log in self._uses.read_first():
@@ -65,7 +75,7 @@ class KeptLogs:
     def give_up(self, log: str) -> bytes:
         """The lines that it has lost, unless the job has read it, as it does its state."""
         copy, before = self._kept.pop(log)
-        with suppress(OSError), self._open(log) as file:
+        with suppress(OSError), self.open(log) as file:
             if not os.fstat(file.fileno()).st_atime_ns and len(text := copy.read_bytes()) == before.st_size:
                 return text
         return b""
@@ -74,23 +84,28 @@ class KeptLogs:
         """One that the job has moved or removed is its own affair."""
         copy, before = self._kept[log]
         try:
-            file = self._open(log)
+            file = self.open(log)
         except OSError:
             return True
         with file:
             now = os.fstat(file.fileno())
             if now.st_ino != before.st_ino or now.st_mtime_ns == before.st_mtime_ns:
                 return True
-            text = copy.read_bytes()
-            if now.st_size:
-                return now.st_size >= before.st_size and file.read(len(text)) == text
-        if not may_fill or now.st_atime_ns or len(text) < before.st_size:
+        if now.st_size:
+            return now.st_size >= before.st_size and self._begins_as_kept(log)
+        if not may_fill or now.st_atime_ns or len(text := copy.read_bytes()) < before.st_size:
             return False
-        with self._open(log, "r+b") as file:
+        with self.open(log, "r+b") as file:
             file.write(text)
         return True
 
-    def _open(self, log: str, mode: str = "rb") -> IO[bytes]:
+    def _begins_as_kept(self, log: str) -> bool:
+        with suppress(OSError), self.open(log) as file:
+            text = self._kept[log][0].read_bytes()
+            return file.read(len(text)) == text
+        return False
+
+    def open(self, log: str, mode: str = "rb") -> IO[bytes]:
         file = open_under(self._directory, log.removeprefix(f"{WORK}/"), mode)
         with suppress(PermissionError):
             fcntl.fcntl(file, fcntl.F_SETFL, os.O_NOATIME)  # or our reads would pass for the job's

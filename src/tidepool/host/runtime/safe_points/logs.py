@@ -9,15 +9,16 @@ import re
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import IO
 
 from tidepool import process_tree
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under, unnoticed
 from tidepool.host.runtime.safe_points import processes, tee_records
-from tidepool.host.runtime.safe_points.emptied_logs import logs_of
+from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
 from tidepool.host.runtime.safe_points.filters import SHELLS
 from tidepool.host.runtime.safe_points.kept_logs import MAX_LOG_BYTES, KeptLogs
 from tidepool.model.job_paths import WORK
@@ -28,11 +29,12 @@ COPIES = "logs"  # in the scratch folder
 APPEND = "Append to it, with `>>`, `2>>` or `tee -a`."
 MAX_LIST_BYTES = 16 << 20
 MAX_SEEN = 10_000
+MAX_APPENDED = 64  # each takes a descriptor
 TRIAL_SECONDS = 2.0
 LONGEST_IDLE_STAGE = 100  # in tenths of a second, as all ages here
-# Besides the states of `tee_records`: the output of a program that exited with 85, that of any other, and a
-# file that a program was itself writing at the save.
-_LOGS = INTERRUPTED, SEEN, OWN = "interrupted", "seen", "own"
+# Besides the states of `tee_records`: the output of a program that exited with 85, that of any other, a
+# file that a program was itself writing at the save, and output that was then being appended.
+_LOGS = INTERRUPTED, SEEN, OWN, APPENDED = "interrupted", "seen", "own", "appended"
 _LISTED = re.compile(rf"^(?:(\w+) (\d{{1,9}}) )?({WORK}/.+)$", re.MULTILINE)  # a bare path is `cut 1`
 
 
@@ -54,6 +56,7 @@ class Logs:
         self._heeding: set[str] = set()  # the pipes that were open when the signal was heeded
         self._interrupted: set[str] = set()
         self._own: set[str] = set()
+        self._appended: dict[str, IO[bytes]] = {}  # until this start has gone on with them
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -82,7 +85,12 @@ class Logs:
         self._seen = {path: int(age) for state, age, path in listed if state == SEEN}
         self._writers, self._ages, self._while_asked, self._heeding = {}, {}, set(), set()
         self._own = {path for state, _, path in listed if state == OWN}
-        self._kept.keep([*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen)])
+        appended = [path for state, _, path in listed if state == APPENDED and self._kept.status_of(path)]
+        self._kept.keep(
+            [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen), *appended]
+        )
+        self._let_go(self._appended)
+        self._appended = {log: self._kept.open(log) for log in appended[:MAX_APPENDED]}
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""
@@ -98,6 +106,7 @@ class Logs:
                 self._ages[log] = max(self._ages.get(log, 0), int(10 * min(map(processes.age_of, writers))))
                 if is_asked:
                     self._while_asked.add(log)
+            self._let_go(filter(self._kept.has_grown, self._appended))
 
     def signalled(self, pids: list[int], number: int) -> None:
         """A program may leave on its wrapper's word, and end its `tee` before exit 85.
@@ -111,20 +120,29 @@ class Logs:
             self._heeding = processes.identities(pids)
 
     def lost(self, pids: list[int]) -> tuple[str, bool] | None:
-        """A log that this start has emptied, and whether the checkpoint before it is free of that danger.
+        """How this start has emptied a log, and whether the checkpoint before it is free of that danger.
 
         The job is frozen or gone. A log gets its lines back if it was emptied by a stage with nothing to do.
         """
         with self._lock:
             in_use = {path for pid in pids[1:] for path in processes.written_by(pid)}
-            emptied = self._kept.mend(in_use | set(filter(self._has_worked_again, self._seen)))
+            meant = in_use | self._appended.keys() | set(filter(self._has_worked_again, self._seen))
+            emptied = self._kept.mend(meant)
+            begun_anew = [
+                log
+                for log, old in self._appended.items()
+                if log in emptied or self._kept.is_replaced(log, old)
+            ]
+            self._let_go(self._appended)
             for log in sorted(emptied & self._own - self._interrupted):
                 self._set_aside(log)
             if not pids:
                 self._show(EARLIER, self._earlier)
             if log := min(emptied & self._on_trial - self._replaced, default=""):
-                return log, True
-            return (log, False) if (log := min(emptied & self._interrupted, default="")) else None
+                return _emptied_by_restart(log), True
+            if log := min(emptied & self._interrupted, default=""):
+                return _emptied_by_restart(log), False
+            return (_begun_anew(min(begun_anew)), False) if begun_anew else None
 
     def list_frozen(self, pids: list[int]) -> None:
         """For a capture. Call `unlist` before the job goes on."""
@@ -134,6 +152,7 @@ class Logs:
             entries = [(each.state, each.cut_at, each.path) for each in records]
             own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
             own = {log for log in own - self._writers.keys() if self._kept.is_text(log)}
+            entries += self._still_appended({log for pid in pids[1:] for log in appended_by(pid)})
             self._list(entries + [(OWN, 1, log) for log in sorted(own)], self._interrupted)
 
     def noted_at_exit(self, wanted: str) -> set[str]:
@@ -154,7 +173,8 @@ class Logs:
         else:
             self._on_trial, self._heeding = set(), set()
         carried = tee_records.carried(records, running | self._heeding, True)
-        self._list([(each.state, each.cut_at, each.path) for each in carried], unread)
+        entries = [(each.state, each.cut_at, each.path) for each in carried]
+        self._list(entries + self._still_appended(self.noted_at_exit("appended"), is_unread=True), unread)
         return min(filled, default="")
 
     def unlist(self) -> None:
@@ -168,6 +188,17 @@ class Logs:
     def close(self) -> None:
         with self._lock:
             self._kept.forget_read()
+            self._let_go(self._appended)
+
+    def _still_appended(self, logs: set[str], is_unread: bool = False) -> list[tuple[str, int, str]]:
+        """The job's `tee` also appends to the files that it has been told to replace."""
+        logs = logs - {record.path for record in tee_records.read(self._tmp)}
+        found = ((log, self._kept.status_of(log)) for log in sorted(logs))
+        return [(APPENDED, 1, log) for log, file in found if file and not (is_unread and file.st_atime_ns)]
+
+    def _let_go(self, logs: Iterable[str]) -> None:
+        for log in list(logs):
+            self._appended.pop(log).close()
 
     def _has_worked_again(self, log: str) -> bool:
         """Its writer has run too long for one that only finds its work done, so it may rightly be empty."""
@@ -203,8 +234,15 @@ class Logs:
                     file.write(content)
 
 
-def emptied_by_restart(log: str) -> str:
+def _emptied_by_restart(log: str) -> str:
     return f"starting again after exit 85 emptied {log[-60:]!r}. {APPEND}"
+
+
+def _begun_anew(log: str) -> str:
+    return (
+        f"starting again emptied {log[-60:]!r}, to which it was appending when it was saved. "
+        "Have the script begin that file only if it is missing."
+    )
 
 
 def _is_shell(pid: int) -> bool:

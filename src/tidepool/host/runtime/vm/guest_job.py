@@ -180,7 +180,7 @@ class Job:
         if objection := unfinished or (self._exits.objection() if code == 0 else ""):
             return ["left_off", objection]
         if lost := self._logs.lost([]):
-            return ["left_off", logs.emptied_by_restart(lost[0])]
+            return ["left_off", lost[0]]
         if code == RESTART_CODE:
             self._logs.list_exited(False)
         return ["exited", code]
