@@ -1,6 +1,6 @@
 # 222: a sound script that deals with exit 85 in its own way fails
 
-State: open.
+State: partly fixed. The loop succeeds.
 
 **Found by** [the journal](../hidden-exits.md), and shown by independent testing of the runtime. A loop over cases that passes 85 on at its
 end fails, and so does a script that answers 85 with other arguments. So does one whose new start of the program is very brief.
@@ -8,13 +8,20 @@ end fails, and so does a script that answers 85 with other arguments. So does on
 **Cause.** The first two look like a script that builds on half-done work, and the host takes the safe side. The third is missed because
 process 1 only samples the running processes. No answer is wrong, and `TIDEPOOL_OWN_85=1` lets all three finish.
 
-**Considered, and not built.**
+**Fix.** When a program exits with 85, process 1 watches the files that it has changed. A later 85 of the command is believed if all that left off are one program, nobody has
+used those files, no output was captured, and the pool had not asked. The last condition covers what no watch can see: a stage that looks for an earlier one's file and does without it.
+Unasked, the job does just what it does under HTCondor. Asked, it goes back to its checkpoint, as before.
+
+**Wrong turns.** The first version failed loops with `>>log`, because the host's own look at a log counted as a use. "One program" alone would pass `gmx mdrun` on two stages.
+
+**Cost.** An inner program's exit with 85 waits for a walk of `/work`, `/tmp` and `/dev/shm`. Over 4,096 changed files count as used.
+
+**Still open.** A script that answers 85 with other arguments makes the same calls as `prepare || true; solve`: the second program reads what the first wrote, and ends with 0.
 
 | Option | Why not |
 |---|---|
-| Believe a loop that passes 85 on | `for stage in prepare solve` makes the same calls, and its second stage reads half of the first one's work. |
-| Believe it if the later program reads nothing that the earlier wrote | Data also travel through the shell's variables and pipes, and the order of their output would still change. |
+| Believe any loop that passes 85 on | `for stage in prepare solve` makes the same calls, and its second stage reads half of the first one's work. |
 | Take the same program with other arguments for a new start | `python3 a.py; python3 b.py` would then succeed half done. |
 | Hand every `exec` to process 1, to see brief starts | A signal could then fail an `exec` with EINTR, in every job. |
 
-**Tests.** Three expected failures in `tests/runtime/test_known_gaps.py`.
+**Tests.** The last three of `tests/runtime/test_hidden_exits.py`, and two expected failures in `tests/runtime/test_known_gaps.py`.

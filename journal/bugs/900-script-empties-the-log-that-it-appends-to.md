@@ -6,10 +6,11 @@ State: fixed.
 
 **Cause.** Only files behind `>` were watched. One behind `>>` was taken to be safe, whatever else the script did to it.
 
-**Fix.** A checkpoint lists the files to which output is being appended. If the next start empties one, or removes it and makes another, without reading it first, the job fails with the reason, and its checkpoint keeps the lines. The watch ends once the file is seen to have grown, or at the next checkpoint.
+**Fix.** A checkpoint lists the files to which output is being appended. If the next start empties one, or removes it and makes another, without reading it first, the job fails with the reason, and its checkpoint keeps the lines. The watch ends at the next checkpoint.
 
 **Wrong turns.** Joining the saved lines to the new ones gives the right file for a heading, but adds a finished round's lines to the next round's in `: >log; prog >>log` within a loop, and the host cannot tell whose emptying it sees.
 The first version also failed `a | tee log; b | tee log`, since the job's own `tee` appends to a file that it has emptied itself. A shell's other descriptors are left out, as `exec 200>>lock; echo $$ >lock` is sound.
+Ending the watch as soon as the file had grown meant reading it while the job ran, which other rules took for the job's own reading.
 
 **Not covered.** A file that no process has open at the save. Emptying it in the next start looks like any later step.
 

@@ -148,3 +148,40 @@ async def test_a_job_whose_85_is_its_own_is_never_in_doubt(start):
     script = "for turn in $(seq 300); do /bin/true & echo $turn >>log; done; wait"
     job = await start(["bash", "-c", script], restart_files=("*.cpt",), env={"TIDEPOOL_OWN_85": "1"})
     assert await job.finish() == SUCCESS
+
+
+CASE = "sh -c 'cat $1; echo >>$0; echo $0; [ $(wc -l <$0) = 3 ] || exit 85'"
+
+
+def loop(body):
+    return f"code=0; for case in a b c; do {body} || code=$?; done; exit $code"
+
+
+@BOTH_FILTERS
+@pytest.mark.parametrize("log", ["", ">>log", ">>$case.log"])
+async def test_a_loop_over_separate_cases_may_pass_the_code_on_at_its_end(start, options, log):
+    job = await start(loop(f"sleep 0.05; {CASE} $case /dev/null {log}"), **options)
+    assert await job.finish() == SUCCESS
+    assert [(job.work / case).read_text() for case in "abc"] == ["\n\n\n"] * 3
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        f"{CASE} $case a",
+        f"cp a copy; sleep 0.05; {CASE} $case /dev/null",
+        f"grep -q a log; {CASE} $case /dev/null >>log",
+        f"found=$({CASE} $case /dev/null)",
+        f"cd /tmp; {CASE} $case a",
+    ],
+)
+async def test_but_not_if_a_later_case_may_build_on_an_earlier_one(start, body):
+    outcome = await (await start(loop(body))).finish()
+    assert (outcome.exit_code, "pipefail" in outcome.detail) == (1, True)
+
+
+async def test_nor_if_the_pool_asked_as_a_later_case_may_then_have_missed_a_file(start):
+    asked = "sh -c 'until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done; exit 85' $case"
+    job = await start(loop(asked))
+    job.sandbox.set_due(True)
+    assert (await job.sandbox.next_event()).cause is Cause.LOST

@@ -43,15 +43,8 @@ STEP = "sh -c '[ -e $0 ] || { touch $0; exit 85; }'"
 
 
 @open_bug("222: it looks like a hidden exit")
-@pytest.mark.parametrize(
-    "script",
-    [
-        f"code=0; for case in a b; do {STEP} $case || code=$?; done; exit $code",
-        f"{STEP} a || {STEP} a --resume",
-    ],
-)
-async def test_a_script_that_deals_with_exit_85_in_its_own_way_succeeds(start, script):
-    assert await (await start(script)).finish() == SUCCESS
+async def test_a_script_that_answers_exit_85_with_other_arguments_succeeds(start):
+    assert await (await start(f"{STEP} a || {STEP} a --resume")).finish() == SUCCESS
 
 
 @open_bug("222: a new start that is over between two looks is not seen")

@@ -9,7 +9,17 @@ from typing import Any
 
 INIT = "tidepool.host.runtime.init"
 # Each imports only those before it. Unless a job has restart files, that module is left out.
-_MODULES = ("seccomp", "allocations", "exits", "first_uses", "logs", "call_offs", "restart_files", "main")
+_MODULES = (
+    "seccomp",
+    "allocations",
+    "leavings",
+    "exits",
+    "first_uses",
+    "logs",
+    "call_offs",
+    "restart_files",
+    "main",
+)
 _COMPILE = """import marshal, sys
 sources = marshal.load(sys.stdin.buffer)
 compiled = {name: marshal.dumps(compile(text, name, 'exec')) for name, text in sources}

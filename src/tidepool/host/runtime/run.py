@@ -39,6 +39,7 @@ class Run:
         self._init_handle: int | None = None
         self.is_lingering = False  # the command has ended, but not all that it started
         self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
+        self.is_overtaken = False  # a later program has exited with 85 as well
         self._killed = threading.Event()
         self._is_dying = False
         self._unfinished = ""
@@ -135,6 +136,8 @@ class Run:
                 self.objection = text
             elif kind == "in_doubt_if_crashed":
                 self._is_in_doubt = True
+            elif kind == "overtaken":
+                self.is_overtaken = True
             else:
                 return report
 

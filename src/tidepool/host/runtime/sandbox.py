@@ -274,6 +274,7 @@ class ProcessSandbox:
                     return self._verdict
                 self._run = Run(command, self._launch, self._cgroup)
                 outcome = await self._watch(self._run)
+                doubt = self._run.objection if self._run.is_overtaken else ""
         finally:
             delay.cancel()
             due_file.close()
@@ -283,9 +284,11 @@ class ProcessSandbox:
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
-        return await asyncio.to_thread(self._judge, outcome, due_file, gate.offers.savers_inside)
+        return await asyncio.to_thread(self._judge, outcome, due_file, gate.offers.savers_inside, doubt)
 
-    def _judge(self, outcome: Outcome, due_file: DueFile, savers: set[str]) -> Outcome:
+    def _judge(self, outcome: Outcome, due_file: DueFile, savers: set[str], doubt: str) -> Outcome:
+        """`doubt` is about an exit with 85 that is sound only if the job would have made it anywhere."""
+
         def as_answer(end: Outcome) -> Outcome:
             return due_file.judge(self._signaller.judge(end) if self._signaller else end)
 
@@ -298,6 +301,8 @@ class ProcessSandbox:
         if judged == RESTART:
             going_back = as_answer(Outcome(Cause.EXITED, 1))  # which it can only if it was asked
             is_asked = bool(going_back.signal_after)
+            if doubt and is_asked:
+                return replace(going_back, detail=doubt)
             if savers & self._logs.noted_at_exit("alive") and (
                 lack := self._background.objection_to_restart()
             ):

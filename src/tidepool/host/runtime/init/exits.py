@@ -7,6 +7,7 @@ import _thread
 import os
 import time
 
+from tidepool.host.runtime.init.leavings import Leavings, program_of
 from tidepool.host.runtime.init.seccomp import (
     ALLOW,
     AND,
@@ -39,7 +40,8 @@ class _LeftOff:
 
     def __init__(self, pid: str, were_there: "set[str]") -> None:
         self.were_there = were_there
-        self.is_overtaken = False  # a program that began after it has exited with 85 too
+        self.program = program_of(pid)
+        self.overtakers: list[list[bytes]] = []  # programs that began after it, and have exited with 85 too
         self.name = read_proc(pid, "comm").decode(errors="replace").strip()
         self.ancestors = set()
         while pid := status_of(pid, b"PPid"):
@@ -55,8 +57,10 @@ class Exits:
     ) -> None:
         self.rules = {NATIVE: dict.fromkeys(_EXITS[0], _IF_85), COMPATIBLE: dict.fromkeys(_EXITS[1], _IF_85)}
         self._tell, self._on_held = tell, on_held
+        self.command = ""  # its pid, if known. Nothing follows its exit.
         self._lock = _thread.allocate_lock()
         self._left_off: list[_LeftOff] = []
+        self._leavings = Leavings()
         self._called_off: list[float] = []  # when; each may have been an exit
         self._at = 0.0
         self._is_awaiting = False
@@ -93,10 +97,18 @@ class Exits:
         """The command's exit code, had no signal cut in while an exit was being handed over.
 
         A later stage's 85 does not pass an earlier one's on, so the command has then hidden that, as by 0.
+        A later case's does: the same program, which has used nothing that the earlier one wrote.
         """
-        if code == RESTART_CODE and any(each.is_overtaken for each in self._left_off):
-            return 0
+        if code == RESTART_CODE and self.has_overtaken():
+            is_one_program = all(
+                other == each.program for each in self._left_off for other in each.overtakers
+            )
+            if not is_one_program or self._leavings.are_used():
+                return 0
         return RESTART_CODE if self._called_off and code in CRASHES else code
+
+    def has_overtaken(self) -> bool:
+        return any(each.overtakers for each in self._left_off)
 
     def forget(self) -> None:
         with self._lock:
@@ -107,9 +119,14 @@ class Exits:
         with self._lock:
             self._note_start(process, run)
             if not (passed_on := [each for each in self._left_off if process in each.ancestors]):
+                passed_on = [_LeftOff(pid, pids)]
                 for each in self._left_off if run else ():
-                    each.is_overtaken |= process not in each.were_there
-                self._left_off += (passed_on := [_LeftOff(pid, pids)])
+                    each.overtakers += [passed_on[0].program] * (process not in each.were_there)
+                if not self._left_off:
+                    self._leavings.forget()
+                if process != self.command:
+                    self._leavings.watch(pid)
+                self._left_off += passed_on
             for each in passed_on if run else ():
                 each.runs[run] = pids
             self._at = time.monotonic()

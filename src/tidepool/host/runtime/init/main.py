@@ -221,9 +221,11 @@ def main(
             allocations.make_one()
     except OSError as error:
         end(f"cannot_watch {error.strerror}")
-    call_offs.job = str(job := start(command, environment, descriptors, oom_score, nice))
+    exits.command = call_offs.job = str(job := start(command, environment, descriptors, oom_score, nice))
     ending = watch(job, exits, is_witnessed)
     logs.stamp_those_read()
+    if exits.has_overtaken():
+        report("overtaken")
     if ending.startswith("ended") and (restart_files or backstop.has_excused):
         if restart_files:
             server.catch_up()

@@ -53,11 +53,6 @@ class KeptLogs:
                     self._uses.watch(log, f"/proc/self/fd/{file.fileno()}")
                 self._kept[log] = copy, status
 
-    def has_grown(self, log: str) -> bool:
-        """With all of its lines. The job may be running."""
-        now, kept = self.status_of(log), self._kept.get(log)
-        return bool(now and kept and now.st_size > kept[1].st_size and self._begins_as_kept(log))
-
     def is_replaced(self, log: str, old: IO[bytes]) -> bool:
         """Whether the job has removed that file unread, and made another without its lines."""
         is_removed = log in self._kept and not os.fstat(old.fileno()).st_nlink

@@ -9,7 +9,7 @@ import re
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -56,7 +56,7 @@ class Logs:
         self._heeding: set[str] = set()  # the pipes that were open when the signal was heeded
         self._interrupted: set[str] = set()
         self._own: set[str] = set()
-        self._appended: dict[str, IO[bytes]] = {}  # until this start has gone on with them
+        self._appended: dict[str, IO[bytes]] = {}  # until this start's first checkpoint
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -89,7 +89,7 @@ class Logs:
         self._kept.keep(
             [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen), *appended]
         )
-        self._let_go(self._appended)
+        self._let_go()
         self._appended = {log: self._kept.open(log) for log in appended[:MAX_APPENDED]}
 
     def look(self, pids: list[int], is_asked: bool) -> None:
@@ -106,7 +106,6 @@ class Logs:
                 self._ages[log] = max(self._ages.get(log, 0), int(10 * min(map(processes.age_of, writers))))
                 if is_asked:
                     self._while_asked.add(log)
-            self._let_go(filter(self._kept.has_grown, self._appended))
 
     def signalled(self, pids: list[int], number: int) -> None:
         """A program may leave on its wrapper's word, and end its `tee` before exit 85.
@@ -133,7 +132,7 @@ class Logs:
                 for log, old in self._appended.items()
                 if log in emptied or self._kept.is_replaced(log, old)
             ]
-            self._let_go(self._appended)
+            self._let_go()
             for log in sorted(emptied & self._own - self._interrupted):
                 self._set_aside(log)
             if not pids:
@@ -188,7 +187,7 @@ class Logs:
     def close(self) -> None:
         with self._lock:
             self._kept.forget_read()
-            self._let_go(self._appended)
+            self._let_go()
 
     def _still_appended(self, logs: set[str], is_unread: bool = False) -> list[tuple[str, int, str]]:
         """The job's `tee` also appends to the files that it has been told to replace."""
@@ -196,9 +195,9 @@ class Logs:
         found = ((log, self._kept.status_of(log)) for log in sorted(logs))
         return [(APPENDED, 1, log) for log, file in found if file and not (is_unread and file.st_atime_ns)]
 
-    def _let_go(self, logs: Iterable[str]) -> None:
-        for log in list(logs):
-            self._appended.pop(log).close()
+    def _let_go(self) -> None:
+        while self._appended:
+            self._appended.popitem()[1].close()
 
     def _has_worked_again(self, log: str) -> bool:
         """Its writer has run too long for one that only finds its work done, so it may rightly be empty."""
