@@ -151,6 +151,13 @@ def test_a_job_that_saves_and_then_fails_does_not_go_between_campuses_for_ever()
     assert pool.status(job).state == "failed"
 
 
+def test_nor_does_one_that_is_slow_to_start():
+    pool = Pool(tuple(host for campus in ("north", "south", "west") for host in grid(campus, 1, 1)))
+    job = pool.submit(replace(LONG, step_seconds=40), checkpoint_every=1.0)
+    fail_soon_after_each_save(pool, job, 400, bool)
+    assert pool.status(job).state == "failed"
+
+
 def test_no_second_opinion_is_awaited_for_ever_from_a_lab_that_is_in_use(endings):
     pool = Pool((*lab("north-x", 4), *lab("north-y", 1)))
     for name, machine in pool.machines.items():
@@ -169,3 +176,23 @@ def test_a_controllers_pause_is_no_running_time_of_a_host_that_died_meanwhile():
     pool.run(300)
     controller.resume()
     pool.finish(job)
+
+
+def test_the_wait_to_hand_in_an_end_is_no_running_time():
+    pool = Pool()
+    job = pool.saved_job(time_limit=200.0)
+    runner = pool.runner(job)
+    others = [machine for machine in pool.machines.values() if machine is not runner]
+    for machine in others:  # so that its end cannot be saved
+        machine.kill()
+    pool.cut([runner.node], ["vault", *pool.brokers])
+    pool.jobs_linger = False
+    pool.until_state(job, "finishing")
+    pool.run(300)
+    assert pool.status(job).state == "finishing"
+    runner.kill()
+    pool.heal()
+    for machine in others:
+        machine.start()
+    pool.finish(job)
+    assert pool.leader.reports.history("ada", job).instances[0].ran_seconds < 30

@@ -8,10 +8,12 @@ from drills.chaos.program import Program
 from drills.chaos.worker import Worker
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
+from tidepool.host.core.capacity import is_worth_telling
 from tidepool.host.core.events import Wake
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import Room
 from tidepool.model.job import Cause
-from tidepool.model.spec import Bundle
+from tidepool.model.spec import Bundle, Resources
 from tidepool.model.views import ReleaseRequest
 
 SHORT = Program(steps=5)
@@ -220,3 +222,8 @@ def test_jobs_that_share_inputs_start_side_by_side_on_one_host():
     pool.call(lambda core: core.storage.finish_inputs("ada", inputs.digest, number))
     array = pool.submit(array=3, inputs=inputs)
     pool.until(lambda: pool.status(array).counts == {"running": 3}, 15)
+
+
+def test_a_host_says_when_it_has_gained_the_disk_for_a_job():
+    told, now = (Room(1, Resources(256 * MIB, disk * MIB, 1)) for disk in (194, 201))
+    assert is_worth_telling(now, told)

@@ -13,10 +13,7 @@ from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
 from tidepool.files import wire
 from tidepool.files.results import pack_results
-from tidepool.host.core.capacity import is_worth_telling
 from tidepool.host.vault import VaultClient
-from tidepool.model.fleet import Room
-from tidepool.model.spec import Resources
 from tidepool.net.pacer import Pacer
 
 
@@ -68,12 +65,6 @@ def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines(
         before = {(job, pool.oracle.records[job].checkpoint) for job in jobs}
         pool.until(lambda old=before: all(pool.oracle.records[job].checkpoint != was for job, was in old), 5)
         leader.start()
-
-
-@open_bug("bug 749: a host does not report a small gain of free disk")
-def test_a_host_says_when_it_has_gained_the_disk_for_a_job():
-    told, now = (Room(1, Resources(256 * MIB, disk * MIB, 1)) for disk in (194, 201))
-    assert is_worth_telling(now, told)
 
 
 @open_bug("bug 868: a whole copy waits behind a full link")

@@ -55,6 +55,17 @@ def test_a_job_leaves_a_host_that_cannot_reach_any_broker(program):
     assert pool.status(job).retries_used == 0
 
 
+def test_an_ended_job_leaves_it_although_its_owner_has_returned_and_the_wait_is_no_running_time():
+    pool = Pool()
+    job = pool.submit(Program(steps=15, safe_every=0), time_limit=40.0)
+    pool.run(12)
+    runner = pool.runner(job)
+    cut_from_brokers(pool, runner)
+    pool.until_state(job, "finishing")
+    runner.lend(False)
+    pool.until_state(job, "succeeded", 150)
+
+
 def test_no_job_is_moved_because_the_brokers_were_away():
     pool = Pool()
     job = pool.saved_job()

@@ -71,6 +71,7 @@ class Run:
         self.overdue = 0  # candidates that were not ready in time
         self.started_at: float | None = None  # of the runner, on our clock
         self.heard_at = -inf  # when the runner was last known to exist
+        self.ran_at_most = inf  # once the runner's command has ended
         self._is_heard = False
         self.proved_epoch = 0  # the latest whose instance has been counted as a success
         self.trial_started_at: float | None = None
@@ -85,7 +86,7 @@ class Run:
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
-        self.heard_at, self._is_heard = -inf, False
+        self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
 
     def note_runner(self, host: Host, is_listed: bool, now: float) -> None:

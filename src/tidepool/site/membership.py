@@ -148,13 +148,15 @@ class Membership:
         state = self._state
         if host.state is HostState.REVOKED:
             return
-        if new is not host.state:
+        vitals = self._vitals.get(host) if host.local and new.in_touch else None  # it shows only one reason
+        is_cut_off = vitals.is_cut_off if vitals else reason == REACHES_NO_BROKER
+        if new is not host.state or is_cut_off != (host.cut_off_since < inf):
             state.mark_watchers(host)
         if new.in_touch != host.in_touch:
             self._count(host, new.in_touch)
         if new.is_lent != host.state.is_lent:
             self._pacer.lending_changed(host, new.is_lent, was_stopped=reason == SHUTTING_DOWN)
-        host.cut_off_since = min(host.cut_off_since, state.clock.now) if reason == REACHES_NO_BROKER else inf
+        host.cut_off_since = min(host.cut_off_since, state.clock.now) if is_cut_off else inf
         host.state, host.reason = new, reason
         state.host_changed(host)
 

@@ -75,6 +75,8 @@ class Records:
         behind = greeting or not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY
+            if instance.phase in (Phase.FINISHING, Phase.ENDED):
+                job.run.ran_at_most = instance.ran_seconds
             if instance.epoch and job.run.started_at is None:
                 job.run.started_at = state.clock.now - instance.ran_seconds
                 saved_since = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch

@@ -11,6 +11,7 @@ from tidepool.model.units import format_duration, format_size
 OWN_FAILURES = (Cause.EXITED, Cause.MISSING_RESULT, Cause.KILLED, Cause.CANNOT_START)  # or a host's
 MAX_FAULTS = 3  # with no save between them. Only kills are evidence against a job that is killed.
 SLOW_START_SECONDS = 10.0
+LONGEST_START_SECONDS = 600.0  # for a program to load its data, and be back where it was saved
 
 
 class Verdict(Enum):
@@ -57,7 +58,8 @@ def seconds_to_get_past(record: JobRecord, end: End) -> float:
         return 0.0
     saved = record.saved
     was_saved = saved.ran_seconds if saved and saved.checkpoint.epoch == record.epoch else 0.0
-    return 2 * max(end.ran_seconds - was_saved, 0.0) + SLOW_START_SECONDS
+    start = min(was_saved, LONGEST_START_SECONDS)  # this one had started by then
+    return 2 * (start + max(end.ran_seconds - was_saved, 0.0)) + SLOW_START_SECONDS
 
 
 def describe(outcome: Outcome, record: JobRecord) -> str:

@@ -91,5 +91,6 @@ def is_worth_telling(room: Room, told: Room) -> bool:
         room.slots != told.slots
         or room.free.memory != told.free.memory
         or room.free.cores != told.free.cores
-        or abs(room.free.disk - told.free.disk) * DISK_NEWS_FRACTION > told.free.disk
+        or room.free.disk > told.free.disk  # a job may be waiting for just that much
+        or (told.free.disk - room.free.disk) * DISK_NEWS_FRACTION > told.free.disk
     )

@@ -191,6 +191,7 @@ class Restoring:
         if old and job.run.started_at is not None:
             clock = self._state.clock
             ran = max(0.0, (clock.now if why else clock.earliest_for(job.run.heard_at)) - job.run.started_at)
+            ran = min(ran, job.run.ran_at_most)
         if old and not why:
             why = reasons.fate_of(old)
         self._state.change(job, Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why))
