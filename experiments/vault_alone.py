@@ -111,7 +111,7 @@ async def vault(name, folder, port, brokers, files, options):
         app = web.Application(middlewares=[errors_as_json])
         app.add_routes(routes(Here(service), service.leader_client.answer, service.peers.brokers))
         app.router.add_get("/output/{what}", output)
-        entrance = ping.Diverter(Listener(port))
+        entrance = ping.Diverter(Listener(port), Signer(bytes(32)).ping_secret)
         async with serve_entrance(app, entrance, server_context(files, members_only=False)):
             await asyncio.gather(
                 service.run(), *([] if "one-core" in options.without else [keep_on_one_core()])

@@ -1,6 +1,6 @@
 # 115: a revoked node was still told where the servers are, and pings go without TLS
 
-State: partly fixed.
+State: fixed.
 
 Admitted in the journal.
 
@@ -13,7 +13,12 @@ The test is `test_a_revoked_node_is_not_told_where_the_servers_are` in `tests/br
 
 A follower has no list of revoked nodes, so it now asks the leader before it answers. While there is no leader, it tells nobody.
 
-**Open.** Pings are plain HTTP, because a handshake for each would swamp a busy vault. Whoever can forge them can steer a host's choice of broker, though each request is still verified.
-Signing them needs a key that hosts share, and a new format. Neither was attempted.
+**Pings** were plain HTTP, so whoever could forge one could keep a host waiting on a dead broker. TLS for each [swamps a busy vault](../vault-batches.md), and checking a certificate's signature would load
+`cryptography` into every agent. Each host now fetches a secret of its own once, over TLS, and a ping carries a challenge that the broker signs with it. A host with no secret, or with a wrong answer, asks over TLS.
+Whoever can drop packets can still make a broker look dead, as with any protocol.
 
-**Tests.** One test and one expected failure in `tests/server/test_open_access_faults.py`.
+**Wrong turn.** Fetching the secret after the first request left that one to ping over TLS, which the test of a busy broker caught.
+
+**Cost.** One more request before an agent's first, which waits up to 0.5 s for it, and two hashes for each ping. Under brokers of an earlier release, upgraded hosts ping over TLS.
+
+**Tests.** `tests/server/test_open_access_faults.py` and `tests/host/test_cut_off_host.py`. The expected failure, which demanded that a broker answer nothing without TLS, gave way to these.

@@ -1,6 +1,7 @@
 import asyncio
 
 import aiohttp
+import pytest
 
 from tidepool.broker.tasks import first_of, until
 from tidepool.host import vault_line
@@ -18,7 +19,9 @@ async def test_a_host_says_while_its_request_waits_that_no_broker_answers(monkey
         def connection_made(self, transport):
             transport.abort()
 
-    broker = await loop.create_server(lambda: ping.Answerer(0) if is_reachable else HangsUp(), "127.0.0.1", 0)
+    broker = await loop.create_server(
+        lambda: ping.Answerer(0, str.upper) if is_reachable else HangsUp(), "127.0.0.1", 0
+    )
     address = f"127.0.0.1:{broker.sockets[0].getsockname()[1]}"
 
     async def watch():
@@ -29,6 +32,17 @@ async def test_a_host_says_while_its_request_waits_that_no_broker_answers(monkey
 
     async with aiohttp.ClientSession() as session, asyncio.timeout(30):
         line = vault_line.VaultLine(session, lambda: [address], tuple, 60.0, Throttle())
+        line._ping_key = ping.Key("desk", "DESK")
         await first_of(line.request("GET", "/vault/x"), line.keep_watch(said.append), watch())
     broker.close()
     assert said[0] and not said[-1]
+
+
+@pytest.mark.parametrize(("secret_of", "is_believed"), [(str.upper, True), (str.title, False)])
+async def test_a_ping_is_believed_only_from_one_that_has_the_hosts_key(secret_of, is_believed):
+    loop = asyncio.get_running_loop()
+    server = await loop.create_server(lambda: ping.Answerer(0, secret_of), "127.0.0.1", 0)
+    async with server, aiohttp.ClientSession() as session:
+        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        uptime = await ping.uptime_of(session, address, ping.Key("desk", "DESK"))
+    assert (uptime is not None) == is_believed

@@ -1,11 +1,11 @@
 """What a broker should do about strangers, late requests and a full ledger, and does not yet."""
 
 import asyncio
-import http.client
 import json
-from contextlib import closing, suppress
+from contextlib import suppress
 from math import inf
 
+import aiohttp
 import pytest
 
 from tests.server.test_forwarded_authority import ask
@@ -15,7 +15,6 @@ from tidepool.broker.replication import upkeep
 from tidepool.broker.tasks import first_of
 from tidepool.model.spec import JobSpec
 from tidepool.net import ping
-from tidepool.net.addresses import split_address
 from tidepool.net.tls import client_context, visitor_context
 from tidepool.node.enrolment import SERVERS_PATH
 
@@ -24,13 +23,17 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("bug 115: pings go without TLS")
-def test_a_broker_answers_nothing_without_tls(brokers):
-    address, body = split_address(brokers(1).folder("broker1").address), None
-    with closing(http.client.HTTPConnection(*address, timeout=60)) as line, suppress(ConnectionError):
-        line.request("GET", ping.PATH)
-        body = line.getresponse().read()
-    assert body is None
+async def test_only_a_host_gets_a_key_for_pings_and_any_broker_signs_with_it(brokers):
+    pool = await asyncio.to_thread(brokers, 2, hosts=1)
+    first, second = (pool.folder(name) for name in pool.names)
+    (host,) = (node.name for node in pool.pool.nodes if node.role == "host")
+    stranger = visitor_context(first.credentials.authority.read_text())
+    assert ask(first.address, stranger, "GET", ping.KEY_PATH, {})[0] == 403
+    answer = ask(first.address, client_context(pool.folder(host).credentials), "GET", ping.KEY_PATH, {})
+    key = ping.Key(*json.loads(answer[1]))
+    async with aiohttp.ClientSession() as session:
+        assert await ping.uptime_of(session, second.address, key)
+        assert not await ping.uptime_of(session, second.address, key._replace(host="another"))
 
 
 def test_a_follower_tells_a_revoked_node_nothing(brokers):

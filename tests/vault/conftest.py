@@ -188,7 +188,7 @@ class Vaults:
         tls = server_context(self.credentials(Role.BROKER, name), members_only=False)
         port = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=1024))
         port.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 5)  # as a broker's has
-        entrance = ping.Diverter(Listener(port), UnlessPaused)
+        entrance = ping.Diverter(Listener(port), self.signer.ping_secret, UnlessPaused)
         await stack.enter_async_context(serve_entrance(app, entrance, tls, port.close))
         self.members[name] = f"127.0.0.1:{port.getsockname()[1]}"
 

@@ -48,6 +48,9 @@ class Signer:
     def rescue_token(self, number: int) -> str:
         return self._mac("administrator", number)
 
+    def ping_secret(self, host: str) -> str:
+        return self._mac("ping", host)
+
     def made_withdrawal(self, shown: Withdrawal) -> bool:
         return _same(shown.mac, self.withdrawal(shown.number, shown.kind, shown.name).mac)
 

@@ -29,6 +29,7 @@ LAST_PING_SECONDS = 10.0
 WAKING_SECONDS = 4.0  # brokers that were silent together wake together, and the first to answer is no better
 SMALL_REQUESTS_A_CONNECTION = 8
 OVERDUE_SECONDS = 10.0  # after a request has waited this long, the host asks whether it is cut off
+KEY_RETRY_SECONDS = 60.0  # a broker before 0.4.0 has no key for pings
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
 T = TypeVar("T")
@@ -52,6 +53,8 @@ class VaultLine:
         self._favourite: Address | None = None
         self._is_doubted = False
         self._pings: set[asyncio.Task[Any]] = set()
+        self._ping_key: ping.Key | None = None
+        self._ask_for_key_at = 0.0
         self._overdue = asyncio.Event()
         self._small_done = asyncio.Event()
         self._small_wanted = self._small_sent = 0
@@ -82,6 +85,11 @@ class VaultLine:
             await self._throttle.up.admit(len(body or b""))
             async with self._turn_of_small_upload() if _is_small(body) else nullcontext():
                 address = self._choose()
+                if self._ping_key is None and time.monotonic() >= self._ask_for_key_at:
+                    self._ask_for_key_at = time.monotonic() + KEY_RETRY_SECONDS
+                    await asyncio.wait(
+                        [self._in_background(self._get_key(address))], timeout=HASTY_PING_SECONDS
+                    )
                 try:
                     answer = await self._attempt(address, method, path, body)
                     break
@@ -196,12 +204,20 @@ class VaultLine:
         """None if it does not answer."""
         with suppress(TidepoolError, TimeoutError):
             async with asyncio.timeout(LAST_PING_SECONDS):
-                uptime = await ping.uptime_of(self._session, address)
+                key = self._ping_key
+                uptime = await ping.uptime_of(self._session, address, key) if key else None
                 if uptime is not None or self._session.closed:
                     return uptime
-                answer = await self._exchange(address, "GET", ping.PATH, None, LAST_PING_SECONDS)  # for 0.3.0
+                answer = await self._exchange(address, "GET", ping.PATH, None, LAST_PING_SECONDS)
                 return wire.parse(answer, float)
         return None
+
+    async def _get_key(self, address: Address) -> None:
+        """Before the first request, which then has the same connection."""
+        with suppress(TidepoolError):
+            if not self._session.closed:
+                answer = await self._exchange(address, "GET", ping.KEY_PATH, None, LAST_PING_SECONDS)
+                self._ping_key = wire.parse(answer, ping.Key)
 
     async def _exchange(
         self, address: Address, method: str, path: str, body: bytes | None, seconds: float

@@ -105,12 +105,12 @@ async def _serve(folder: Folder, disk: Disk, lines: _Lines) -> None:
         client_session(each, folder.source_ip) for each in (tls.client_of_vault, tls.client)
     )
     async with to_vaults, to_cores:
-        vault = Vault(
-            disk, folder.name, Signer(folder.pool_keys().secret), local_core, Lines(to_vaults, to_cores)
-        )
+        signer = Signer(folder.pool_keys().secret)
+        vault = Vault(disk, folder.name, signer, local_core, Lines(to_vaults, to_cores))
         app = web.Application(middlewares=[errors_as_json])
         app.add_routes(routes(Here(vault), vault.leader_client.answer, vault.peers.brokers))
-        async with serve_entrance(app, ping.Diverter(handover.Receiver(lines.connections)), tls.server):
+        entrance = ping.Diverter(handover.Receiver(lines.connections), signer.ping_secret)
+        async with serve_entrance(app, entrance, tls.server):
             await first_of(
                 local_core.run(),
                 answer_calls(vault, lines.calls),

@@ -66,7 +66,8 @@ def routes(
             public.put_segment,
             expect_handler=public.give_leave,
         ),
-        web.get(ping.PATH, partial(_ping, time.monotonic())),  # for hosts of 0.3.0
+        web.get(ping.PATH, partial(_ping, time.monotonic())),  # for a host that has no key yet
+        web.get(ping.KEY_PATH, public.get_ping_key),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
@@ -110,6 +111,10 @@ class _Public:
         self._uploads = _Turns(LARGE_UPLOADS)
         self._downloads = _Turns(DOWNLOADS)
         self._inputs = LruCache[tuple[Namespace, Digest], bytes](RECENT_INPUTS_BYTES)
+
+    async def get_ping_key(self, request: web.Request) -> web.Response:
+        host = require_member(request, Role.HOST).name
+        return json_response(ping.Key(host, await self._vault(Vault.ping_secret, host)))
 
     async def offer_inputs(self, request: web.Request) -> web.Response:
         token = bearer_token(request)

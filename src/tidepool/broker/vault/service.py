@@ -83,6 +83,9 @@ class Vault:
         await self._levels.close()
         await self.replicas.close()
 
+    async def ping_secret(self, host: str) -> str:
+        return self._signer.ping_secret(host)
+
     async def learn_brokers(self, brokers: Mapping[str, Address]) -> frozenset[str]:
         """Takes every current broker, this one too. Returns those known to have all that this one has."""
         self._brokers = brokers
