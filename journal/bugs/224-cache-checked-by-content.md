@@ -10,7 +10,7 @@ of that name.
 **Fix.** The folder must have exactly the index's paths, each with its mode and the folder's owner. Times are not compared, as a file system
 with coarse ones would never pass.
 
-The folder is also checked after each capture and at the job's end, before either counts. Damage stays, so a folder that is sound then was
+The folder is also checked after each capture and at the job's end, before either counts. A folder that is sound and [unchanged](904-cache-change-forgiven.md) then was
 sound for all that the job did. If it is not, the instance is lost, and the job goes back to its checkpoint. Every check compares the files'
 change times, which shows anything that went through the file system. It reads the content too, unless the folder is over 128 MiB and was
 read within a minute plus ten times what that reading took.

@@ -1,5 +1,6 @@
 """Whatever else is at work in its folder, unpacking puts only whole files in place, under their own names."""
 
+import fcntl
 import os
 import subprocess
 from contextlib import suppress
@@ -91,4 +92,14 @@ def test_fetches_into_one_folder_take_turns(pool, tidepool, tmp_path):
         tidepool("fetch", job, here, config=pool.client_file, timeout=2)
     assert not os.listdir(here)
     tidepool("fetch", job, here, config=pool.client_file)
+    assert os.listdir(here) == ["out"]
+
+
+def test_a_fetch_does_not_wait_for_the_lock_of_the_script_that_runs_it(pool, tidepool, tmp_path):
+    job = tidepool("submit", "--", "sh", "-c", "seq 100000 >out", config=pool.client_file).stdout.strip()
+    tidepool("wait", job, config=pool.client_file)
+    (here := tmp_path / "here").mkdir()
+    fcntl.flock(folder := os.open(here, os.O_RDONLY), fcntl.LOCK_EX)
+    tidepool("fetch", job, here, config=pool.client_file, timeout=60)
+    os.close(folder)
     assert os.listdir(here) == ["out"]

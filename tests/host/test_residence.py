@@ -1,13 +1,18 @@
 """When a host's core moves a job's directory into memory."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from tests.host.test_host_core import FIRST, SECOND, Script, saved
 from tidepool.host.core import events
 from tidepool.host.core.instance import SETTLED_SECONDS
+from tidepool.host.core.residence import memory_room
+from tidepool.host.instance.residence import unless_outgrown
+from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import News, Prepare
-from tidepool.model.job import Cause, Output, Proposal, Stamp
+from tidepool.model.job import Cause, Outcome, Output, Proposal, Stamp
 from tidepool.model.spec import GIB, VM, JobSpec, Resources
 
 
@@ -63,3 +68,14 @@ def test_copies_get_the_disk_that_a_directory_in_memory_leaves_but_its_owner_nev
     assert host.step(events.DiskUsed, GIB * 7 // 8) == ""
     assert "Remove" in host.step(events.DiskUsed, GIB * 5 // 4)
     assert host.instance.ending.outcome.cause is Cause.LOST
+
+
+def test_a_vm_that_outgrows_room_for_just_its_memory_and_disk_is_started_again():
+    needs = Resources(GIB // 4, GIB // 2)
+    spec = JobSpec(("true",), runtime=VM, memory=needs.memory, disk=needs.disk)
+    order = SimpleNamespace(spec=spec, record=SimpleNamespace(needs=needs))
+    place = SimpleNamespace(order=order, memory_room=needs.memory + needs.disk)
+    assert unless_outgrown(place, Outcome(Cause.MEMORY_LIMIT)).cause is Cause.LOST
+    assert (
+        memory_room(needs, spec, GIB // 2, Offer(1, Resources(8 * GIB, 50 * GIB, 1), "x86_64"), 8 * GIB) > GIB
+    )

@@ -107,8 +107,12 @@ def test_a_cleaner_of_old_files_is_noticed(tmp_path, monkeypatch, test):
         lambda top: (top / "bin/tool").chmod(0o644),
         lambda top: (top / "bin/stray").touch(),
         lambda top: (top / "bin").chmod(0o711),
+        lambda top: top.chmod(0o644),
+        lambda top: (
+            time.sleep(0.02) or (top / "bin/tool").rename(top.parent / "away").rename(top / "bin/tool")
+        ),
     ],
-    ids=["mode", "stray", "folder"],
+    ids=["mode", "stray", "folder", "top", "moved and put back"],
 )
 def test_unpacked_software_is_checked_for_more_than_its_content(tmp_path, harm):
     (write(tmp_path / "source", {"bin/tool": b"1"}) / "bin/tool").chmod(0o755)

@@ -3,8 +3,11 @@
 import errno
 import fcntl
 import os
+import random
 import shutil
 import stat
+import struct
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -27,6 +30,9 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import Bundle
 
 NAMES_IN_A_REFUSAL = 5
+
+TURN_SECONDS = 0.2
+_LOCK = struct.Struct("hhqqi4x")
 
 
 def unpack(bundle: Bundle, source: BlobSource, directory: Path, *, overwrite: bool = False) -> list[Entry]:
@@ -222,11 +228,25 @@ def _remove_remains(folder: int, stem: bytes) -> None:
 
 @contextmanager
 def taking_turns(directory: Path) -> Iterator[None]:
-    """Waits for others who unpack there. That only spares them a refusal, so a disk may lack locks."""
+    """Waits for others who unpack there. That only spares them a refusal, so a disk may lack locks.
+
+    `flock` is left to the user's own scripts. A folder takes only shared locks of the other kind, so each
+    command takes one, and steps back while it finds another's.
+    """
+
+    def ask(command: int, kind: int) -> int:
+        return int(_LOCK.unpack(fcntl.fcntl(descriptor, command, _LOCK.pack(kind, os.SEEK_SET, 0, 0, 0)))[0])
+
+    def is_alone() -> bool:
+        ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
+        return ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK
+
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         with suppress(OSError):
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            while not is_alone():
+                ask(fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+                time.sleep(random.uniform(0, TURN_SECONDS))
         yield
     finally:
         os.close(descriptor)

@@ -46,23 +46,28 @@ class Unpacked:
 
     def check(self, moment: float, is_in_use: bool = False) -> None:
         """Any change through the file system is seen at once. Rot is seen only by reading."""
-        stamps = self._stamps_now()
+        self.is_damaged |= self._stamps_now() != self._stamps  # even if it was undone, a job may have met it
         if self._bundle.size > LARGE_BYTES and is_in_use:
             moment -= RESTS_FOR_A_READING * self._reading_seconds
-        if stamps == self._stamps and (self.is_trusted(moment) or not self.can_be_read):
+        if self.is_damaged or self.is_trusted(moment) or not self.can_be_read:
             return
         began = time.monotonic()
         if self._is_intact():
-            self._stamps, self._read_at, self._reading_seconds = stamps, began, time.monotonic() - began
+            self._read_at, self._reading_seconds = began, time.monotonic() - began
         else:
             self.is_damaged = True
 
     def _stamps_now(self) -> bytes:
         """No program can change a file and keep its change time."""
+
+        def stamp(path: bytes, status: os.stat_result) -> bytes:
+            return b"%s\0%d %d %d\0" % (path, status.st_ino, status.st_mode, status.st_ctime_ns)
+
         hasher = blake3()
         with suppress(TidepoolError, OSError), Cursor() as cursor:
+            hasher.update(stamp(b"", self.folder.stat()))
             for place, status in tree.walk(cursor, self.folder, fifos=True):
-                hasher.update(b"%s\0%d %d\0" % (place.path, status.st_ino, status.st_ctime_ns))
+                hasher.update(stamp(place.path, status))
         return hasher.digest()
 
     def _is_intact(self) -> bool:

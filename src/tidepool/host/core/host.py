@@ -323,7 +323,7 @@ class HostCore:
         )
         taken = sum(each.disk_bytes + each.unused_disk for each in in_memory)
         fits = taken + instance.disk_bytes <= self._shared_memory  # or it might be refused a write
-        return memory_room(instance.needs, footprint, self.offer, free) if fits else 0
+        return memory_room(instance.needs, instance.spec, footprint, self.offer, free) if fits else 0
 
     def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
         if self.reason:

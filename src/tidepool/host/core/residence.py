@@ -12,6 +12,7 @@ from tidepool.model.fleet import Offer, least_room
 from tidepool.model.job import JobRecord
 from tidepool.model.spec import VM, JobSpec, Resources
 
+QEMU_MEMORY_BYTES = 512 << 20  # the most that it may use besides the guest's
 MOST_SLACK = 2  # times the footprint
 VM_OVERHEAD_BYTES = 384 << 20  # QEMU itself, and the first writes to the guest's disk
 
@@ -23,12 +24,17 @@ def footprint_of(record: JobRecord, spec: JobSpec) -> int:
     return max(record.footprint, spec.memory + VM_OVERHEAD_BYTES + 2 * given)
 
 
-def memory_room(needs: Resources, footprint: int, offer: Offer, free_memory: int) -> int:
+def most_room(needs: Resources, spec: JobSpec) -> int:
+    """What it cannot outgrow. A VM's files are on its drive, and at its end in a parcel too."""
+    return needs.memory + needs.disk + (needs.disk + QEMU_MEMORY_BYTES) * (spec.runtime == VM)
+
+
+def memory_room(needs: Resources, spec: JobSpec, footprint: int, offer: Offer, free_memory: int) -> int:
     """What to set aside for a job and its directory together, or 0 if the directory goes on the disk."""
     slots_share = offer.total.memory * min(needs.cores, offer.slots) // offer.slots
     share = min(max(needs.memory, slots_share), free_memory)
-    if needs.memory + needs.disk <= share:
-        return needs.memory + needs.disk
+    if most_room(needs, spec) <= share:
+        return most_room(needs, spec)
     if 0 < least_room(footprint) <= free_memory:
         return max(least_room(footprint), min(share, max(needs.memory, MOST_SLACK * footprint)))
     return 0

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from tidepool.host.core import events
-from tidepool.host.core.residence import footprint_of
+from tidepool.host.core.residence import footprint_of, most_room
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.host_memory import OUT_OF_MEMORY
@@ -48,6 +48,6 @@ def unless_outgrown(place: Workplace, outcome: Outcome) -> Outcome:
     needs, room = place.order.record.needs, place.memory_room
     wants_memory = outcome.cause is Cause.MEMORY_LIMIT or outcome == OUT_OF_MEMORY
     is_large = outcome.cause is Cause.KILLED and place.use.memory + place.use.directory > room
-    if 0 < room < needs.memory + needs.disk and (wants_memory or is_large):
+    if 0 < room < most_room(needs, place.order.spec) and (wants_memory or is_large):
         return Outcome(Cause.LOST, detail=OUTGROWN, footprint=2 * room)
     return outcome

@@ -36,9 +36,11 @@ class Drive:
         for work in (self._keep_looking, self._keep_committing):
             threading.Thread(target=work, daemon=True).start()
 
-    def excuse(self, folder: Path) -> None:
-        """Its files are the pool's own."""
-        self._ours = sum(path.stat().st_blocks * 512 for path in folder.iterdir())
+    def excuse(self, folder: Path, fill: Callable[[], None]) -> None:
+        """Its files are the pool's own, so there is no look while they are made."""
+        with self._lock:
+            fill()
+            self._ours = sum(path.stat().st_blocks * 512 for path in folder.iterdir())
 
     def look(self, is_last: bool = False, is_full: bool = False) -> None:
         """Once it has been full it stays so, as the job may have gone on from a refused write."""

@@ -122,8 +122,7 @@ class Job:
     def run(self) -> News:
         take_new_identity()
         self._exits.forget()
-        self._logs.begin()
-        self._drive.excuse(Path(MOUNT, logs.COPIES))
+        self._drive.excuse(Path(MOUNT, logs.COPIES), self._logs.begin)
         try:
             command = subprocess.Popen(
                 self._command,

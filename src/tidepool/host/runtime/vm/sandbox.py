@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from tidepool.host.core.residence import QEMU_MEMORY_BYTES
 from tidepool.host.runtime import bubblewrap, own_files
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.vm import guest_files, qemu
@@ -18,7 +19,6 @@ from tidepool.model.limits import MIN_VM_MEMORY_BYTES
 from tidepool.model.spec import JobSpec, Resources
 
 MIB = 1 << 20
-QEMU_MEMORY_BYTES = 512 * MIB  # the most that it may use besides the guest's
 # A drive cannot grow, so it leaves room for a release with more disk. Its files may take eight tenths.
 DRIVE_TIMES_LIMIT = 10
 SMALLEST_DRIVE_BYTES = 4 << 30
