@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** A turn comes up to 0.2 s late.
 
-**Test.** The last of `tests/files/test_unpacking_beside_others.py`.
+**Test.** `test_a_fetch_does_not_wait_for_the_lock…` in `tests/files/test_unpacking_beside_others.py`.

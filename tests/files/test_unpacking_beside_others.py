@@ -103,3 +103,17 @@ def test_a_fetch_does_not_wait_for_the_lock_of_the_script_that_runs_it(pool, tid
     tidepool("fetch", job, here, config=pool.client_file, timeout=60)
     os.close(folder)
     assert os.listdir(here) == ["out"]
+
+
+def test_a_script_of_submit_wait_and_fetch_can_be_run_again(pool, tidepool, tmp_path):
+    def run(*words):
+        return tidepool(*words, config=pool.client_file).stdout.strip()
+
+    def script():
+        run(
+            "wait", first := run("submit", "--key", "one", "--", "sh", "-c", "head -c 500K /dev/urandom >out")
+        )
+        run("fetch", first, tmp_path / "stage")
+        return run("submit", "--key", "two", "-i", tmp_path / "stage", "--", "true")
+
+    assert script() == script() != ""

@@ -98,12 +98,13 @@ def _fetch(
     try:
         directory.mkdir(parents=True, exist_ok=True)
         with taking_turns(directory):
-            survey(read_index(bundle, source), directory, overwrite=overwrite)
+            in_place = survey(index := read_index(bundle, source), directory, overwrite=overwrite)
             if spool.path.is_symlink():
                 raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
             sizes = {part.digest: part.size for part in manifest.data if part.digest not in described}
             lacking = {digest: size for digest, size in sizes.items() if not spool.holds_intact(digest)}
-            _move(keep, lacking, sum(sizes.values()), progress)
+            if any(entry.path not in in_place for entry in index):  # or the folder's time would change
+                _move(keep, lacking, sum(sizes.values()), progress)
             entries = unpack(bundle, source, directory, overwrite=overwrite)
             if spool.path.exists():
                 shutil.rmtree(spool.path)
