@@ -41,7 +41,7 @@ def test_a_starved_guest_that_never_recovers_is_ended(machine, tmp_path, monkeyp
     (tmp_path / "status").write_text('["started"]\n["starved"]\n["disk", 0, false]\n')
     machine.ask("cont")
     assert monitor.watch(machine, [], disk_limit=1) == (
-        "exited",
+        "killed",  # so that its files, which may be torn, are not its results
         137,
         "the guest ran out of its 1 MB of memory",
     )

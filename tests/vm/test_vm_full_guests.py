@@ -48,3 +48,10 @@ async def test_a_guest_that_fills_its_shared_memory_fails_and_keeps_its_files(pr
     assert outcome == Outcome(Cause.EXITED, 137, "the guest ran out of its 300 MB of memory")
     async with RUNTIME.job_files(launch) as files:
         assert os.listdir(files) == ["made"]
+
+
+async def test_so_does_one_whose_processes_free_nothing_when_they_are_killed(prepare):
+    launch = await prepare("echo done >summary; exec yes >/dev/shm/x", memory=256 * MIB)
+    assert (await asyncio.wait_for(finish(launch), 240)).cause is Cause.EXITED
+    async with RUNTIME.job_files(launch) as files:
+        assert (files / "summary").read_text() == "done\n"

@@ -30,6 +30,7 @@ LOOK_SECONDS = 0.5
 GAP_OF_AGE, LONGEST_GAP_SECONDS = 1 / 8, 10.0  # between looks at the job's processes
 STARVED_KIB = 8192
 STARVED_LOOKS = 10
+RESERVE_BYTES = 4 << 20
 SETRESUID = 117
 DETACH = 2  # MNT_DETACH
 
@@ -50,7 +51,7 @@ def live(
 ) -> News:
     furnish()
     (stdout, first), (stderr, second) = carry(open_port("stdout")), carry(open_port("stderr"))
-    job = Job(order, stdout, stderr, Processes({first.pid, second.pid}), drive)
+    job = Job(order, stdout, stderr, Processes({first.pid, second.pid, keep_reserve()}), drive)
     report(["started"])
     drive.start()
     try:
@@ -71,7 +72,7 @@ def live(
 
 
 class Processes:
-    """The job's, which are all but ours and the carriers of its output."""
+    """The job's, which are all but ours, the carriers of its output and the reserve."""
 
     def __init__(self, carriers: set[int]) -> None:
         self._carriers = carriers
@@ -222,6 +223,14 @@ def is_starved() -> bool:
     """The kernel kills nothing while it can drop a program's code and reread it, perhaps for ever."""
     available = re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())
     return available is not None and int(available[1]) < STARVED_KIB
+
+
+def keep_reserve() -> int:
+    """A process that holds memory for the kernel to kill last, as it panics once it has nothing to kill."""
+    _, never_read = os.pipe()
+    reserve = subprocess.Popen(["busybox", "dd", "if=/dev/zero", f"bs={RESERVE_BYTES}"], stdout=never_read)
+    Path(f"/proc/{reserve.pid}/oom_score_adj").write_text("-999")
+    return reserve.pid
 
 
 def free_shared_memory() -> None:

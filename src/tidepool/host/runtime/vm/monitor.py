@@ -188,8 +188,9 @@ def guests_news() -> "dict[str, list[Any]]":
     return news
 
 
-def out_of_memory() -> Ending:
-    return "exited", 137, f"the guest ran out of its {os.path.getsize('memory') // MIB} MB of memory"
+def out_of_memory(cause: str = "killed") -> Ending:
+    """A guest that has not handed in its files counts as killed, since they may be torn."""
+    return cause, 137, f"the guest ran out of its {os.path.getsize('memory') // MIB} MB of memory"
 
 
 def guests_ending(news: "dict[str, list[Any]]") -> "Ending | None":
@@ -199,7 +200,7 @@ def guests_ending(news: "dict[str, list[Any]]") -> "Ending | None":
     if kind == "left_off":
         return "exited", 1, particulars[0]
     if kind == "out_of_memory":
-        return out_of_memory()
+        return out_of_memory("exited")
     if kind != "exited":
         return None
     code = particulars[0]
@@ -220,7 +221,7 @@ def why_qemu_ended(code: int, resuming: bool) -> Ending:
     if panic := re.search(r"Kernel panic - not syncing: (.*)", last_words(Path("console"))):
         if "deadlocked on memory" in panic[1]:  # there was nothing left to kill
             return out_of_memory()
-        return "exited", 134, f"the guest panicked: {panic[1].strip()[:200]}"
+        return "killed", 134, f"the guest panicked: {panic[1].strip()[:200]}"
     return "killed", 137, "the guest was switched off"
 
 
