@@ -7,6 +7,7 @@ from drills.chaos.layout import grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings, lab  # noqa: F401
 from tests.site.test_site_hosts import SHORT
+from tests.site.test_site_second_tries import STORES
 from tidepool.model.job import Cause, Outcome
 
 # ruff: noqa: F811
@@ -196,3 +197,29 @@ def test_the_wait_to_hand_in_an_end_is_no_running_time():
         machine.start()
     pool.finish(job)
     assert pool.leader.reports.history("ada", job).instances[0].ran_seconds < 30
+
+
+def paused_for_a_minute():
+    pool = Pool((*grid("north", 1, 1), *STORES))
+    job = pool.saved_job(checkpoint_every=30.0)
+    (runner := pool.runner(job)).pause(clock_too=True)
+    pool.run(60)
+    runner.resume()
+    return pool, job, runner
+
+
+@pytest.mark.parametrize("seconds", [0.02, 3])
+def test_a_pause_is_no_running_time_although_its_host_is_lost_soon_after(seconds):
+    pool, job, runner = paused_for_a_minute()
+    pool.run(seconds)
+    runner.kill()
+    pool.run(10)
+    runner.start()
+    pool.finish(job)
+    assert pool.leader.reports.history("ada", job).instances[0].ran_seconds < 15
+
+
+def test_nor_is_it_work_at_risk_after_the_next_save():
+    pool, job, _ = paused_for_a_minute()
+    pool.until_saved(job)
+    assert pool.status(job).at_risk_seconds < 5

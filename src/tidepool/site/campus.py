@@ -13,6 +13,7 @@ from zlib import crc32
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import (
     Abort,
+    Ask,
     ExportEnded,
     Hello,
     Holding,
@@ -165,6 +166,8 @@ class CampusCore:
         self._stop_leftovers(host, [])
         for holding in list(host.holdings.values()):
             self._announce(host, holding)
+            if holding.instance:  # whose clock stood still, if the host was paused
+                self.state.order(host, Ask(holding.job))
 
     def host_died(self, host: Host, now: float) -> None:
         """Its agent is known to have ended."""

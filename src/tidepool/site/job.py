@@ -73,6 +73,7 @@ class Run:
         self.heard_at = -inf  # when the runner was last known to exist
         self.ran_at_most = inf  # once the runner's command has ended
         self._is_heard = False
+        self._may_have_paused = False  # since the runner's last report
         self.proved_epoch = 0  # the latest whose instance has been counted as a success
         self.trial_started_at: float | None = None
         self.trial_failed = False  # trials that never last would keep a lost runner in place for ever
@@ -87,21 +88,23 @@ class Run:
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
+        self._may_have_paused = False
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
 
     def note_runner(self, host: Host, is_listed: bool, now: float) -> None:
         """A host's own `since` will not do later on, as it may return without the instance."""
-        if host.in_touch and is_listed:
+        is_heard = host.in_touch and is_listed and not self._may_have_paused
+        if is_heard:
             self.heard_at = now
         elif self._is_heard and not host.in_touch:
-            self.heard_at = max(self.heard_at, host.since)
-        self._is_heard = host.in_touch and is_listed
+            self.heard_at, self._may_have_paused = max(self.heard_at, host.since), True
+        self._is_heard = is_heard
 
     def follow_clock(self, ran_seconds: float, now: float) -> None:
         """A pause of the host stops the instance's clock, and not ours."""
         if now >= self._burst_at + BURST_SECONDS:
             self._started_before, self._burst_at = self.started_at, now
-        self.started_at = now - ran_seconds
+        self.started_at, self._may_have_paused = now - ran_seconds, False
 
     def capture_of(self, proposal: Proposal) -> Capture:
         """A late report looks like a pause of the host, so it takes two to move a capture's time."""

@@ -1,0 +1,13 @@
+# 912: a pause of a host counted as running time and as work at risk
+
+State: fixed.
+
+**Found by** independent testing of the core. A job with 6 s of work failed its limit of 50 s after a pause and then a loss, and after a pause alone `status` dated the next save 40 s too early.
+
+**Cause.** The instance's clock stands still in a pause, but the controller learnt that only from its next report. A host that wakes on its old connection sends none until its next capture.
+
+**Fix.** The controller asks for one. Until it comes, no time since the silence is counted.
+
+**Cost.** One message for each instance of a host that was silent.
+
+**Test.** The last two of `tests/site/test_site_evidence.py`.
