@@ -31,7 +31,6 @@ from tidepool.site.controller import CLONE
 SHUNNED_SECONDS = 70.0
 FAR_NOTICE_SECONDS = 15.0
 BROKEN_LAB_HOSTS = 3  # after so many, the rest of a lab may be set aside too
-UNREAD_SECONDS = 60.0  # rule 4, for copies as small as these
 WAITING = (JobState.QUEUED, JobState.RESTORING, JobState.STRANDED)
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
@@ -53,7 +52,7 @@ class Oracle:
         self._changed_at: dict[JobId, float] = {}
         self._state_since: defaultdict[JobId, float] = defaultdict(float)
         self._captures: dict[Key, tuple[Run, State]] = {}
-        self._damaged: dict[tuple[str, Key], float] = {}  # and when its blocks were last sound there
+        self._damaged: set[tuple[str, Key]] = set()
         self._saved: dict[tuple[JobId, int], Checkpoint] = {}
         self._in_vault: dict[JobId, Origin | None] = {}
         self._may_go: set[JobId] = set()  # ended jobs whose last checkpoint need no longer be held
@@ -81,15 +80,11 @@ class Oracle:
 
     def before_damage(self, machine: Hardware, keys: list[Key]) -> None:
         """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""
-        whole = ((machine.desktop.name, key) for key in keys if self._is_whole(machine, key))
-        self._damaged |= dict.fromkeys(whole, self._world.clock.now)
+        self._damaged |= {(machine.desktop.name, key) for key in keys if self._is_whole(machine, key)}
 
-    def sharing_rot(self, machine: Hardware, older: Key, new: Key) -> None:
+    def sharing_rot(self, machine: Hardware, key: Key) -> None:
         """A holder is about to vouch for a copy that shares a rotten block with an older one."""
-        name = machine.desktop.name
-        self._damaged[name, new] = since = self._damaged.get((name, older), -inf)
-        is_recent = self._world.clock.now <= since + UNREAD_SECONDS
-        self._require(is_recent, "rule 4", f"{name} vouches for a block of {new[0]} that rotted long ago")
+        self._require(False, "rule 4", f"{machine.desktop.name} vouches for a rotten block of {key[0]}")
 
     def written(self, batch: Batch) -> None:
         """One write may stand for several changes to a job. Those before the last show only in its news."""

@@ -81,12 +81,9 @@ class Shell(ABC):
         older = [each for each in self.disk.written if each[0] == key[0] and self.world.copies_share_rot]
         if not self.reads_back_whole(older):
             return None
-        rotten = next((each for each in older if not is_intact(each[1], self.disk.written[each])), None)
+        if not all(is_intact(each[1], self.disk.written[each]) for each in older):
+            self.world.oracle.sharing_rot(self.machine, key)
         self.disk.written[key] = state
-        if rotten:
-            self.world.note("a new copy shared a rotten block")
-            self.world.oracle.sharing_rot(self.machine, rotten, key)
-            self.disk.corrupt(key)
         await sleep(self.world.random.uniform(0.001, 0.2))
         self.disk.sync()
         self.in_memory.pop(key, None)

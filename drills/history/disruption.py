@@ -14,6 +14,7 @@ from tidepool.model.reasons import GAVE_ITS_SLOT
 STALL_SECONDS = 5.0
 _TAKES_EFFECT_SECONDS = 0.3  # a fault is recorded just before it is imposed
 _IMPOSED_SECONDS = 5.0  # at the latest, on a starved machine. A later grant is a grant to a dead host.
+_UNREAD_SECONDS = 60.0  # a runner meets damage to its own copy only when it next reads it
 _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been heard from yet
 _NOTICED_SECONDS = 2.0  # a shorter silence is no reason to give a host up
 _RESTORED_SECONDS = 30.0  # for a job that has a slot, and its copy on that campus
@@ -108,7 +109,7 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
             host, ended = instance["host"], instance["ended_at"]
             if not (
                 any(_explains(run, fault, instance) for fault in run.outages_of(host))
-                or run.is_damaged(host, job, ended - run.unread_seconds(job) - _AFTERMATH_SECONDS, ended)
+                or run.is_damaged(host, job, ended - _UNREAD_SECONDS - _AFTERMATH_SECONDS, ended)
                 or _was_held(run, job, instance)
                 or any(instance is each for each in exchanged)
             ):

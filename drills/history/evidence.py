@@ -11,13 +11,11 @@ from typing import Any, Protocol, TypeAlias, TypeVar
 from drills.history.testimony import Decay, Heads, Survey, Testimony, read_testimony
 from drills.real.researcher import OVER
 from drills.record import Begin, Crash, Event, Fault, History, Json, Output, Status, Submit, read_record
-from drills.scenario import MB, ON_VAULTS, Action
+from drills.scenario import ON_VAULTS, Action
 
 E = TypeVar("E")
 
 DEATHS = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.OLD_DISK)
-# Rule 4: how lately a holder has read every block of a checkpoint that it vouches for.
-_SMALL_COPY_BYTES, _SMALL_UNREAD_SECONDS, _UNREAD_SECONDS = 128 * MB, 60.0, 1800.0
 
 
 class Request(Protocol):
@@ -96,10 +94,6 @@ class Evidence:
         times += [each.begins for each in self.outages_of(host) if each.action is Action.FLIP_BITS]
         return any(since < at < until for at in times)
 
-    def unread_seconds(self, job: str) -> float:
-        """For how long damage to a copy of the job may go unnoticed."""
-        return _SMALL_UNREAD_SECONDS if self._sizes.get(job, 0) <= _SMALL_COPY_BYTES else _UNREAD_SECONDS
-
     def saver(self, job: str, number: int) -> tuple[str, int]:
         """The host and the epoch that made that checkpoint."""
         earlier = [each for each in self.instances.get(job, ()) if each["resumed_from"] < number]
@@ -155,11 +149,6 @@ class Evidence:
 
     def jobs_of(self, kind: str) -> list[str]:
         return [job for each in self.every(Submit) if each.kind == kind for job in each.jobs]
-
-    @cached_property
-    def _sizes(self) -> dict[str, int]:
-        submits = self.every(Submit)
-        return {job: task.state for each in submits for job, task in zip(each.jobs, each.tasks, strict=False)}
 
     @cached_property
     def _decays(self) -> dict[str, list[Decay]]:

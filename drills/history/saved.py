@@ -123,7 +123,7 @@ def _harmed(run: Evidence, host: str, save: Status, until: float) -> bool:
     earlier = [each for number, each in run.saves[save.job].items() if number < _number(save)]
     vouched = earlier[-1].view["saved_at"] if earlier else run.begin.at
     is_wiped = any(wipe.overlaps(vouched, until) for wipe in run.wipes_of(host))
-    return is_wiped or run.is_damaged(host, save.job, vouched - run.unread_seconds(save.job), until)
+    return is_wiped or run.is_damaged(host, save.job, vouched - _CLOCKS_DIFFER_SECONDS, until)
 
 
 def every_copy_verifies(run: Evidence) -> Iterator[str]:

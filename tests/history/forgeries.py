@@ -20,7 +20,7 @@ from drills.record import (
     Fault,
     History,
 )
-from drills.scenario import MB, Action
+from drills.scenario import Action
 from tests.history.sound_run import (
     DAMAGED,
     HELD,
@@ -29,8 +29,8 @@ from tests.history.sound_run import (
     LONG_AT_WORK,
     NO_MORE_SAVES,
     ONE_MACHINE,
-    ROTTEN_FOR_A_MINUTE,
     RUNNER_AS_HOLDER,
+    SECOND_SAVE_ROTTEN,
     STDOUT,
     TEXTS,
     UPKEEP,
@@ -61,7 +61,6 @@ from tests.history.sound_run import (
     runner_had,
     second_instance,
     shelved,
-    sized,
     sound_run,
     status,
     stock,
@@ -78,6 +77,7 @@ FORGERIES = {
         held_by() | decayed("c1"),
         held_by("b1") | decayed("c1", job="7"),
         held_by("b1") | decayed("c1", at=-59),
+        held_by("b1") | decayed("c1", at=0.9),
         held_by("b1") | decayed("b1"),
         held_by() | {"wipe": fault(3, Action.WIPE, "b1")},
         {"second save": RUNNER_AS_HOLDER},
@@ -117,9 +117,8 @@ FORGERIES = {
         | {"struck off": status(15, 2, saved_at=5.5, holders=[{"host": "c1"}, {"host": "d1"}])},
         held_by("c1", "d1") | on_disk(at=5.4),
         held_by("c1", "d1") | on_disk(at=5.6) | {"uncommitted": status(5.8, 1, saved_at=1.5)},
-        ROTTEN_FOR_A_MINUTE,
-        ROTTEN_FOR_A_MINUTE | sized(128 * MB),
-        ROTTEN_FOR_A_MINUTE | sized(129 * MB) | decayed("b1", at=-1799),
+        SECOND_SAVE_ROTTEN | decayed("b1", at=-59),
+        SECOND_SAVE_ROTTEN | decayed("b1", at=0.9),
     ],
     resume.instances_resume_from_the_latest_save: [
         second_instance(2, "d1", 1, 3),

@@ -33,7 +33,6 @@ from drills.record import (
     Submit,
 )
 from drills.scenario import Action
-from drills.trace import Task
 
 TEXTS = [
     "start job=1 epoch=1 checkpoint=0",
@@ -238,10 +237,6 @@ def charged(seconds):
     return {"usage": Charged({"ada": seconds}, at=35)}
 
 
-def sized(state):
-    return {"submit": structs.replace(sound_run()["submit"], tasks=(Task(30, state),))}
-
-
 def runner_had(action, at, lasts):
     """In place of its death."""
     return {"runner dies": fault(at, action, "a1"), "back": fault(at + lasts, action, "a1", begins=False)}
@@ -272,7 +267,7 @@ RUNNER_AS_HOLDER = status(
 )
 LATE_SAVE = {"second save": status(9, 2)}
 DAMAGED = Copy("1", 1, "block 0 fails its hash")
-ROTTEN_FOR_A_MINUTE = decayed("b1", at=-59) | on_disk(structs.replace(DAMAGED, number=2), at=10)
+SECOND_SAVE_ROTTEN = on_disk(structs.replace(DAMAGED, number=2), at=10)
 NO_MORE_SAVES = {"second save": status(6, 1, saved_at=1.5), "third save": None, "end": None}
 ONE_MACHINE = {
     "begin": structs.replace(BEGIN := sound_run()["begin"], nodes=[*BEGIN.nodes, SITE]),

@@ -25,15 +25,15 @@ from drills.record import (
     Fault,
     History,
 )
-from drills.scenario import MB, Action
+from drills.scenario import Action
 from tests.history.forgeries import FORGERIES
 from tests.history.sound_run import (
     DAMAGED,
     HELD,
     LATE_SAVE,
     ONE_MACHINE,
-    ROTTEN_FOR_A_MINUTE,
     RUNNER_AS_HOLDER,
+    SECOND_SAVE_ROTTEN,
     STDOUT,
     UPKEEP,
     called,
@@ -56,7 +56,6 @@ from tests.history.sound_run import (
     rotted,
     runner_had,
     shelved,
-    sized,
     status,
     stock,
     vault_hit,
@@ -91,10 +90,7 @@ INNOCENT = {
     "a cancelled job that is resumed": {"resumed": Resumed("7", b"ab", b"ab", b"c", b"abc", "", at=9)},
     "a machine with a broker and a controller": ONE_MACHINE,
     "a runner that was given up while it was paused": runner_had(Action.PAUSE, at=15, lasts=5.5),
-    "damage of less than a minute ago": ROTTEN_FOR_A_MINUTE | decayed("b1", at=-58),
-    "damage to a large copy, of less than half an hour ago": ROTTEN_FOR_A_MINUTE
-    | sized(129 * MB)
-    | decayed("b1", at=-1798),
+    "damage since the save before": SECOND_SAVE_ROTTEN | decayed("b1", at=1.6),
     "a burst on a thin uplink": carried("north", 1.5, since=20, budget=1e6),
     "a holder that was replaced while a status was on its way": held_by("c1", "d1") | on_disk(at=10),
     "a damaged copy, struck off": called("promises-decay") | decayed("b1") | on_disk(DAMAGED) | held_by("c1"),
