@@ -54,12 +54,7 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
         roomy = with_room(world, record.id, run.program.size)
         labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
         can_save = run.program.safe_every and run.machine in roomy and len(labs) > 1
-        is_on_its_way = run.program.grows_to and record.id in crossing(world)  # which may take that long
-        if (
-            can_save
-            and not is_on_its_way
-            and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0)
-        ):
+        if can_save and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
             found.append(f"{record.id} runs, and is not saved")
     return found
 

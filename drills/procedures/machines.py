@@ -100,14 +100,14 @@ class Machines:
         self.step("drain", lab, "--wait", "--timeout", f"{STEP_SECONDS}s")
 
     def leader(self) -> str:
-        return self.await_broker("leads", lambda health: health["leader"])
+        return str(self.await_broker("leads", lambda health: health["leader"])["name"])
 
-    def await_broker(self, what: str, fits: Callable[[Json], bool]) -> str:
+    def await_broker(self, what: str, fits: Callable[[Json], bool]) -> Json:
         deadline = time.monotonic() + STEP_SECONDS
         while time.monotonic() < deadline:
             for health in self.insist(lambda: self.new.json("brokers")).values():
                 if health and fits(health):
-                    return str(health["name"])
+                    return dict(health)
         raise WrongAnswer(f"no broker {what}")
 
     def join(self, role: str, campus: str) -> str:

@@ -166,8 +166,10 @@ def restore(pool: Machines, users: Users, *, salvages: bool, saves_return: bool 
     pool.brokers = ["broker1"]
     pool.start("broker1")
     with pool.kills():
-        pool.await_broker("has heard the controllers", lambda b: b["ready"] or NEEDS_RECOVERY in b["state"])
-        if NEEDS_RECOVERY in pool.step("brokers"):
+        health = pool.await_broker(
+            "has heard the controllers", lambda b: b["ready"] or NEEDS_RECOVERY in b["state"]
+        )
+        if NEEDS_RECOVERY in health["state"]:
             pool.step("broker", "recover", folder)
             pool.wait_for_brokers()
             for job in json.loads(pool.step("status", "--state", "held", "--json")):

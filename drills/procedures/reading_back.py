@@ -38,7 +38,7 @@ def _fate(machines: Machines, client: Client, job: Job) -> str:
     _check_input(client, job)
     is_owed = job.owed in (Owed.ALL, Owed.ALL_BUT_GAPS)
     view = _at_rest(client, job.id)
-    if view.state is JobState.HELD and not is_owed:
+    if view.state is JobState.HELD and view.reason.startswith("Every copy of checkpoint") and not is_owed:
         return "held, as the copies of its backed-up save are gone"
     if view.state is not JobState.SUCCEEDED or (is_owed and view.saved_checkpoint < job.saved):
         raise WrongAnswer(f"job {job.id} is {view.state} at save {view.saved_checkpoint}: {view.reason}")

@@ -37,7 +37,6 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     written_per_byte_of_state: float = 0.0006  # its tables
     write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
     read_back_per_gb: float = 0.24
-    read_back_every_seconds: float = 1500.0
 
     # A restore
     start_floor: float = 0.08

@@ -20,7 +20,6 @@ class Shelf:
         self.copies: dict[Checkpoint, Copy] = {}
         self.bases: dict[Checkpoint, Checkpoint] = {}  # of the runner's captures that hold only a delta
         self.memory: dict[Checkpoint, int] = {}
-        self.read_back_at = -inf
         self.arrived_at = -inf  # whole
         self.written_work = inf  # of the latest copy on the disk, whose pages its drafts go on sharing
 
@@ -82,17 +81,14 @@ class Store:
             shelf.bases[copy.checkpoint] = base
 
     def write(self, job: str, state: int, changed: int, since: float) -> float:
-        """Returns how soon that much is synced. Old blocks are read back meanwhile, if that is due."""
-        costs, now, shelf = self._costs, self._clock.now, self.shelves.get(job)
+        """Returns how soon that much is synced. All that did not change is read back meanwhile."""
+        costs, shared = self._costs, max(0, state - changed) if job in self.shelves else 0
         size = float(state) if changed >= state else costs.written(float(state), float(changed))
         seconds = self._hardware.write(size, since)
         self._hardware.compute(
-            costs.check(float(state), float(changed)) + costs.read_back_per_gb * changed / GB
+            costs.check(float(state), float(changed)) + costs.read_back_per_gb * shared / GB
         )
-        if shelf and changed < state and now - shelf.read_back_at > costs.read_back_every_seconds:
-            shelf.read_back_at = now
-            self._hardware.compute(costs.read_back_per_gb * state / GB)
-        return max(seconds, min(changed, costs.write_behind_bytes) / self._disk_rate)
+        return max(seconds, (shared + min(changed, costs.write_behind_bytes)) / self._disk_rate)
 
     def keep(self, job: str, copy: Copy) -> None:
         shelf, now = self._shelf(job), self._clock.now
@@ -100,7 +96,7 @@ class Store:
         shelf.memory.pop(copy.checkpoint, None)
         shelf.written_work = float(copy.checkpoint.root)
         if copy.added >= copy.size:
-            shelf.read_back_at = shelf.arrived_at = now
+            shelf.arrived_at = now
 
     def restore(self, job: str, state: int, cache_bytes: int) -> float:
         """Returns how soon the directory is ready. Copies share the page cache; a new one is all there."""

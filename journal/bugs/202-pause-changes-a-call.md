@@ -25,3 +25,6 @@ for process 1 clears the note, since process 1 then judges that pause. Clearing 
 A tool such as `cpulimit`, aimed at a job's process, now costs the instance.
 
 **Still open.** An agent without that witness does not see such a stop.
+
+So is the cost above, which a second reading found to break the promise of progress. The drills hide it, as they continue a host with `wake`. Six hosts were paused for 1 s, four times, in the pool of
+`promises.toml`. With a plain SIGCONT, 13 instances were lost and the checker failed. With `wake` none was, nor at f0639de with a plain SIGCONT (one run each). No answer was wrong. An expected failure shows it.

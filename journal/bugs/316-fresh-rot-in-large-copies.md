@@ -14,7 +14,7 @@ after a save is still found only by the next, or by a scrub.
 
 **Cost.** A whole read of the copy on each holder at each save. For 2,000 MiB with 5 MB changed (`drills.bench.holders --saves 4 light`, one
 run each, on a loaded machine) a holder's part went from 0.17 s to 1.65 s, from 0.13 to 0.60 CPU s, and from 5 MB read to 2,105 MB. A disk of
-200 MB/s would need 10 s. Past two minutes the sender stops waiting, and the save is late by another attempt; that is by reading. The
-simulator still charges for one reading in 25 minutes, and the history checker and the fault simulation still excuse rot of the old ages.
+200 MB/s would need 10 s. Past two minutes the sender stops waiting, and the save is late by another attempt; that is by reading.
+The simulator and the checkers kept the old ages until [a second reading](601-drills-that-were-narrowed.md).
 
 **Test.** `tests/checkpoint/test_copy_rot.py`.

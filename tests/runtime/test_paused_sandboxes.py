@@ -63,6 +63,15 @@ async def test_any_other_stop_of_the_sandbox_loses_the_instance(start):
     assert (await ending(job)).cause is Cause.LOST
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 202: a harmless stop costs the instance")
+async def test_a_plain_stop_that_cut_no_call_spares_the_job(start):
+    job, pids = await stopped(start, UNHARMED["a sleep"])
+    process_tree.stop_tree(pids[0])
+    for pid in reversed(pids):
+        os.kill(pid, signal.SIGCONT)
+    assert await ending(job) == Outcome(Cause.EXITED, 0)
+
+
 def from_outside(code):
     """The tests' own process is the agent."""
     subprocess.run([sys.executable, "-c", f"import os, signal; {IMPORTS}; {code}"], check=True)
