@@ -10,6 +10,7 @@ from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
 from tidepool.site.campus import CampusCore
 
 STALL_SECONDS = 130.0  # longer than a broken host's rest can have grown in the time of faults
@@ -54,7 +55,10 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
         roomy = with_room(world, record.id, run.program.size)
         labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
         can_save = run.program.safe_every and run.machine in roomy and len(labs) > 1
-        if can_save and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
+        # A large copy may take that long to cross a thin uplink, but `status` must then say so.
+        is_on_its_way = record.reason_code == Reason.SAVE_WAITS_FOR_LINK and record.id in crossing(world)
+        is_due = can_save and not (run.program.grows_to and is_on_its_way)
+        if is_due and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
             found.append(f"{record.id} runs, and is not saved")
     return found
 

@@ -14,7 +14,7 @@ order back ([312](312-new-host-under-old-controller.md)).
 | What | Verdict |
 |---|---|
 | Rot in a shared block, excused for a minute or half an hour | Too wide since [316](316-fresh-rot-in-large-copies.md). The history checker now excuses only damage since the save before, and the oracle none. A runner's own damage explains its end for a minute, whatever the size. The simulator charges for a reading at every save. |
-| A growing job need not save while a copy of it crosses campuses | Too wide, as it had no end. It is removed, and 360 crowded seeds pass. |
+| A growing job need not save while a copy of it crosses campuses | Needed, and too wide: `status` must now name the link. Removing it was a wrong turn. 360 crowded seeds passed, but in 2609 with `--streams` 96 MiB rightly take over 600 s to get their turn and cross a thin uplink. |
 | `drills.procedures`: a job that lost its saves may be held | Too wide, as any reason passed. Its copies must be gone. |
 | `drills.procedures`: an upload every 3 s, and at first every second | Weaker, and **still open.** At the first rate `cold-start`, `move-one`, `move-three` and `wipe-in-turn` pass. `grow --seed 1` fails twice of two, on a busy machine: `brokers --wait` gives up after 240 s ([850](850-wait-chases-new-uploads.md)). |
 | Drills continue a paused host with `wake`, and not a plain SIGCONT | Weaker, and **still open:** see [202](202-pause-changes-a-call.md). |
