@@ -46,7 +46,7 @@ _MID_TASK = {
     ("threading", "acquire"),
     ("multiprocessing.process", "join"),
 }
-_RECEIVING = ("multiprocessing.connection", "recv")
+_RECEIVING = {("multiprocessing.connection", name) for name in ("recv", "recv_bytes", "poll")}
 _QUEUES = {"_worker": "work_queue", "worker": "inqueue", "get": "self"}  # by function, where tasks wait
 
 
@@ -187,24 +187,54 @@ def _let_threads_write_their_own_lines() -> None:
         _write_by_lines()
 
 
+def _is_starting_a_worker() -> bool:
+    starters = ("multiprocessing.popen_fork", "multiprocessing.forkserver", "multiprocessing.spawn")
+    return any(frame.f_globals.get("__name__") in starters for frame in _stack(sys._getframe()))
+
+
 def _let_workers_write_their_lines() -> None:
     """In a new process of `multiprocessing`, whose buffer its parent's offers cannot flush."""
-    starters = ("multiprocessing.popen_fork", "multiprocessing.forkserver", "multiprocessing.spawn")
-    if any(frame.f_globals.get("__name__") in starters for frame in _stack(sys._getframe())):
+    if _is_starting_a_worker():
         _write_by_lines()
 
 
+def _flush_for_workers() -> None:
+    """`multiprocessing` flushes only what stands in for stdout, and each worker would print the rest."""
+    if _is_starting_a_worker():
+        with suppress(AttributeError, OSError, ValueError):
+            sys.__stdout__.flush()  # type: ignore[union-attr]
+
+
+class _ByLines:
+    """Goes with the settings of `multiprocessing` to a worker that is not forked."""
+
+    def __init__(self, has_arrived: bool = False) -> None:
+        if has_arrived:
+            _write_by_lines()
+
+    def __reduce__(self) -> tuple[type, tuple[bool]]:
+        return _ByLines, (True,)
+
+
 def _write_by_lines() -> None:
-    with suppress(AttributeError, ValueError):
-        sys.__stdout__.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    for stream in (sys.stdout, sys.__stdout__):
+        with suppress(AttributeError, ValueError):
+            stream.reconfigure(line_buffering=True)  # type: ignore[union-attr]
 
 
 def _queue_locks() -> list[str]:
-    """For the host: `@ADDRESS` of each lock at which this process may wait for a task."""
+    """For the host: `@ADDRESS` of each lock at which this process may wait for a task.
+
+    A look at a function's locals would keep them alive until it returns.
+    """
     queues = sys.modules.get("multiprocessing.queues")
-    kinds = (queues.Queue, queues.SimpleQueue) if queues else ()
-    values = (each for frame in _stack(sys._getframe(1)) for each in list(frame.f_locals.values()))
-    locks = {each._rlock._semlock.handle for each in values if issubclass(type(each), kinds)} if kinds else ()
+    if not queues:
+        return []
+    own = vars(sys.modules["multiprocessing"].current_process())
+    values = [*own.values(), *own.get("_args", ()), *own.get("_kwargs", {}).values()]
+    values += [each for frame in _stack(sys._getframe(1)) for each in list(frame.f_globals.values())]
+    kinds = (queues.Queue, queues.SimpleQueue)
+    locks = {each._rlock._semlock.handle for each in values if issubclass(type(each), kinds)}
     return [f"@{address}" for address in locks][:_MOST_DESCRIBED]
 
 
@@ -242,7 +272,7 @@ def _is_idle(top: FrameType) -> bool:
         return False
     for frame, (module, function) in places.items():
         caller = str(places.get(frame.f_back or frame, ("",))[0])
-        if (module, function) == _RECEIVING and not caller.startswith(("multiprocessing.", "concurrent.")):
+        if (module, function) in _RECEIVING and not caller.startswith(("multiprocessing.", "concurrent.")):
             return False  # it waits for an answer
         if module in _THREAD_POOLS and function in _QUEUES:
             queue = frame.f_locals.get(_QUEUES[function])
@@ -284,7 +314,7 @@ def _fork(write: Callable[[Path], object]) -> bool:
 def _stop_sharing_files() -> None:
     """Or the child would hold the job's locks on them, and move its positions in them.
 
-    A log stays shared, and any other file is only appended to, so that the child writes over nothing.
+    A log stays shared, or if it is locked is only appended to, so that the child writes over nothing.
     """
     import fcntl
 
@@ -292,11 +322,13 @@ def _stop_sharing_files() -> None:
         with suppress(OSError):
             if link.is_file():
                 number = int(link.name)
-                mode = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE
-                if mode == os.O_WRONLY and b"\nlock:" not in Path(f"/proc/self/fdinfo/{number}").read_bytes():
+                flags, at = fcntl.fcntl(number, fcntl.F_GETFL), os.lseek(number, 0, os.SEEK_CUR)
+                mode = flags & os.O_ACCMODE
+                is_log = mode == os.O_WRONLY or (mode == os.O_RDWR and at == link.stat().st_size)
+                if is_log and b"\nlock:" not in Path(f"/proc/self/fdinfo/{number}").read_bytes():
                     continue
-                own = os.open(link, mode | os.O_APPEND)
-                os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
+                own = os.open(link, mode | (os.O_APPEND if mode == os.O_WRONLY else flags & os.O_APPEND))
+                os.lseek(own, at, os.SEEK_SET)
                 os.dup2(own, number, os.get_inheritable(number))
                 os.close(own)
 
@@ -346,4 +378,6 @@ def _hide_shared_memory() -> None:
 
 if os.access(_OFFERS, os.F_OK):
     _let_workers_write_their_lines()
-    os.register_at_fork(after_in_child=_let_workers_write_their_lines)
+    os.register_at_fork(before=_flush_for_workers, after_in_child=_let_workers_write_their_lines)
+    with suppress(KeyError, AttributeError):
+        sys.modules["multiprocessing"].current_process()._config["tidepool"] = _ByLines()

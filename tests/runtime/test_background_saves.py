@@ -137,6 +137,10 @@ FAILURES = {
     "writes nothing": (program(write="return"), "wrote no file"),
     "has a thread that waits for a tool": (program(WAITS_FOR_TOOL), "was at work"),
     "has a thread that waits for a process's answer": (program(WAITS_FOR_ANSWER), "was at work"),
+    "has a thread that polls for it": (
+        program(WAITS_FOR_ANSWER.replace("recv()", "poll(600)")),
+        "was at work",
+    ),
     "has a task that waits for an event": (program(WAITS_IN_TASK), "was at work"),
     "has a thread at work": (program(AT_WORK), "the thread 'helper' was at work"),
 }

@@ -349,3 +349,49 @@ async def test_so_does_one_that_exits_with_85(start):
 async def test_one_that_keeps_those_lines_or_is_done_with_them_succeeds(start, tmp_path, script, files):
     job, outcome = await after_a_restore(start, tmp_path, script, True)
     assert (outcome, {path.name: path.read_text() for path in job.work.iterdir()}) == (SUCCESS, files)
+
+
+ROUNDS = {
+    "in the background": (
+        [
+            "bash",
+            "-c",
+            "trap : TERM; (echo $(ls | grep -c round); sleep 1) | tee log & until wait; do :; done; "
+            "sleep 0.1; [ -e round ] || { touch round; exit 85; }",
+        ],
+        "1\n",
+    ),
+    "behind Python, with a stop file": (
+        [
+            "python3",
+            "-c",
+            """import os, signal, subprocess
+is_first = not os.path.exists("halt")
+signal.signal(signal.SIGTERM, lambda *_: open("halt", "w"))
+subprocess.run("(echo $(ls | grep -c halt); until [ -e halt ]; do sleep 0.01; done) | tee log", shell=True)
+exit(85 * is_first)""",
+        ],
+        "0\n1\n",
+    ),
+}
+
+
+@pytest.mark.parametrize("way", ROUNDS)
+async def test_a_tee_is_cut_short_only_if_its_program_can_have_been_told(start, way):
+    job = await start(ROUNDS[way][0], checkpoint_signal="SIGTERM")
+    await appears(job.work / "log")
+    job.sandbox.set_due(True)
+    assert await job.sandbox.next_event() == SafePoint(exited=True)
+    job.sandbox.set_due(False)
+    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, ROUNDS[way][1])
+
+
+async def test_nor_is_output_saved_that_a_parent_keeps_for_a_worker_that_has_ended(start):
+    parent = """import subprocess, tempfile
+first, second = tempfile.TemporaryFile(), tempfile.TemporaryFile()
+subprocess.run(["echo", "done"], stdout=first)
+subprocess.run("cat $TIDEPOOL_SAFE_POINT", shell=True, stdout=second)"""
+    job = await start(["python3", "-c", parent])
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="temporary file"):
+        await job.sandbox.freeze()

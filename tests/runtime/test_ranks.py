@@ -20,6 +20,7 @@ def rank(mine, name, pause):
         mine.value += 1
         with open(name, "w") as state: state.write(str(mine.value))
         offer()
+        if mine is received and os.path.exists("/tmp/slow"): os.remove("/tmp/slow"); time.sleep(3.5)
 if not os.fork(): rank(sent, "sent", 0.01)
 if not os.fork(): rank(received, "received", 0.03)
 os.execv("/bin/sleep", [sys.argv[1], "600"])
@@ -67,3 +68,12 @@ async def test_ranks_that_count_their_offers_differently_are_still_saved(start):
 @pytest.mark.parametrize("leaks", ["0", "1"])
 async def test_a_rank_that_never_reads_anothers_stdout_is_no_filter(start, leaks):
     assert await captures(await start(["python3", "-c", LEAKED, leaks]), bool)
+
+
+async def test_one_slow_step_while_a_rank_catches_up_does_not_end_the_care(start):
+    job = await start(["python3", "-c", IN_FLIGHT, "mpirun", "guest"])
+    await asyncio.sleep(2)
+    await job.reach_safe_point()
+    (job.launch.scratch / "tmp/slow").touch()
+    seen = await captures(job, lambda: {file.read_text() for file in job.work.iterdir()})
+    assert seen and all(len(counts) == 1 for counts in seen)

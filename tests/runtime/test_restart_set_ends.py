@@ -1,5 +1,7 @@
 """A set of restart files is saved only once its last step has been taken, whatever call that is."""
 
+import asyncio
+
 import pytest
 
 from tests.runtime.test_restart_files import checkpoints, confirmed, program
@@ -53,3 +55,26 @@ def test_a_program_is_not_held_before_its_helper_has_made_the_last_file():
             sets.passed(gap)
             held.append(sets.finished(pid, name, {0}, True))
     assert held[-4:] == [False, True, False, True]
+
+
+AFTERWARDS = {
+    "moves the one before away": "step > 1 and os.rename(f's{step - 1}.cpt', 'previous')",
+    "fails to move one": "os.system('mv none.cpt previous 2>/dev/null')",
+    "opens it again, and only reads": "open(f's{step}.cpt', 'r+').read()",
+}
+
+
+@pytest.mark.parametrize("way", AFTERWARDS)
+async def test_a_program_is_saved_that_afterwards(start, way):
+    source = program("put(f's{step}.cpt'); " + AFTERWARDS[way])
+    assert await asyncio.wait_for(checkpoints(await start(source, restart_files=("*.cpt",)), 1), 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 984: a lasting helper passes for a rank")
+def test_nor_is_a_program_held_before_a_lasting_helper_has_made_the_last_file():
+    sets, held = RestartSets(1), []
+    for _ in range(5):
+        for gap, pid, name in ((2, 1, b"state"), (0.01, 2, b"copy")):
+            sets.passed(gap)
+            held.append(sets.finished(pid, name, {0}, True))
+    assert held[-2:] == [False, True]

@@ -78,6 +78,15 @@ def tools(seconds):
     tool = f"printf '(' >&2; sleep {seconds}; printf ')' >&2"
     while True: offer(); subprocess.check_output(tool, shell=True, stderr=sys.stdout)
 threading.Thread(target=tools, args=[0.3]).start(); tools(0.01)"""
+AFTER_TOOL = """
+import subprocess
+lock = threading.Lock()
+def tools(seconds):
+    offer()
+    while True:
+        time.sleep(seconds); subprocess.run(["printf", "("])
+        with lock: say(")"); offer()
+threading.Thread(target=tools, args=[0.3]).start(); tools(0.01)"""
 FED = "beside(work, 0.01); beside(in_threes, {}); feed({})"
 TOGETHER = {
     **{f"threads by {way}": python(THREADS, way) for way in OFFERS},

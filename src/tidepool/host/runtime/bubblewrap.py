@@ -179,7 +179,9 @@ def _order(launch: Launch) -> tuple[object, ...]:
 def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
     package = f"{OWN_FILES}/{_site_packages()}/tidepool"
     whole_writes = own_files.read("tidepool.host.runtime", "safe_points/whole_writes.py")
-    customs = {f"{OWN_FILES}/{_CUSTOMS}/sitecustomize.py": whole_writes}
+    # A venv imports only the first, and a script that sets PYTHONPATH only the second.
+    names = (f"{_CUSTOMS}/sitecustomize.py", f"{_site_packages()}/usercustomize.py")
+    customs = {f"{OWN_FILES}/{name}": whole_writes for name in names}
     return {
         "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
         "/etc/group": b"job:x:1000:\n",

@@ -227,8 +227,10 @@ class Server:
         file = os.stat(link)
         if 1 in aliases or (aliases and not file.st_size):
             kind, number = b"redirected", aliases[0]
-        elif aliases or not file.st_size or self._unchanged.get(path) == (file.st_mtime_ns, file.st_size):
+        elif aliases or not file.st_size:
             return False
+        elif self._unchanged.get(path) == (file.st_mtime_ns, file.st_size):
+            kind, path = b"removed", WORK  # of no file, but its opening has called off the set's capture
         else:
             kind = b"finished"
         self._held[call] = False
@@ -236,12 +238,15 @@ class Server:
         return True
 
     def _rename(self, call: int, thread: int, source: bytes, target: bytes, flags: int) -> bool:
-        if self._matches(source) or self._matches(target):
+        is_made = self._matches(target)
+        if not ((is_made or self._matches(source)) and os.path.lexists(source)):
+            return False
+        if is_made:
             self._begin(call, thread, target)
             self._replaces[target] = os.path.lexists(target)
-        if not self._matches(target) or libc.renameat2(_AT_FDCWD, source, _AT_FDCWD, target, flags):
+        if libc.renameat2(_AT_FDCWD, source, _AT_FDCWD, target, flags):
             return False
-        return self._hold(b"finished", call, thread, target)
+        return self._hold(b"finished" if is_made else b"removed", call, thread, target if is_made else source)
 
     def _link(
         self, call: int, thread: int, folder: int, address: int, to_folder: int, to: int, flags: int

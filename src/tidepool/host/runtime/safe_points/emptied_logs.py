@@ -36,15 +36,27 @@ def appended_by(pid: int) -> Iterator[str]:
                     yield path
 
 
-def is_collected(pid: int) -> bool:
-    """Whether its output lies in a temporary file, for a program such as `parallel` to print later."""
-    for number in ("1", "2"):
-        with suppress(*_GONE_OR_HIDDEN):
-            path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
-            is_read_back = not path.startswith(f"{WORK}/") and _flags(pid, number) & os.O_RDWR
-            if stat.S_ISREG(file.st_mode) and file.st_size and (is_read_back or not file.st_nlink):
-                return True
-    return False
+def is_collected(pids: set[int]) -> bool:
+    """Whether output lies in a temporary file, for a program such as `parallel` to print later.
+
+    It may be an earlier worker's, which only their parent still has open.
+    """
+    if not any(_temporary_sizes(pid, ["1", "2"]) for pid in pids):
+        return False
+    return any(any(_temporary_sizes(pid)) for pid in pids)
+
+
+def _temporary_sizes(pid: int, numbers: list[str] | None = None) -> list[int]:
+    sizes = []
+    with suppress(*_GONE_OR_HIDDEN):
+        for number in numbers or os.listdir(f"/proc/{pid}/fd"):
+            with suppress(*_GONE_OR_HIDDEN):
+                path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
+                flags = _flags(pid, number)
+                is_read_back = number in ("1", "2") and not path.startswith(f"{WORK}/") and flags & os.O_RDWR
+                is_nameless = not file.st_nlink and flags & os.O_ACCMODE
+                sizes += [file.st_size] * bool(stat.S_ISREG(file.st_mode) and (is_read_back or is_nameless))
+    return sizes
 
 
 def _output_descriptors(pid: int) -> list[str]:

@@ -6,12 +6,16 @@ tell: see journal/output-in-transit.md.
 
 import re
 from collections.abc import Container
+from contextlib import suppress
+from pathlib import Path
 
+from tidepool.host.runtime.folders import open_under
 from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, Thread, traffic
 
 VOUCHED = "TIDEPOOL_UNBUFFERED=1"  # in a filter's environment
 SHELLS = frozenset({"sh", "ash", "dash", "bash", "zsh"})
 LAUNCHERS = re.compile(r"mpi(run|exec)(\..*)?|orte(run|d)|prte(run|d)?|prun|hydra_pmi_proxy")
+MAX_SCRIPT_BYTES = 1 << 20
 _FIRST_ASIDE = 10
 _GREPS = frozenset({"grep", "egrep", "fgrep"})
 _STATELESS_GREP = re.compile(r"-[aEeFGhiIoPsvwx]*|--(line-buffered|colou?r.*)")  # no counts or context
@@ -85,6 +89,18 @@ def upstream(job: Job, offerers: set[int]) -> tuple[set[Channel], set[int]]:
         feeders |= more
         inputs |= {channel for pid in more for channel in job[pid].reading().values()} - own
     return inputs, feeders
+
+
+def may_collect_lines(process: Process) -> bool:
+    """Bash's `mapfile` reads as `read` does, so what that shell wrote earlier says nothing."""
+    if process.name != "bash":
+        return False
+    texts = list(process.command)
+    for word in process.command[1:]:  # a subshell has closed its script
+        path = f"/proc/{process.pid}/{'root' if word.startswith('/') else 'cwd'}"
+        with suppress(OSError, ValueError), open_under(Path(path), word.lstrip("/")) as file:
+            texts.append(file.read(MAX_SCRIPT_BYTES).decode(errors="replace"))
+    return any("mapfile" in text or "readarray" in text for text in texts)
 
 
 def passes_all_on(

@@ -61,6 +61,7 @@ class Gate:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
             raise Declined(reason, drain())
+        offers.history.ranks.came_together()
 
     def still_holds(self) -> bool:
         """Once the job is frozen. If not, thaw it and `settle` again."""

@@ -26,6 +26,7 @@ class ThreadOffers:
     count: int = 0
     latest: int = 0  # its number among all of the job's offers
     children: set[int] = field(default_factory=set)  # at that offer
+    collected: int = 0  # `processes.collected_by` then
 
 
 @dataclass
@@ -69,6 +70,8 @@ class Offerers:
             self._keep({each for each in self._parents if os.path.exists(f"/proc/{each}")})
         if pid not in self.themselves and not self.has_ranks:
             self.has_ranks = bool(rank_of(pid))
+        if self.has_ranks:
+            self.ranks.note(pid)
         self.themselves.add(pid)
         self._workers.add(speaks_for(pid))
         if is_held:
@@ -109,6 +112,7 @@ class Offerers:
             offers = threads.offered.setdefault(thread, ThreadOffers(Traffic()))
             offers.mark, offers.count = processes.traffic(pid, thread), offers.count + 1
             offers.latest, offers.children = self.total, processes.children_of(pid, thread)
+            offers.collected = processes.collected_by(pid) if len(ids) > 1 else 0
             threads.held = threads.held | {thread}
             self._holding.append(threads)
 

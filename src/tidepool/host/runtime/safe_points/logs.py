@@ -6,7 +6,6 @@ with a copy of those, and the host compares. The job never sees the list. All of
 
 import os
 import re
-import signal
 import threading
 import time
 from collections.abc import Callable
@@ -14,12 +13,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
-from tidepool import process_tree
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under, unnoticed
 from tidepool.host.runtime.safe_points import processes, tee_records
 from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
-from tidepool.host.runtime.safe_points.filters import SHELLS
+from tidepool.host.runtime.safe_points.heeding import Heeding
 from tidepool.host.runtime.safe_points.kept_logs import MAX_LOG_BYTES, KeptLogs
 from tidepool.model.job_paths import WORK
 
@@ -53,7 +51,7 @@ class Logs:
         self._seen: dict[str, int] = {}  # by an earlier start, with those ages
         self._replaced: set[str] = set()  # within one start, so the job means them to be
         self._while_asked: set[str] = set()
-        self._heeding: set[str] = set()  # the pipes that were open when the signal was heeded
+        self._heeding: Heeding | None = None
         self._interrupted: set[str] = set()
         self._own: set[str] = set()
         self._appended: dict[str, IO[bytes]] = {}  # until this start's first checkpoint
@@ -83,7 +81,7 @@ class Logs:
             fresh.rename(folder)
         self._interrupted = {path for state, _, path in listed if state == INTERRUPTED}
         self._seen = {path: int(age) for state, age, path in listed if state == SEEN}
-        self._writers, self._ages, self._while_asked, self._heeding = {}, {}, set(), set()
+        self._writers, self._ages, self._while_asked, self._heeding = {}, {}, set(), None
         self._own = {path for state, _, path in listed if state == OWN}
         appended = [path for state, _, path in listed if state == APPENDED and self._kept.status_of(path)]
         self._kept.keep(
@@ -108,15 +106,8 @@ class Logs:
                     self._while_asked.add(log)
 
     def signalled(self, pids: list[int], number: int) -> None:
-        """A program may leave on its wrapper's word, and end its `tee` before exit 85.
-
-        A shell has no word for one that it runs in the foreground, as it takes its signal only afterwards.
-        """
         self.look(pids, is_asked=True)
-        if _is_shell(pids[1]):
-            self._heeding = processes.identities([pids[0], *filter(processes.is_in_background, pids[2:])])
-        elif any(_handles(pid, number) and not _is_shell(pid) for pid in pids[2:]):
-            self._heeding = processes.identities(pids)
+        self._heeding = Heeding(pids, number)
 
     def lost(self, pids: list[int]) -> tuple[str, bool] | None:
         """How this start has emptied a log, and whether the checkpoint before it is free of that danger.
@@ -146,7 +137,7 @@ class Logs:
     def list_frozen(self, pids: list[int]) -> None:
         """For a capture. Call `unlist` before the job goes on."""
         with self._lock:
-            self._on_trial, self._while_asked, self._heeding = set(), set(), set()
+            self._on_trial, self._while_asked, self._heeding = set(), set(), None
             records = tee_records.carried(tee_records.read(self._tmp), processes.identities(pids), False)
             entries = [(each.state, each.cut_at, each.path) for each in records]
             own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
@@ -170,8 +161,12 @@ class Logs:
         if is_asked:
             self._try_out({log for log in self._while_asked - self._replaced if self._kept.status_of(log)})
         else:
-            self._on_trial, self._heeding = set(), set()
-        carried = tee_records.carried(records, running | self._heeding, True)
+            self._on_trial, self._heeding = set(), None
+        if self._heeding and records:
+            files = {f"{self._directory}{each.path.removeprefix(WORK)}" for each in records}
+            ended_at = tee_records.last_end(self._tmp)
+            running |= self._heeding.cut_pipes([self._directory, self._tmp], files, ended_at)
+        carried = tee_records.carried(records, running, True)
         entries = [(each.state, each.cut_at, each.path) for each in carried]
         self._list(entries + self._still_appended(self.noted_at_exit("appended"), is_unread=True), unread)
         return min(filled, default="")
@@ -242,17 +237,6 @@ def _begun_anew(log: str) -> str:
         f"starting again emptied {log[-60:]!r}, to which it was appending when it was saved. "
         "Have the script begin that file only if it is missing."
     )
-
-
-def _is_shell(pid: int) -> bool:
-    with suppress(OSError):
-        return processes.name_of(processes.command_of(pid)) in SHELLS
-    return False
-
-
-def _handles(pid: int, number: int) -> bool:
-    caught = process_tree.read_fields(f"/proc/{pid}/status").get("SigCgt", "0")
-    return any(process_tree.has_signal(caught, each) for each in (number, signal.SIGTERM))
 
 
 def _read(folder: Path, name: str, most: int = MAX_LIST_BYTES) -> str:

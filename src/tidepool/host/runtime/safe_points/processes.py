@@ -130,6 +130,13 @@ def age_of(pid: int) -> float:
     return 0.0
 
 
+def collected_by(pid: int) -> int:
+    """Rises with each child that it collects, as it is their page faults."""
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[8])
+    return 0
+
+
 def is_in_background(pid: int) -> bool:
     """A script's shell has all that it starts with `&` ignore these signals."""
     ignored = process_tree.read_fields(f"/proc/{pid}/status").get("SigIgn", "0")

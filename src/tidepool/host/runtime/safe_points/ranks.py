@@ -5,6 +5,7 @@ A rank that has made fewer offers than another may have yet to receive what that
 
 import time
 from contextlib import suppress
+from math import inf
 
 from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
@@ -12,6 +13,7 @@ from tidepool.host.runtime.safe_points.filters import LAUNCHERS
 
 PATIENT_STEPS = 10  # of its own, for a rank that has been sent on
 LONGEST_SECONDS = 300.0  # of catching up
+MAX_MISSES = 3  # in a row, since one may be only a slow step
 
 
 class Ranks:
@@ -22,6 +24,15 @@ class Ranks:
         self._sent_on: dict[int, float] = {}  # during this hold, with when, until each is back
         self._began_at: float | None = None
         self._offer_in_step = True
+        self._misses = 0
+        self._offered_at: dict[int, float] = {}
+        self._longest_steps: dict[int, float] = {}
+
+    def note(self, pid: int) -> None:
+        if rank := rank_of(pid):
+            before, now = self._offered_at.get(rank, inf), time.monotonic()
+            self._longest_steps[rank] = max(self._longest_steps.get(rank, 0.0), now - before)
+            self._offered_at[rank] = now
 
     def behind(self, offerers: set[int]) -> set[int]:
         """Those of the held ones that are short of the foremost."""
@@ -43,15 +54,19 @@ class Ranks:
         return max(waits, default=0.0)
 
     def give_up(self) -> None:
-        """One that is not back needs a held rank in order to go on, so their counts differ for good."""
-        self._offer_in_step &= not self._sent_on
+        """One that is never back needs a held rank in order to go on, so their counts differ for good."""
+        self._misses += bool(self._sent_on)
+        self._offer_in_step &= self._misses < MAX_MISSES
+
+    def came_together(self) -> None:
+        self._misses = 0
 
     def answered(self) -> None:
         self._sent_on, self._began_at = {}, None
 
     def _patience(self, rank: int, at: float) -> float:
         step = (at - self._first_at.get(rank, at)) / max(self._counts.get(rank, 0) - 1, 1)
-        return min(PATIENT_STEPS * step, LONGEST_SECONDS)
+        return min(max(PATIENT_STEPS * step, 2 * self._longest_steps.get(rank, 0.0)), LONGEST_SECONDS)
 
 
 def rank_of(pid: int) -> int:

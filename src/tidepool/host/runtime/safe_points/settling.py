@@ -121,7 +121,7 @@ class Settling:
         return first_try.reason if first_try else ""
 
     def _lost_log(self, writers: set[int]) -> str:
-        if any(map(is_collected, writers)):
+        if is_collected(writers):
             return _COLLECTED
         for log in (log for pid in writers for log in logs_of(pid)):
             if not self._is_restart_file(os.fsencode(log)):
@@ -213,6 +213,8 @@ def _judge(
         # It may only have passed its input on to a child, which is judged in its turn.
         is_wrapper = any(found.get(pid, set()) & inputs for pid in job.descendants([process.pid]))
         return None if is_wrapper else behind
+    if filters.may_collect_lines(process):
+        history.wrote_before.setdefault(process.pid, traffic(process.pid).written)
     if not filters.passes_all_on(process, threads, descriptors, history.wrote_before.get(process.pid, 0)):
         reason = (
             f"Its output goes through {name}, which may keep some back. Write to stdout or a file directly, "

@@ -53,8 +53,10 @@ raise SystemExit(not any(fcntl.ioctl(0, termios.FIONREAD, bytes(4))))' 2>/dev/nu
         esac
     done
 fi
+rm -f $records/ended
 $real -a "$@"
 code=$?
+empty $records/ended
 # The script waits for us, so a look that has found TIDEPOOL_DUE meanwhile was not the script's own.
 if [ "$may_answer" ] && is_due_found; then
     for file; do recall "$file" && case $state in first | again) remember asked ;; esac; done

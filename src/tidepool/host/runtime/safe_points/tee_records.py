@@ -9,6 +9,7 @@ import os
 import re
 from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,6 +35,13 @@ def read(tmp: Path) -> Iterator[Record]:
             with suppress(OSError), open_under(tmp, f"{FOLDER}/{name}") as file:
                 if found := _RECORD.fullmatch(os.fsdecode(file.read(MAX_RECORD_BYTES))):
                     yield Record(found[1], int(found[2]), int(found[3]), found[4], found[5])
+
+
+def last_end(tmp: Path) -> float:
+    """Of any `tee`, unless the latest to begin was killed."""
+    with suppress(OSError), open_under(tmp, f"{FOLDER}/ended") as file:
+        return os.fstat(file.fileno()).st_mtime
+    return inf
 
 
 def carried(records: Iterable[Record], running: Container[str], has_exited: bool) -> Iterator[Record]:

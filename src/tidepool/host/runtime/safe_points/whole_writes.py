@@ -1,4 +1,4 @@
-"""The `sitecustomize` of a job with restart files, whose Python the host has made unbuffered.
+"""What Python imports first in a job with restart files, where the host has made it unbuffered.
 
 Such a Python drops the rest of a write that a signal has cut short. Any version may import this.
 """
@@ -22,7 +22,19 @@ for _raw in (getattr(sys.stdout, "buffer", None), getattr(sys.stderr, "buffer", 
     if isinstance(_raw, io.FileIO):
         _finish_writes(_raw)
 
-# The job may have one of its own. If not, Python ignores the error.
-sys.path.remove(os.path.dirname(__file__))
-del sys.modules[__name__]
-__import__("sitecustomize")
+
+def _join_words() -> None:
+    """Or those of one `print` would mix with another worker's."""
+    try:
+        sys.__stdout__.reconfigure(write_through=False, line_buffering=True)  # type: ignore[union-attr]
+    except (AttributeError, ValueError):
+        return
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_join_words)
+
+if __name__ == "sitecustomize":  # The job may have one of its own. If not, Python ignores the error.
+    sys.path.remove(os.path.dirname(__file__))
+    del sys.modules[__name__]
+    __import__("sitecustomize")

@@ -180,8 +180,9 @@ class Workers:
             written = processes.traffic(process.pid, number).written
             if offers := offered.get(number):
                 has_tool = bool(processes.children_of(process.pid, number) - offers.children)
+                is_uncounted = is_mapping or processes.collected_by(process.pid) != offers.collected
                 is_clean = written <= offers.mark.written and (
-                    number in known.between_tasks or not is_mapping
+                    number in known.between_tasks or not is_uncounted
                 )
                 is_resting = not has_tool and self._thread_rests(thread, known, offers, is_clean, written)
             elif is_wary and self._is_likely_thread(number in known.alike, known.are_described, written):

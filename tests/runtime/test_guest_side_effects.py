@@ -1,0 +1,94 @@
+"""Neither `tidepool.guest` nor the host's settings change what a Python program does."""
+
+import asyncio
+
+import pytest
+
+from tidepool.host.runtime.safe_points import Declined
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+RESTART = {"restart_files": ("*.cpt",)}
+
+
+async def run(start, source, **options):
+    job = await start(["python3", "-c", source], **options)
+    assert await job.finish() == SUCCESS, job.launch.stderr.read_text()
+    return job
+
+
+async def test_a_safe_point_keeps_no_variable_alive(start):
+    source = """import multiprocessing.queues, weakref
+from tidepool import guest
+def main():
+    held = set(); alive = weakref.ref(held)
+    guest.safe_point()
+    del held
+    print(alive())
+main()"""
+    assert (await run(start, source)).stdout == "None\n"
+
+
+async def test_a_pools_workers_do_not_repeat_their_parents_lines(start):
+    source = """import contextlib, io, multiprocessing
+from tidepool import guest
+print("once")
+with contextlib.redirect_stdout(io.StringIO()), multiprocessing.Pool(2) as pool: pool.map(abs, range(9))"""
+    assert (await run(start, source)).stdout == "once\n"
+
+
+@pytest.mark.parametrize("way", ["fork", "spawn", "forkserver"])
+async def test_workers_write_by_lines_however_they_start(start, way):
+    source = f"""import io, multiprocessing, sys, time
+from tidepool import guest
+sys.stdout = io.TextIOWrapper(sys.stdout.buffer, encoding="utf-8")
+(pool := multiprocessing.get_context({way!r}).Pool(1)).map(print, "ab")
+import os; os.kill(multiprocessing.active_children()[0].pid, 9); os._exit(0)"""
+    assert (await run(start, source)).stdout == "a\nb\n"
+
+
+async def test_a_background_save_writes_where_it_seeks_in_a_file_that_the_job_has_open(start):
+    source = """from tidepool import guest
+open("progress", "w").write("saved ----")
+progress = open("progress", "r+")
+def write(folder):
+    (folder / "state").touch(); progress.seek(6); progress.write("done"); progress.flush()
+guest.save_in_background(write)
+import time; time.sleep(600)"""
+    job = await start(["python3", "-c", source])
+    job.sandbox.set_wanted(True)
+    point = await job.sandbox.next_event()
+    await job.sandbox.freeze()
+    saved = point.follow_up()
+    await job.sandbox.resume()
+    await asyncio.wrap_future(saved)
+    assert (job.work / "progress").read_text() == "saved done"
+
+
+COUNT_WRITES = """
+def writes(): return int(open("/proc/self/io").read().split("syscw:")[1].split()[0])
+before = writes(); print("case", 1, flush=True); os._exit(writes() - before != 1)"""
+
+
+async def test_with_restart_files_a_workers_line_is_one_write(start):
+    await run(start, f"import os\nif os.fork(): exit(bool(os.wait()[1])){COUNT_WRITES}", **RESTART)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 974: programs started side by side")
+async def test_and_so_is_that_of_any_other_python(start):
+    await run(start, f"import os{COUNT_WRITES}", **RESTART)
+
+
+async def test_with_restart_files_a_long_print_is_finished_under_the_scripts_own_pythonpath(start):
+    source = """import signal; signal.signal(14, lambda *_: 0); signal.setitimer(0, 1e-4, 1e-4)
+print(5_000_000 * "x"); signal.setitimer(0, 0)"""
+    job = await start(f"PYTHONPATH=src python3 -c '{source}'", **RESTART)
+    assert (await job.finish(), len(job.stdout)) == (SUCCESS, 5_000_001)
+
+
+async def test_a_shell_that_has_printed_before_its_mapfile_is_no_filter_to_trust(start):
+    script = "(echo 1; sleep 0.3; cat $TIDEPOOL_SAFE_POINT) | { echo collecting; mapfile rows; }"
+    job = await start(["bash", "-c", script])
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="bash"):
+        await job.sandbox.freeze()
