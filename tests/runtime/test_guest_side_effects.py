@@ -8,6 +8,8 @@ from tidepool.host.runtime.safe_points import Declined
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
+LONG_PRINT = """import signal; signal.signal(14, lambda *_: 0); signal.setitimer(0, 1e-4, 1e-4)
+print(5_000_000 * "x"); signal.setitimer(0, 0)"""
 RESTART = {"restart_files": ("*.cpt",)}
 
 
@@ -80,9 +82,7 @@ async def test_and_so_is_that_of_any_other_python(start):
 
 
 async def test_with_restart_files_a_long_print_is_finished_under_the_scripts_own_pythonpath(start):
-    source = """import signal; signal.signal(14, lambda *_: 0); signal.setitimer(0, 1e-4, 1e-4)
-print(5_000_000 * "x"); signal.setitimer(0, 0)"""
-    job = await start(f"PYTHONPATH=src python3 -c '{source}'", **RESTART)
+    job = await start(f"PYTHONPATH=src python3 -c '{LONG_PRINT}'", **RESTART)
     assert (await job.finish(), len(job.stdout)) == (SUCCESS, 5_000_001)
 
 
@@ -92,3 +92,21 @@ async def test_a_shell_that_has_printed_before_its_mapfile_is_no_filter_to_trust
     await job.reach_safe_point()
     with pytest.raises(Declined, match="bash"):
         await job.sandbox.freeze()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 841: an isolated Python")
+async def test_with_restart_files_a_long_print_is_finished_in_an_isolated_python(start):
+    job = await start(["python3", "-I", "-c", LONG_PRINT], **RESTART)
+    assert (await job.finish(), len(job.stdout)) == (SUCCESS, 5_000_001)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 840: a worker that is forked by hand")
+async def test_any_workers_lines_are_in_its_parents_checkpoint(start):
+    source = """import os, signal
+from tidepool import guest
+done, tell = os.pipe()
+if not os.fork(): print("row"); os.write(tell, b"x"); signal.pause()
+os.read(done, 1); guest.safe_point()"""
+    job = await start(["python3", "-c", source])
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("row\n")

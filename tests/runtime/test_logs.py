@@ -395,3 +395,14 @@ subprocess.run("cat $TIDEPOOL_SAFE_POINT", shell=True, stdout=second)"""
     await job.reach_safe_point()
     with pytest.raises(Declined, match="temporary file"):
         await job.sandbox.freeze()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 975: it passes for one that was stopped")
+async def test_nor_is_that_of_a_program_in_the_background_that_writes_files_and_finishes(start):
+    command = [word.replace("sleep 1)", "touch made; sleep 1)") for word in ROUNDS["in the background"][0]]
+    job = await start(command, checkpoint_signal="SIGTERM")
+    await appears(job.work / "log")
+    job.sandbox.set_due(True)
+    await job.sandbox.next_event()
+    job.sandbox.set_due(False)
+    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "1\n")

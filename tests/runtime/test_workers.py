@@ -78,15 +78,6 @@ def tools(seconds):
     tool = f"printf '(' >&2; sleep {seconds}; printf ')' >&2"
     while True: offer(); subprocess.check_output(tool, shell=True, stderr=sys.stdout)
 threading.Thread(target=tools, args=[0.3]).start(); tools(0.01)"""
-AFTER_TOOL = """
-import subprocess
-lock = threading.Lock()
-def tools(seconds):
-    offer()
-    while True:
-        time.sleep(seconds); subprocess.run(["printf", "("])
-        with lock: say(")"); offer()
-threading.Thread(target=tools, args=[0.3]).start(); tools(0.01)"""
 FED = "beside(work, 0.01); beside(in_threes, {}); feed({})"
 TOGETHER = {
     **{f"threads by {way}": python(THREADS, way) for way in OFFERS},
@@ -223,6 +214,10 @@ TASKS = f"from pathlib import Path\ndef holder(): {HOLDER}\ndef waiter(): {WAITE
 MID_STEP = {
     "a thread whose line is in a shared buffer": (
         f"lock = threading.Lock()\n{TASKS}threading.Thread(target=waiter).start(); holder()"
+    ),
+    "a thread whose tool has written, and has ended": (
+        f"lock = threading.Lock()\n{TASKS}def print(*_, **__): os.system('echo half')\n"
+        "threading.Thread(target=waiter).start(); holder()"
     ),
     "a pool's worker beside an idle one": (
         f"lock = multiprocessing.Lock(); sys.stdout.reconfigure(line_buffering=True)\n{TASKS}"

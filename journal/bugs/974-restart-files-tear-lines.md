@@ -1,0 +1,15 @@
+# 974: with `restart_files`, workers' lines were torn
+
+State: partly fixed.
+
+**Found by** independent testing of the fix of [220](220-buffered-output-lost.md) and [841](841-unbuffered-print-cut-short.md). 1,907 of 2,000 lines were mixed.
+
+**Cause.** Under `PYTHONUNBUFFERED` each word of a `print` is a write of its own.
+
+**Fix.** A forked Python writes whole lines.
+
+**Still open** for Pythons that are spawned, or started side by side by a script. Writing by lines everywhere would lose the `print("saving", end="")` before a restart file. Replacing `print` would change what `numba` and `pickle` see.
+
+**Cost.** Half a line that such a worker has printed is not in a checkpoint.
+
+**Test.** `tests/runtime/test_guest_side_effects.py`.

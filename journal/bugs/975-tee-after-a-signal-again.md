@@ -1,0 +1,15 @@
+# 975: after a signal, `tee` again doubled one file and emptied another
+
+State: partly fixed.
+
+**Found by** independent testing of the fix of [822](822-signal-and-tee.md). Rounds in the background summed 420 for 300, and behind a Python driver with a stop file a log kept 10 of 120 lines, which f0639de got right.
+
+**Cause.** Behind a shell, all that ran in the background counted as cut short. Behind anything else only a program with a handler did.
+
+**Fix.** `safe_points/heeding.py`. A program without a handler that changed no file before its `tee` ended has nothing to resume, so it was not cut. Behind a wrapper that is no shell, a stop file that appears within 2 s of the signal shows that it was.
+
+**Still open.** This is a rule of thumb. A program in the background that writes files and finishes its round by itself makes the same calls as one that a stop file has ended, and its `tee` is continued. Sending both back to their checkpoints would be right, and would never save the wrapper that the manual describes.
+
+**Cost.** A walk of `/work` and `/tmp` at such an exit, and two more calls in each `tee`.
+
+**Test.** `test_a_tee_is_cut_short_only_if_its_program_can_have_been_told` in `tests/runtime/test_logs.py`, and an expected failure.
