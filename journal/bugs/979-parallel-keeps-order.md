@@ -8,8 +8,6 @@ State: fixed.
 
 **Fix.** If a worker's output goes to a temporary file, any such file of its ancestors counts too.
 
-**Not changed.** `program >$(mktemp); cat ...` loses its lines too, as the manual says of all in `/tmp`. It cannot be told from output that a script throws away there, whose job must still be saved.
-
 **Cost.** None.
 
-**Test.** The last but one of `tests/runtime/test_logs.py`.
+**Test.** `test_nor_is_output_saved_that_a_parent_keeps…` in `tests/runtime/test_logs.py`.

@@ -406,3 +406,10 @@ async def test_nor_is_that_of_a_program_in_the_background_that_writes_files_and_
     await job.sandbox.next_event()
     job.sandbox.set_due(False)
     assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "1\n")
+
+
+async def test_nor_is_stdout_saved_that_a_script_collects_in_tmp(start):
+    job = await start(f"out=$(mktemp); (echo row; {OFFER}) >$out; cat $out")
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="temporary file"):
+        await job.sandbox.freeze()

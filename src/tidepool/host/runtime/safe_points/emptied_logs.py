@@ -53,7 +53,8 @@ def _temporary_sizes(pid: int, numbers: list[str] | None = None) -> list[int]:
             with suppress(*_GONE_OR_HIDDEN):
                 path, file = os.readlink(link := f"/proc/{pid}/fd/{number}"), os.stat(link)
                 flags = _flags(pid, number)
-                is_read_back = number in ("1", "2") and not path.startswith(f"{WORK}/") and flags & os.O_RDWR
+                is_output = number == "1" or (number == "2" and flags & os.O_RDWR)
+                is_read_back = is_output and not path.startswith(f"{WORK}/")
                 is_nameless = not file.st_nlink and flags & os.O_ACCMODE
                 sizes += [file.st_size] * bool(stat.S_ISREG(file.st_mode) and (is_read_back or is_nameless))
     return sizes
