@@ -19,6 +19,18 @@ def test_a_job_waits_for_the_holders_of_a_lost_save_that_a_controller_knows_of()
     assert (pool.record(job).saved, pool.record(job).holders) == (save.saved, ("north-b1",))
 
 
+def test_holders_that_joined_since_the_backup_are_waited_for_unless_they_were_revoked():
+    pool = Pool()
+    job = f"{pool.submit(array=1)}.0"
+    *_, save = lose_saves(pool, job, 3)
+    pool.core.members.revoke("thief")
+    places = {"new1": ("north", "new-a"), "new2": ("east", "new-b"), "thief": ("north", "new-a")}
+    known = site.KnownSave(job, save, tuple(places), places)
+    pool.core.sites.connect("north-site", site.SiteHello("north:1", None, saves=(known,)))
+    assert pool.record(job).holders == ("new1", "new2")
+    assert pool.core.members.get("new2").campus == "east"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 314: no controller knows of the save")
 def test_a_job_does_not_start_afresh_before_the_holders_of_a_lost_save_are_heard():
     pool = Pool()

@@ -44,6 +44,8 @@ def test_a_restore_does_not_make_a_used_server_token_good_again(role):
     for _ in range(2):
         pool.core.members.enrol("used", "second", "key", "second:1", owns_key=True)
     restore(pool, backup)
+    if role is Role.SITE:
+        pool.core.sites.connect("second", SiteHello("second:1", None))
     refused(Code.UNAUTHENTICATED, pool.core.members.enrol, "used", "stranger", "other", "stranger:1")
     assert pool.core.members.enrol("unused", "third", "key3", "third:1").role is role
 

@@ -42,8 +42,8 @@ class Signer:
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))
 
-    def withdrawal(self, number: int, kind: Withdrawn, name: str) -> Withdrawal:
-        return Withdrawal(number, kind, name, self._mac("withdrawal", number, kind, name))
+    def withdrawal(self, number: int, kind: Withdrawn, name: str, after: int) -> Withdrawal:
+        return Withdrawal(number, kind, name, self._mac("withdrawal", number, kind, name, after), after)
 
     def rescue_token(self, number: int) -> str:
         return self._mac("administrator", number)
@@ -52,7 +52,7 @@ class Signer:
         return self._mac("ping", host)
 
     def made_withdrawal(self, shown: Withdrawal) -> bool:
-        return _same(shown.mac, self.withdrawal(shown.number, shown.kind, shown.name).mac)
+        return _same(shown.mac, self.withdrawal(shown.number, shown.kind, shown.name, shown.after).mac)
 
     def made_segment(self, job: JobId, receipt: SegmentReceipt) -> bool:
         return _same(receipt.mac, self.segment(job, receipt.stream, receipt.before, receipt.after).mac)

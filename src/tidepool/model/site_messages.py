@@ -203,6 +203,7 @@ class KnownSave(Struct, frozen=True, array_like=True):
     job: JobId
     save: CommittedSave
     holders: tuple[HostName, ...]
+    places: dict[HostName, tuple[CampusName, LabName]] = {}  # theirs, as it may have lost their enrolment too
 
 
 class SiteHello(Message, frozen=True):

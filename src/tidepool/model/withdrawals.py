@@ -13,12 +13,14 @@ class Withdrawn(StrEnum):
     JOIN_TOKEN = "join"  # by its hash
     USER_TOKENS = "tokens"
     ADMIN_ROLE = "admin"
+    CONTROLLER_JOINED = "joined"  # named CAMPUS/NAME. It withdraws nothing, but a review must wait for it.
 
 
 class Withdrawal(Struct, frozen=True, array_like=True):
-    """Signed by a broker. They are numbered in order, so a gap shows."""
+    """Signed by a broker. Numbers may skip, so each names the one before it, and a gap shows."""
 
     number: int
     kind: Withdrawn
     name: str
     mac: str = field(name="seal")
+    after: int = 0

@@ -112,10 +112,15 @@ class ControllerCore:
         self._shown = _later(self._shown, stamp)
 
     def known_saves(self) -> tuple[KnownSave, ...]:
-        records = (job.record for campus in self._campuses.values() for job in campus.state.jobs.values())
         return tuple(
-            KnownSave(each.id, CommittedSave(each.saved, each.output), each.holders)
-            for each in records
+            KnownSave(
+                each.id,
+                CommittedSave(each.saved, each.output),
+                each.holders,
+                {host.name: (host.lab.campus, host.lab.name) for host in campus.state.named(each.holders)},
+            )
+            for campus in self._campuses.values()
+            for each in (job.record for job in campus.state.jobs.values())
             if each.saved
         )
 

@@ -20,6 +20,7 @@ from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
 from tidepool.broker.core.recovery import NUMBERS_PER_ERA
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
 from tidepool.broker.core.trust import review_of
@@ -167,9 +168,8 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
 def _with_skip(records: list[Record]) -> list[Record]:
     """A restore of another backup may have had this era, and a stamp says so only once a node connects."""
     ledger, skip = Snapshot(records), secrets.randbelow(NUMBERS_PER_ERA // 2)
-    last_id = ledger.row(Table.COUNTER, SUBMISSION_COUNTER, int) or 0
-    changes = {
-        Table.COUNTER.key(SUBMISSION_COUNTER): msgspec.msgpack.encode(last_id + skip),
-        Table.FLOORS.key(ONLY): msgspec.msgpack.encode(replace(ledger.floors(), skip=skip)),
-    }
+    changes = {Table.FLOORS.key(ONLY): msgspec.msgpack.encode(replace(ledger.floors(), skip=skip))}
+    for counter in (SUBMISSION_COUNTER, WITHDRAWAL_COUNTER):
+        last = ledger.row(Table.COUNTER, counter, int) or 0
+        changes[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + skip)
     return list((dict(records) | changes).items())

@@ -16,7 +16,7 @@ from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.lost_saves import gaps_up_to
-from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox
+from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Sweep
 from tidepool.broker.core.storage import Storage
 from tidepool.model import limits
@@ -140,7 +140,7 @@ class Control:
         return Affected(job, left)
 
     def finish_sweeps(self) -> None:
-        last = self._outbox.withdrawals.get(self._outbox.last_issued(WITHDRAWAL_COUNTER))
+        last = self._outbox.withdrawals.get(self._outbox.last_withdrawal)
         if last and last.kind is Withdrawn.JOB:
             user, job, account = cancellations.parse(last.name)
             if not account.is_last and (found := self._jobs.families.get(job)) and found.submission.sweep:

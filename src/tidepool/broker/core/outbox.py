@@ -28,6 +28,7 @@ LinkId: TypeAlias = int  # one connection of one controller
 CUT_AT_WRITES = 400
 CUT_AT_BYTES = 500 << 10
 WITHDRAWAL_COUNTER = "withdrawal"
+_FORGONE_COUNTER = "forgone"  # an administrator has gone on without any lost withdrawals up to this one
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -53,6 +54,12 @@ class _Parcel:
 _Post: TypeAlias = Roster | _Parcel | tuple[Withdrawal, ...]
 
 
+def last_withdrawal_in(snapshot: Snapshot) -> int:
+    """That it has logged or forgone. Its counter may have skipped far past that."""
+    forgone = snapshot.row(Table.COUNTER, _FORGONE_COUNTER, int) or 0
+    return max([forgone, *map(int, snapshot.raw(Table.WITHDRAWAL))])
+
+
 class Outbox:
     def __init__(self, snapshot: Snapshot, term: str, signer: Signer, clock: Clock) -> None:
         self._clock = clock
@@ -64,6 +71,8 @@ class Outbox:
         self.halt = snapshot.row(Table.HALT, ONLY, Halt)
         self.doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
         self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
+        self.last_withdrawal = last_withdrawal_in(snapshot)
+        self._has_skipped_withdrawals = False
         self.witnesses: set[LinkId] = set()  # the controllers that keep them
         self.is_repeating = False
         # For a change that knows its answer in its first write, and that another leader may finish.
@@ -104,12 +113,29 @@ class Outbox:
         self._counters[counter] = self.last_issued(counter) + count
         self.put(Table.COUNTER.key(counter), self._counters[counter])
 
+    def skip_lost(self, counter: str) -> None:
+        """Past the numbers that lost writes may have used, even if they skipped too."""
+        self.skip(counter, LEAST_SKIP + int(self.stamp().mac, 16) % LEAST_SKIP)  # as random as the term
+
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
-        if not self.is_repeating:
-            if (review := self.doubt.review) and self.last_issued(WITHDRAWAL_COUNTER) < review.first_new:
-                self.skip(WITHDRAWAL_COUNTER, LEAST_SKIP)  # the next numbers may belong to lost ones
-            self._log(self._signer.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name))
+        if self.is_repeating:
+            return
+        if (self.doubt.unwitnessed or self.doubt.copied) and not self._has_skipped_withdrawals:
+            self._has_skipped_withdrawals = True
+            self.skip_lost(WITHDRAWAL_COUNTER)
+        self._log(self._signer.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name, self.last_withdrawal))
+
+    def lacks_withdrawal(self, number: int) -> bool:
+        """As against having logged, forgotten or forgone it."""
+        if number in self.withdrawals or number <= self.last_issued(_FORGONE_COUNTER):
+            return False
+        return len(self.withdrawals) < KEPT_WITHDRAWALS or number > min(self.withdrawals)
+
+    def forgo_withdrawals(self) -> None:
+        """The next one follows a number that nobody has, so the gap shows to any older ledger too."""
+        self.last_withdrawal = self.issue(WITHDRAWAL_COUNTER)
+        self.skip(_FORGONE_COUNTER, self.last_withdrawal - self.last_issued(_FORGONE_COUNTER))
 
     @contextmanager
     def repeating(self, withdrawal: Withdrawal) -> Iterator[None]:
@@ -131,6 +157,7 @@ class Outbox:
 
     def _log(self, withdrawal: Withdrawal) -> None:
         self.withdrawals[withdrawal.number] = withdrawal
+        self.last_withdrawal = max(self.last_withdrawal, withdrawal.number)
         self.put(Table.WITHDRAWAL.key(str(withdrawal.number)), withdrawal)
         self._post += [(link, (withdrawal,)) for link in sorted(self.witnesses)]
         if len(self.withdrawals) > KEPT_WITHDRAWALS:

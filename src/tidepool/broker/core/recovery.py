@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
 from tidepool.broker.core.schema import MAX_REPORTED_BYTES, ONLY, Floors, Halt, Snapshot, Table
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.model.errors import Code, TidepoolError
@@ -67,4 +68,7 @@ def _last_batch(snapshot: Snapshot, floors: Floors, era: int) -> dict[str, bytes
     for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER):
         last = snapshot.row(Table.COUNTER, counter, int) or 0
         batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + era * NUMBERS_PER_ERA)
+    # Withdrawals are compared by age, so those of a later era are higher, whichever ledger it began from.
+    last = max(snapshot.row(Table.COUNTER, WITHDRAWAL_COUNTER, int) or 0, era * NUMBERS_PER_ERA)
+    batch[Table.COUNTER.key(WITHDRAWAL_COUNTER)] = msgspec.msgpack.encode(last)
     return batch

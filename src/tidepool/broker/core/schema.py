@@ -83,10 +83,6 @@ class Review(Struct, frozen=True):
     wants_admin: bool = False  # all such have been away since, so the ledger may have gone on without them
     shown_by_admin: int | None = None  # the last withdrawal that an administrator's client knows of
 
-    @property
-    def first_new(self) -> int:
-        return self.last_withdrawal + LEAST_SKIP
-
 
 class Attendance(Struct, frozen=True):
     """Who was in touch on one campus."""

@@ -95,6 +95,8 @@ class Sites:
         self.witness(hello.stamp)
         if not self._outbox.halt:
             for known in hello.saves if self._outbox.has_recovered else ():
+                for host, (campus, lab) in known.places.items():
+                    self._readmit(Member(host, Role.HOST, campus, lab))
                 holders = list(filter(None, map(self._directory.usable, known.holders)))
                 self._lost_saves.take_back(known.job, known.save, holders, member.campus)
             self._trust.hear(name, hello)
@@ -181,16 +183,16 @@ class Sites:
             case Witness():
                 self.witness(item.stamp)
             case Stranger():
-                self._readmit(campus, item)
+                self.witness(item.stamp)
+                self._readmit(Member(item.host, Role.HOST, campus, item.lab))
             case _:
                 assert_never(item)
 
-    def _readmit(self, campus: CampusName, stranger: Stranger) -> None:
+    def _readmit(self, host: Member) -> None:
         """A recovery takes back the hosts whose enrolment was lost, so that nobody need visit them."""
-        self.witness(stranger.stamp)
-        if self._outbox.has_recovered and not self._outbox.halt and not self._members.get(stranger.host):
+        if self._outbox.has_recovered and not self._outbox.halt and not self._members.get(host.name):
             with suppress(TidepoolError):  # its name, or its lab's, has since been given to something else
-                self._members.add(Member(stranger.host, Role.HOST, campus, stranger.lab))
+                self._members.add(host)
 
     def _pass_report(self, campus: CampusName, heard: Heard) -> None:
         host, job = self._directory.usable(heard.host), heard.report.job

@@ -20,7 +20,7 @@ from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.members import Members
-from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox
+from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Table
 from tidepool.broker.core.settings import Clock
@@ -32,7 +32,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import SiteHello
-from tidepool.model.views import Role, UserRequest
+from tidepool.model.views import Member, Role, UserRequest
 from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 OTHER_CONTROLLERS_SECONDS = 1.5  # once one has been heard
@@ -73,9 +73,8 @@ def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str,
     sequence = max((each for _, each in snapshot.rows(Table.TERM, int)), default=0)
     if halt := snapshot.row(Table.HALT, ONLY, Halt):  # its own last writes may be ones that nobody saw
         sequence = min(sequence, halt.shown_sequence)
-    last = snapshot.row(Table.COUNTER, WITHDRAWAL_COUNTER, int) or 0
     earlier = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
-    review = earlier.review or Review(last, sequence if is_logged else None)
+    review = earlier.review or Review(last_withdrawal_in(snapshot), sequence if is_logged else None)
     return {_KEY: msgspec.msgpack.encode(Doubt(review=review))}
 
 
@@ -138,7 +137,7 @@ class LedgerTrust:
 
     @property
     def last_withdrawal(self) -> int:
-        return self._outbox.last_issued(WITHDRAWAL_COUNTER)
+        return self._outbox.last_withdrawal
 
     def explain(self) -> str:
         return self._outbox.doubt.explain()
@@ -181,14 +180,16 @@ class LedgerTrust:
         self._callers.add(name)
         if not self._enrolled(Role.HOST):  # any that it has no record of get the same time to call
             self._hosts.hear([], self._clock.now)
-        shown = None
+        has_all = False
         if hello.withdrawals is not None and self._outbox.has_recovered:
-            shown = self._repeat_lost(hello.withdrawals)
+            genuine = sorted(filter(self._signer.made_withdrawal, hello.withdrawals), key=lambda w: w.number)
+            has_all = self._has_no_gap(genuine)
+            self._repeat_lost(genuine)
         doubt = self._outbox.doubt
         if doubt.unwitnessed and hello.is_new:
             doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
         if doubt.review:
-            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, shown, hello.was_away))
+            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, has_all, hello.was_away))
         self._settle(doubt)
 
     def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int) -> None:
@@ -198,7 +199,7 @@ class LedgerTrust:
             stamp and stamp.sequence < self._outbox.floors.sequence and self._signer.made_stamp(stamp)
         )
         number, review = last_withdrawal if is_earlier else 0, doubt.review
-        if not review and number > self.last_withdrawal:
+        if not review and self._outbox.lacks_withdrawal(number):
             review = Review(self.last_withdrawal, None, tuple(sorted(self._enrolled(Role.SITE))))
         if review:
             number = max(number, review.shown_by_admin or 0)
@@ -222,13 +223,13 @@ class LedgerTrust:
         if doubt == Doubt() or self._outbox.halt:
             return
         self._outbox.boundary()
-        chance = int(self._outbox.stamp().mac, 16)  # as random as the term
         shown = (doubt.review and doubt.review.shown_by_admin) or 0
-        self._outbox.skip(WITHDRAWAL_COUNTER, max(0, shown - self.last_withdrawal))
+        self._outbox.skip(WITHDRAWAL_COUNTER, max(0, shown - self._outbox.last_issued(WITHDRAWAL_COUNTER)))
         for counter in _COUNTERS:
-            self._outbox.skip(counter, LEAST_SKIP + chance % LEAST_SKIP)
+            self._outbox.skip_lost(counter)
         if doubt.review and not doubt.review.is_covered:
             self._control.hold_all(MAY_BE_CANCELLED)
+            self._outbox.forgo_withdrawals()
             self._members.revoke_unused_server_tokens()
         self._settle(Doubt())
 
@@ -246,8 +247,7 @@ class LedgerTrust:
             doubt = self._call_roll(doubt, controllers)
         if review := doubt.review:
             awaited = tuple(sorted(controllers.difference(review.heard)))
-            shown = review.shown_by_admin or 0
-            if not awaited and shown > review.last_withdrawal and shown not in self._outbox.withdrawals:
+            if not awaited and self._outbox.lacks_withdrawal(review.shown_by_admin or 0):
                 review = replace(review, is_covered=False)
             is_heard = review.shown_by_admin is not None or not review.wants_admin
             is_over = review.is_covered and is_heard and not awaited
@@ -273,16 +273,24 @@ class LedgerTrust:
             return Doubt(copied=doubt.copied, review=doubt.review)
         return replace(doubt, missing_controllers=absent, missing_hosts=hosts)
 
-    def _repeat_lost(self, shown: Iterable[Withdrawal]) -> list[int]:
-        """However late a controller shows them. Returns the numbers of all that are genuine."""
-        genuine = sorted(filter(self._signer.made_withdrawal, shown), key=lambda each: each.number)
+    def _has_no_gap(self, shown: list[Withdrawal]) -> bool:
+        """Whether they lead back to those that the ledger had when its review began."""
+        review = self._outbox.doubt.review
+        if not review or (len(shown) >= KEPT_WITHDRAWALS and shown[0].number > review.last_withdrawal):
+            return False
+        before = {each.after for each in shown}.difference(each.number for each in shown)
+        return not any(
+            each > review.last_withdrawal or self._outbox.lacks_withdrawal(each) for each in before
+        )
+
+    def _repeat_lost(self, genuine: list[Withdrawal]) -> None:
+        """However late a controller shows them."""
         logged = self._outbox.withdrawals
         forgotten_below = min(logged) if len(logged) >= KEPT_WITHDRAWALS else 0
         for withdrawal in genuine:
             if withdrawal.number > forgotten_below and withdrawal.number not in logged:
                 with self._outbox.repeating(withdrawal), suppress(TidepoolError):
                     self._repeat(withdrawal)
-        return [each.number for each in genuine]
 
     def _repeat(self, withdrawal: Withdrawal) -> None:
         name = withdrawal.name
@@ -297,15 +305,15 @@ class LedgerTrust:
                 self._accounts.revoke(name)
             case Withdrawn.ADMIN_ROLE:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
+            case Withdrawn.CONTROLLER_JOINED:
+                campus, _, name = name.partition("/")
+                if self._members.get(name) is None:
+                    self._members.add(Member(name, Role.SITE, campus))
 
 
-def _reviewed(
-    review: Review, name: str, stamp: Stamp | None, shown: list[int] | None, was_away: bool
-) -> Review:
-    lost = [number for number in shown or () if number > review.last_withdrawal]
-    has_no_gap = not lost or lost[-1] - review.last_withdrawal == len(lost)
+def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, was_away: bool) -> Review:
     was_there = review.sequence is not None and stamp is not None and stamp.sequence >= review.sequence
-    if shown is not None and has_no_gap and was_there:
+    if has_all and was_there:
         wants_admin = was_away and (review.wants_admin or not review.is_covered)
         review = replace(review, is_covered=True, wants_admin=wants_admin)
     return replace(review, heard=tuple(sorted({*review.heard, name})))

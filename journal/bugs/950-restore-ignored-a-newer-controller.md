@@ -1,0 +1,19 @@
+# 950: a restore started a saved job afresh while a controller that joined since the backup was off
+
+State: fixed.
+
+**Found by** independent testing of the operator's tools.
+
+**How it showed.** A job is queued at the backup, and then runs and saves on a campus that is enrolled later. That campus is off during the restore. `brokers --wait` exited 0,
+the job started from its inputs, and its first save replaced the output that had been shown.
+
+**Cause.** The fix for 314 relies on a review hearing every controller, but "every" meant those in the backup.
+
+**Fix.** A controller's enrolment is logged among the withdrawals, which the other controllers keep. A recovered ledger repeats it, and so waits for that controller too, until it calls or is revoked.
+The log's checks for gaps cover it like any other entry.
+
+**Weighed.** The withdrawal of its join token was already logged, but names neither the controller nor, if the token is newer than the backup, its role. A controller's roster lists only those that are connected.
+
+**Cost.** A restore waits for more controllers, even one that joined and was never started.
+
+**Test.** `test_a_review_waits_for_a_controller_that_joined_since_the_backup` in `tests/broker_core/test_core_withdrawal_log.py`.
