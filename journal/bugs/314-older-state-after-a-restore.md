@@ -12,8 +12,8 @@ must wait, and a restored ledger does not know for whom: any two hosts in differ
 every known host would stop all unfinished jobs after each restore, since some desktops are always off.
 
 **Fix.** A controller has the lost record, with its MAC and its holders. Its hello now lists every job's latest save, and a recovered ledger takes those back as it does from holders.
-A review already waits for every controller, so no job starts first. The job is then stranded on the right hosts. A holder that the ledger does not know is left out, and counts again when it
-returns. The list is also written to the controller's disk every 2 s (`site/saves_file.py`), for a restore after a power cut.
+A review already waits for every controller, so no job starts first. The job is then stranded on the right hosts. Controllers and holders that joined since the backup were
+missed at first (950, 951). The list is also written to the controller's disk every 2 s (`site/saves_file.py`), for a restore after a power cut.
 
 **Not covered.** If a job's controller is lost with the brokers, or loses power within 2 s of the job's last save, while the holders stay off, nothing in reach knows of that save. In the second case the job waits for the holders of the save before.
 
