@@ -152,6 +152,14 @@ def test_a_job_that_saves_and_then_fails_does_not_go_between_campuses_for_ever()
     assert pool.status(job).state == "failed"
 
 
+def test_nor_does_one_that_fails_an_hour_after_each_start():
+    pool = Pool(tuple(host for campus in ("north", "south", "west") for host in grid(campus, 1, 1)))
+    job = pool.submit(replace(LONG, step_seconds=60), checkpoint_every=60.0)
+    for _ in range(2):
+        fail_after(pool, job, 3600)
+    assert pool.status(job).state == "failed"
+
+
 def test_nor_does_one_that_is_slow_to_start():
     pool = Pool(tuple(host for campus in ("north", "south", "west") for host in grid(campus, 1, 1)))
     job = pool.submit(replace(LONG, step_seconds=40), checkpoint_every=1.0)

@@ -11,7 +11,6 @@ from tidepool.model.units import format_duration, format_size
 OWN_FAILURES = (Cause.EXITED, Cause.MISSING_RESULT, Cause.KILLED, Cause.CANNOT_START)  # or a host's
 MAX_FAULTS = 3  # with no save between them. Only kills are evidence against a job that is killed.
 SLOW_START_SECONDS = 10.0
-LONGEST_START_SECONDS = 600.0  # for a program to load its data, and be back where it was saved
 
 
 class Verdict(Enum):
@@ -52,14 +51,9 @@ def judge(
             return Verdict.RESTORE
 
 
-def seconds_to_get_past(record: JobRecord, end: End) -> float:
-    """For the next instance, to be well beyond the step at which this one exited. A kill is of no step."""
-    if end.ending.outcome.cause is Cause.KILLED:
-        return 0.0
-    saved = record.saved
-    was_saved = saved.ran_seconds if saved and saved.checkpoint.epoch == record.epoch else 0.0
-    start = min(was_saved, LONGEST_START_SECONDS)  # this one had started by then
-    return 2 * (start + max(end.ran_seconds - was_saved, 0.0)) + SLOW_START_SECONDS
+def seconds_to_get_past(end: End) -> float:
+    """For the next instance. An exit may follow a step, or a time since the start. A kill follows neither."""
+    return 0.0 if end.ending.outcome.cause is Cause.KILLED else 2 * end.ran_seconds + SLOW_START_SECONDS
 
 
 def describe(outcome: Outcome, record: JobRecord) -> str:
