@@ -8,7 +8,9 @@ State: open.
 
 **No fix without root.** The kernel serves `cmdline` from the memory in which `execve` puts the arguments, to anyone who can see the process,
 with no check of its user, namespace or dumpable flag. So they show from the `execve` on, and the program must find them there. Moving that
-range with `PR_SET_MM` takes code in each process after its start, which a poller beats. [The journal](../sandbox.md) has the other ways. All
-of this is by reading.
+range with `PR_SET_MM` takes code in each process after its start, which a poller beats. [The journal](../sandbox.md) has the other ways.
+
+**Tried.** A process that was undumpable, in user and pid namespaces of its own, still showed its arguments to another user. A preloaded library that copies the arguments and blanks the originals
+lost to another user's polling in 100 starts of 100. It would also miss static programs, and break `pgrep` within the job.
 
 **Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`.

@@ -19,8 +19,5 @@ The same drill then showed a running broker's vault end on a certificate that wa
 
 **Test.** `tests/host/test_spare_keys.py`. The test that a node refuses a damaged certificate now removes the second copy first.
 
-**Still open.** `promises-flips` fails, before this fix and after it. Nodes exit at their start for a damaged `identity.json`, certificate or `node.toml`, and in the later run some did so outside the fault.
-Whether the second copy had kept a damaged file was not traced.
-
-SIGBUS ends the agent like any crash, and the service starts it again. Avoiding it needs tables that are not mapped. One job's
-copy takes 184 bytes of a report, so 8 MiB needs copies of about 45,000 jobs on one host. Neither was reproduced, or has a test.
+`promises-flips` then passed. **Still open:** SIGBUS ends the agent like any crash, and the service starts it again. Avoiding it needs tables that are not mapped. One job's
+copy takes 184 bytes of a report, so 8 MiB needs copies of about 45,000 jobs on one host. The first was not reproduced. The second, which is also what is left of [867](867-unsaved-jobs-pile-up-receipts.md), has an expected failure in `tests/host/test_host_core.py`.

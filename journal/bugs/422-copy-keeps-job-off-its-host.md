@@ -1,6 +1,6 @@
 # 422: a copy keeps a job off its only suitable host
 
-State: fixed for copies. The two cases of clones were never reproduced..
+State: fixed for copies. The two cases of clones were never reproduced.
 
 **Found by** [the journal](../fault-simulation.md). A held job's copy takes the disk of the one host with a label, and a job that needs that label waits, though
 another host could hold the copy.

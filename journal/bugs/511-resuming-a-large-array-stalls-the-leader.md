@@ -9,4 +9,5 @@ that have a record or an origin. The new array's list of tasks and its bitmap ar
 The test is `test_asking_to_resume_a_large_array_makes_no_record_of_jobs_that_never_ran` in `tests/broker_core/test_core_room.py`.
 
 **Open.** A large job loses 1.5 to 4 times the cost that `status` gives (docs/lost-time.md). `SaveCost` counts what the agent can see: the pause, the job's own writing, its restart and its waits for a core.
-Where the rest goes is not known, and no fix was attempted. It has no expected failure: it shows only in timings of large jobs on a quiet machine, so no test of it would fail every time.
+Where the rest goes is not known. To find it, a job that rewrites 600 MB timed each of its steps, with their system time and page faults. It had faults in every step, saved or not, and on a busy machine its
+steps lost 10 s where `status` gave 4. So nothing was found that the host could count and add. It has no expected failure: it shows only in timings of large jobs on a quiet machine, so no test of it would fail every time.

@@ -2,6 +2,7 @@
 
 from math import inf
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -40,6 +41,7 @@ from tidepool.model.job import (
     Stream,
 )
 from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
+from tidepool.net.channel import SMALL_FRAME_BYTES
 
 SUCCESS = Outcome(Cause.EXITED, 0)
 FIRST, SECOND, THIRD = (Checkpoint(1, number, f"root{number}") for number in (1, 2, 3))
@@ -437,3 +439,10 @@ def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monke
             host.step(events.Captured, proposal, events.Copy(checkpoint, 0, 0, in_memory=True))
             host.news(draft=checkpoint)
     assert 200 < len(receipts) < 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: a greeting is one message")
+def test_the_greeting_of_a_host_with_very_many_copies_is_not_too_large():
+    copies = [(f"1000000.{task}", events.Copy(FIRST, 1, 0)) for task in range(100_000)]
+    core = HostCore("me", "run", Script().core.offer, 0.0, copies)
+    assert len(msgspec.msgpack.encode(core.hello(1, 1, None, 0.0))) <= SMALL_FRAME_BYTES

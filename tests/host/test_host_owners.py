@@ -233,3 +233,12 @@ async def test_hours_follow_a_change_of_the_machines_time_zone(machine, monkeypa
         await asyncio.wait([watch])
         monkeypatch.undo()
         time.tzset()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 780: procfs does not show SA_NOCLDWAIT")
+def test_nor_are_those_of_a_job_that_sets_sa_nocldwait(machine):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as job:
+        machine.charge(job.pid, 0)  # which is all that shows of it
+        machine.senses.other_cores()
+        machine.spend(100)
+        assert machine.senses.other_cores() == 0
