@@ -6,6 +6,7 @@ from tests.server.test_broker_faults import assert_refuses
 from tests.server.test_changing_brokers import files_of
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks, warnings_of
 from tidepool.broker.recovery import start_without
+from tidepool.model.errors import TidepoolError
 
 
 def upload(pool, tmp_path):
@@ -85,3 +86,45 @@ def test_a_mirror_that_fell_behind_is_not_taken_for_the_latest(brokers):
     pool.pool.start(*pool.names)
     pool.wait_until_it_says("broker1", "until other nodes confirm")
     assert_refuses(pool, "broker1", "until other nodes confirm")
+
+
+@pytest.mark.parametrize("has_third", [False, True], ids=["two", "a third that never ran"])
+def test_the_second_is_not_revoked_while_the_first_lacks_its_files(brokers, tmp_path, has_third):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    files = upload(pool, tmp_path)
+    if has_third:
+        pool.enrol(3)
+        pool.eventually(lambda: "broker3" in warnings_of(pool, "broker1"))
+    pool.pool.kill("broker1")
+    pool.pool.wipe("broker1")
+    (users := pool.folder("broker1").data / "vault/users").mkdir(parents=True)
+    (users / "admin").touch()  # so that none of that user's files can arrive
+    pool.pool.start("broker1")
+    pool.submit(1, "broker1")
+    with pool.client("broker1", patience=0) as client, pytest.raises(TidepoolError, match="broker2's files"):
+        client.admin.revoke_member("broker2")
+    (users / "admin").unlink()
+    with pool.client("broker1") as client:
+        client.admin.revoke_member("broker2")
+    assert files_of(pool, "broker1") == files
+
+
+@pytest.mark.parametrize("second", ["returns", "is gone"])
+def test_a_ledger_that_may_give_way_to_its_mirror_acknowledges_no_change(brokers, second):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    old = {"broker1": pool.photograph("broker1")}
+    pool.wait_until_ready()
+    pool.submit(3)
+    pool.pool.kill(*pool.names, *controllers(pool))
+    if second == "returns":
+        roll_back_whole_disks(pool, old)
+    pool.pool.start("broker1")
+    pool.wait_until_it_says("broker1", "until other nodes")
+    with pool.client("broker1", patience=0) as client, pytest.raises(TidepoolError, match="later ledger"):
+        client.admin.revoke_member(*controllers(pool))
+    with pool.client("broker1") as client:
+        pool.pool.start("broker2") if second == "returns" else client.admin.revoke_member("broker2")
+        client.admin.revoke_member(*controllers(pool))
+    pool.check_nothing_is_lost("broker1")

@@ -23,7 +23,10 @@ VIEW_SECONDS = 0.8
 
 
 class Departures:
-    def __init__(self, me: str, peers: BrokerPeers, vault: Reach[Vault]) -> None:
+    def __init__(
+        self, me: str, peers: BrokerPeers, vault: Reach[Vault], unheard_mirrors: Callable[[], set[str]]
+    ) -> None:
+        self._unheard_mirrors = unheard_mirrors
         self._me = me
         self._peers = peers
         self._vault = vault
@@ -32,9 +35,10 @@ class Departures:
     async def require_handed_over(self, leaver: Member, brokers: dict[str, Address]) -> None:
         """Before the revocation. `brokers` are the ledger's. One that is gone can hand nothing over."""
         others = {name: address for name, address in brokers.items() if name != leaver.name}
-        all_is_here = self.view is None and leaver.name != self._me
-        if not others or all_is_here or self._peers.is_out_of_touch(leaver.address or ""):
+        if not others or self._peers.is_out_of_touch(leaver.address or ""):
             return
+        if self.view is None and leaver.name != self._me:
+            return await self._require_all_here(leaver.name)
         if gone := sorted(name for name, address in others.items() if self._peers.is_out_of_touch(address)):
             raise TidepoolError(
                 Code.CONFLICT,
@@ -52,6 +56,15 @@ class Departures:
         view = await self._view()
         if late := sorted(name for name, address in others.items() if address not in view.voters):
             raise _not_yet(f"{late[0]} is still copying the ledger")
+
+    async def _require_all_here(self, leaver: str) -> None:
+        """This broker keeps the ledger, so it alone must have what the leaver has."""
+        if leaver not in self._peers.brokers():
+            raise _not_yet("the brokers have not all heard of each other")
+        if leaver in self._unheard_mirrors():
+            raise _not_yet(f"{leaver} may have a later ledger than {self._me}")
+        if {self._me, leaver} & set(await self._vault(Vault.hand_over_everywhere, leaver)):
+            raise _not_yet(f"the vault of {self._me} is not known to have all of {leaver}'s files")
 
     async def require_released(self, leaver: Member) -> None:
         """After the revocation. Until then a quorum, or a cold start, would still wait for it."""

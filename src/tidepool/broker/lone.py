@@ -96,6 +96,14 @@ class LoneLeader:
             leading = self._leadership.run(mirrors, prepare, last.write)
             await first_of(leading, mirrors.run(), is_behind.wait(), self._adopt(), self._scrub())
 
+    def unheard_mirrors(self) -> set[str]:
+        """The brokers whose ledger may yet be taken in place of the one that this broker leads from."""
+        if not self._leadership.commit_loop().apply(lambda core: core.trust.is_unwitnessed):
+            return set()
+        keep_none = {address for address, report in self._peers.reports.items() if report.filled is None}
+        others = {name for name, address in self._peers.brokers().items() if address not in keep_none}
+        return others - {self._name, *(self.mirrors.heard if self.mirrors else ())}
+
     def _may_send(self) -> bool:
         return self._leadership.leading and self._leadership.commit_loop().is_trusted
 

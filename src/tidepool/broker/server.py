@@ -49,6 +49,7 @@ from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.job import Stamp
+from tidepool.model.routes import REVOKE_MEMBER
 from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
 from tidepool.net.http import client_session, json_response, require_member, serve
@@ -111,7 +112,7 @@ class Broker:
         self._forwarder = Forwarder(folder.address, anonymous, self._excuse)
         self._vault = vault
         self._echo = Echo()
-        self._departures = Departures(folder.name, self._peers, vault.reach)
+        self._departures = Departures(folder.name, self._peers, vault.reach, self._lone.unheard_mirrors)
         self._rescue_token = ""  # the last that it has handed over
         self._is_lone = True  # it leads from SQLite, if at all
         self._has_caught_up = False  # its vault, with every other, since it started
@@ -148,9 +149,23 @@ class Broker:
 
     @web.middleware
     async def _pass_to_leader(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        if self._leadership.leading or not is_for_the_leader(request):
+        if not is_for_the_leader(request):
             return await handler(request)
-        return await self._forwarder.forward(request)
+        if not self._leadership.leading:
+            return await self._forwarder.forward(request)
+        if self._is_lone and request.method != "GET" and not self._leadership.halted:
+            self._require_own_ledger(request)
+        return await handler(request)
+
+    def _require_own_ledger(self, request: web.Request) -> None:
+        """A change would be lost if a mirror's ledger were taken. Revoking its broker rules that out."""
+        unheard = self._lone.unheard_mirrors()
+        if unheard and request.path not in {REVOKE_MEMBER.path.format(name=name) for name in unheard}:
+            raise TidepoolError(
+                Code.UNAVAILABLE,
+                f"{self._leadership.doubt} {min(unheard)} may have a later ledger: start it, or if it is "
+                "gone for good, revoke it first.",
+            )
 
     async def _answer_peer(self, request: web.Request) -> web.Response:
         self._refuse_retired(request)

@@ -100,6 +100,7 @@ class Mirrors:
     ) -> None:
         """`on_ahead` is told of a mirror that has a write which the ledger lacks. That one is left alone."""
         self.vacancy = ledger.vacancy
+        self.heard: set[str] = set()  # those known to have no write that the ledger lacks
         self._ledger = ledger
         self._path = path
         self._history = history
@@ -171,6 +172,7 @@ class Mirrors:
             follows, mirror.follows = mirror.follows, (*mirror.follows, goal)  # as the answer may be lost
             tip = await self._line.send(name, Step(follows, writes, is_level=mirror.is_awaited))
             if tip.checksum == goal:
+                self.heard.add(name)
                 mirror.follows, mirror.stored = (goal,), written
                 mirror.unsent = dict(mirror.unsent.items() - writes.items())
                 mirror.is_awaited |= sum(len(value or b"") for value in mirror.unsent.values()) < WRITE_BYTES
@@ -178,10 +180,12 @@ class Mirrors:
         else:
             tip = await self._line.send(name, Step())
             if tip.checksum in mirror.follows:
-                return
+                return self.heard.add(name)
         if self._history.lacks(tip):
-            self._on_ahead(name, tip)
-        elif self._may_send():
+            self.heard.discard(name)
+            return self._on_ahead(name, tip)
+        self.heard.add(name)
+        if self._may_send():
             await self._send_whole(name, mirror, tip)
 
     async def _send_whole(self, name: str, mirror: _Mirror, tip: Tip) -> None:
