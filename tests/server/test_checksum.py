@@ -1,15 +1,16 @@
 """The ledger's checksum, and the lone broker's spare copy, against every kind of small damage."""
 
 import random
+import sqlite3
 from contextlib import closing
 
 import msgspec
 import pytest
 
 from tidepool.broker.ledger import spare
-from tidepool.broker.ledger.checksum import KEY, CheckedTerm, verify, with_checksum
+from tidepool.broker.ledger.checksum import KEY, CheckedTerm, position, verify, with_checksum
 from tidepool.broker.ledger.interface import LedgerDamaged, read_all
-from tidepool.broker.ledger.sqlite import SqliteLedger, create
+from tidepool.broker.ledger.sqlite import SqliteLedger, create, fill
 from tidepool.model.errors import TidepoolError
 from tidepool.node.checked_file import read_checked, write_checked
 
@@ -80,3 +81,19 @@ def test_no_flipped_bit_in_a_checked_file_changes_it(tmp_path):
             assert read_checked(path, kind) == kind(**value)
         except ValueError:
             continue
+
+
+@pytest.mark.parametrize("rotten", [None, "records", "spare"])
+def test_a_file_that_holds_its_own_spare_is_upgraded_and_is_not_called_damaged(tmp_path, rotten):
+    fill(path := tmp_path / "ledger", RECORDS)
+    with closing(sqlite3.connect(path)) as database, database:
+        database.execute("CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID")
+        database.execute("INSERT INTO spare SELECT * FROM records")
+        if rotten:
+            database.execute(f"UPDATE {rotten} SET value = x'00' WHERE key = ?", (KEY,))
+    assert spare.mend(path, position(RECORDS)) == bool(rotten)
+    assert (tmp_path / "ledger.damaged").exists() == bool(rotten)
+    assert spare.sound_records(path) == RECORDS
+    fill(path, later := sorted(with_checksum([*RECORDS, ("job/9", b"later")])))
+    fill(tmp_path / "ledger.spare", later)
+    assert not spare.is_damaged(path, position(RECORDS))

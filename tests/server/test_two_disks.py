@@ -1,11 +1,18 @@
 """What was acknowledged outlives any one broker's disk, in a pool of two and while a third is refilled."""
 
+import shutil
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from tests.server.test_broker_faults import assert_refuses
 from tests.server.test_changing_brokers import files_of
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks, warnings_of
+from tidepool.broker.ledger.sqlite import files_of as files_of_ledger
+from tidepool.broker.ledger.sqlite import unlink
 from tidepool.broker.recovery import start_without
+from tidepool.broker.replication.storage import SQLITE
 from tidepool.model.errors import TidepoolError
 
 
@@ -22,7 +29,7 @@ def test_a_wiped_broker_neither_votes_nor_is_ready_while_it_lacks_files(brokers,
     pool.pool.kill("broker3")
     pool.pool.wipe("broker3")
     (users := pool.folder("broker3").data / "vault/users").mkdir(parents=True)
-    (users / "admin").touch()  # so that none of that user's files can arrive
+    (users / "admin").symlink_to("/proc")  # it opens, but none of that user's files can arrive
     votes, waits = map(pool.log("broker3").count, ("Voting in", "files of"))
     pool.pool.start("broker3")
     pool.eventually(lambda: pool.status("broker3")["ready"] or pool.log("broker3").count("files of") > waits)
@@ -128,3 +135,47 @@ def test_a_ledger_that_may_give_way_to_its_mirror_acknowledges_no_change(brokers
         pool.pool.start("broker2") if second == "returns" else client.admin.revoke_member("broker2")
         client.admin.revoke_member(*controllers(pool))
     pool.check_nothing_is_lost("broker1")
+
+
+@pytest.mark.parametrize("which", ["users/*/inputs/*", "users/*"])
+def test_a_broker_votes_although_it_cannot_open_a_folder_and_is_not_level(brokers, tmp_path, which):
+    pool = brokers(3)
+    files = upload(pool, tmp_path)
+    pool.eventually(lambda: files_of(pool, "broker3") == files)
+    pool.wait_until_ready()
+    pool.pool.kill("broker3")
+    [folder] = (pool.folder("broker3").data / "vault").glob(which)
+    shutil.rmtree(folder)
+    folder.touch()
+    pool.pool.start("broker3")
+    pool.wait_until_ready()
+    assert "broker3" in pool.status("broker1")["lagging_vaults"]
+    pool.pool.kill("broker1")
+    pool.submit(1, "broker2")
+
+
+def spoil(pool, name, how):
+    """Both files of its ledger, while it runs."""
+    for file in files_of_ledger(pool.folder(name).data / SQLITE):
+        if how == "deleted":
+            unlink(file)
+        else:
+            with closing(sqlite3.connect(file)) as database, database:
+                database.execute("UPDATE records SET value = x'00' WHERE key = 'submission/2'")
+
+
+@pytest.mark.parametrize("how", ["deleted", "rotten"])
+@pytest.mark.parametrize("victim", ["broker1", "broker2"])
+def test_either_of_two_brokers_finds_its_ledger_spoilt_and_copies_the_others(brokers, victim, how):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.submit(3)
+    spoil(pool, victim, how)
+    pool.eventually(lambda: "Check its disk" in warnings_of(pool, victim))
+    pool.wait_until_ready()
+    pool.submit(1)
+    [other] = set(pool.names) - {victim}
+    pool.pool.kill(other)
+    pool.pool.wipe(other)
+    pool.pool.start(other)
+    pool.check_nothing_is_lost()

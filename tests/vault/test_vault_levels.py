@@ -154,3 +154,18 @@ async def test_a_new_broker_is_not_sent_what_another_has_sent_it_meanwhile(two, 
     await two.catch_up_once("b1")
     assert far.catch_up.is_level("b3") and near.catch_up.is_level("b3")
     assert sent and max(sent) < 1 << 19
+
+
+@pytest.mark.parametrize("trouble", ["", "Its disk has failed."])
+async def test_an_offer_waits_for_the_second_broker_as_a_write_does(two, tmp_path, trouble):
+    (tmp_path / "data").write_text("precious")
+    inputs = [("data", tmp_path / "data")]
+    await two.as_user(upload_inputs, inputs)
+    await two.settle()
+    await two.stop("b2", wipe=True)
+    await two.start("b2")
+    await two.running["b1"].fills({"b2"})
+    await two.running["b2"].fills({"b1"})
+    hold_back_copies(two.running["b2"], trouble).set()
+    await two.as_user(upload_inputs, inputs)
+    assert set(two.blobs("b2")) == (set() if trouble else set(two.blobs("b1")))

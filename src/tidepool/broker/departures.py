@@ -38,7 +38,8 @@ class Departures:
         if not others or self._peers.is_out_of_touch(leaver.address or ""):
             return
         if self.view is None and leaver.name != self._me:
-            return await self._require_all_here(leaver.name)
+            await self._require_all_here(leaver.name)
+            return
         if gone := sorted(name for name, address in others.items() if self._peers.is_out_of_touch(address)):
             raise TidepoolError(
                 Code.CONFLICT,

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import sqlite3
-import time
 from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
@@ -19,7 +18,7 @@ from tidepool.broker.mirror.sender import History, Line, Mirrors, TermOver
 from tidepool.broker.origin import Origin
 from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.recovery import Notes
-from tidepool.broker.replication.audit import SCRUB_SECONDS, SCRUB_SHARE
+from tidepool.broker.replication.audit import until_damaged
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import TidepoolError
@@ -57,9 +56,6 @@ class LoneLeader:
                 continue
             except LedgerDamaged as damage:
                 log.error("The ledger in %s is damaged: %s", self._storage.sqlite, damage)
-                await asyncio.to_thread(
-                    spare.sound_records, self._storage.sqlite
-                )  # or there is no mending it
             except (OSError, sqlite3.OperationalError) as error:
                 self._peers.say(self._peers.full_disk or f"The ledger's disk has failed: {error}.")
             await asyncio.sleep(RETRY_SECONDS)
@@ -69,7 +65,10 @@ class LoneLeader:
         with ExitStack() as stack:
             last = stack.enter_context(closing(LastStamp(self._storage.directory / "last-stamp")))
             acknowledged = stamp.sequence if (stamp := last.read()) else 0
-            if await asyncio.to_thread(spare.mend, self._storage.sqlite, acknowledged):
+            if self._peers.others():
+                if fate := await asyncio.to_thread(spare.mend_or_give_up, self._storage.sqlite, acknowledged):
+                    self._peers.note_damage(f"its ledger {fate}")
+            elif await asyncio.to_thread(spare.mend, self._storage.sqlite, acknowledged):
                 self._peers.note_damage("its ledger was damaged, and was mended from its spare copy")
             history = await self._latest(last)
             ledger = stack.enter_context(closing(SqliteLedger(self._storage.sqlite)))
@@ -94,7 +93,7 @@ class LoneLeader:
 
             self._peers.say("")
             leading = self._leadership.run(mirrors, prepare, last.write)
-            await first_of(leading, mirrors.run(), is_behind.wait(), self._adopt(), self._scrub())
+            await first_of(leading, mirrors.run(), is_behind.wait(), self._adopt(), self._scrub(history))
 
     def unheard_mirrors(self) -> set[str]:
         """The brokers whose ledger may yet be taken in place of the one that this broker leads from."""
@@ -122,8 +121,10 @@ class LoneLeader:
                 with suppress(TidepoolError):
                     keeps_one = reports[self._peers.brokers()[name]].filled is not None
                     if keeps_one and history.lacks(await self._line.send(name, Step())):
+                        had_any = bool(records)
                         history = History(records := await self._line.fetch(name))
-                        last.write(Stamp(0, "", ""))  # its own writes in doubt are given up
+                        if had_any:  # or its stamp may be all that shows a mirror to be behind
+                            last.write(Stamp(0, "", ""))  # its own writes in doubt are given up
                         await asyncio.to_thread(self._replace_with, records)
                         log.warning("This disk was old or empty, so the ledger was taken from %s", name)
                     awaited.remove(name)
@@ -154,12 +155,7 @@ class LoneLeader:
                 self._is_new_start = False
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _scrub(self) -> NoReturn:
-        took = 0.0
-        while True:
-            await asyncio.sleep(max(SCRUB_SECONDS, took / SCRUB_SHARE))
-            began = time.monotonic()
-            with suppress(sqlite3.OperationalError):
-                if await asyncio.to_thread(spare.is_damaged, self._storage.sqlite):
-                    raise LedgerDamaged("its two copies differ, or its pages are out of order")
-            took = time.monotonic() - began
+    async def _scrub(self, history: History) -> NoReturn:
+        path = self._storage.sqlite
+        await until_damaged(lambda: asyncio.to_thread(spare.is_damaged, path, history.position))
+        raise LedgerDamaged("a file of it is gone, does not match its checksum, or has pages out of order")

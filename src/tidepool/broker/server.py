@@ -126,6 +126,7 @@ class Broker:
                 self._keep_in_step(),
                 self._peers.run(),
                 self._echo.run(),
+                self._mirror.keep_scrubbing(),
                 self._follow_fills(),
                 self._vault.watch_disk(self._peers.others_can_serve),
                 self._vault.run(self._local_core, self._peers.brokers),

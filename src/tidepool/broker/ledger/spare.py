@@ -21,12 +21,16 @@ from tidepool.broker.ledger.sqlite import (
     unusable,
 )
 from tidepool.durable import sync_directory
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
+
+_INNER_SPARE = "CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
 
 
 class _Copy(NamedTuple):
     records: list[Record] | None  # None if they cannot be read
     is_well_formed: bool = True
+    has_inner_spare: bool = False  # the first builds of 0.4.0 kept it in a table
 
     def verified(self) -> list[Record] | None:
         with suppress(LedgerDamaged):
@@ -41,12 +45,30 @@ def sound_records(path: Path) -> list[Record]:
     return _best(path, [_read(file) for file in files_of(path)])
 
 
-def is_damaged(path: Path) -> bool:
-    """The checksum of equal copies is left to whoever uses them. Two differ if a write came between."""
-    first, second = copies = [_read(file) for file in files_of(path)]
-    if not (first.is_well_formed and second.is_well_formed):
-        return True
-    return first != second and any(copy.verified() is None for copy in copies)
+def is_damaged(path: Path, written: int) -> bool:
+    """Or lacks that write, as a file that was deleted does. Two differ if a later write came between."""
+    first, second = (_read(file) for file in files_of(path))
+    return any(
+        not copy.is_well_formed or (records := copy.verified()) is None or position(records) < written
+        for copy in ([first] if first == second else [first, second])
+    )
+
+
+def mend_or_give_up(path: Path, acknowledged: int) -> str:
+    """For a ledger that another broker has too. Says what became of any damage."""
+    try:
+        if mend(path, acknowledged):
+            return "was damaged, and was mended from its spare copy"
+        return "had lost writes, and is copied afresh" if position(sound_records(path)) < acknowledged else ""
+    except TidepoolError as error:
+        if error.code is not Code.UNFIT_MACHINE:
+            raise
+    for file in files_of(path):
+        with suppress(FileNotFoundError):
+            os.replace(file, _beside(file, "damaged"))
+        unlink(file)
+    sync_directory(path.parent)
+    return "was damaged in both its files, and is copied afresh"
 
 
 def mend(path: Path, acknowledged: int = 0) -> bool:
@@ -55,9 +77,11 @@ def mend(path: Path, acknowledged: int = 0) -> bool:
     was_damaged = sum(map(_swap_in, files)) > 0
     # Not in `_read`: closing any descriptor of a file drops the locks that this process has on it.
     copies = [_read(f) if _may_be_written(f) else _read(f)._replace(is_well_formed=False) for f in files]
-    if copies[0] == copies[1] and copies[0].is_well_formed:
+    if copies[0] == copies[1] and copies[0].is_well_formed and copies[0].verified() is not None:
         return was_damaged
     best = _best(path, copies)
+    if copies[0].has_inner_spare:
+        acknowledged = 0  # the second file is only now being made
     for file, copy in zip(files, copies, strict=True):
         if not copy.is_well_formed or (copy.records != best and copy.verified() is None):
             unlink(draft := _beside(file, "draft"))
@@ -68,6 +92,9 @@ def mend(path: Path, acknowledged: int = 0) -> bool:
         elif copy.records != best:  # as after a crash between the two commits
             fill(file, best)
             was_damaged |= position(copy.records or ()) < acknowledged <= position(best)
+    if copies[0].has_inner_spare:
+        with closing(sqlite3.connect(path, isolation_level=None)) as database:
+            database.execute("DROP TABLE IF EXISTS spare")
     return was_damaged
 
 
@@ -107,22 +134,31 @@ def _read(path: Path) -> _Copy:
                 return _Copy([])
             if version:
                 Format.LEDGER.require(version)
-            is_well_formed = bool(version) and names == {"records", "term"} and _is_in_order(database)
+            is_well_formed = (
+                bool(version) and names - {"spare"} == {"records", "term"} and _is_in_order(database)
+            )
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             _raise_if_the_disk_failed(error)
-            is_well_formed = False
+            names, is_well_formed = {"spare"}, False
             database.execute("PRAGMA writable_schema = ON")  # so that one bad table hides no other
-        try:
-            return _Copy(select_records(database, "records ORDER BY key"), is_well_formed)
-        except (sqlite3.DatabaseError, UnicodeDecodeError, LedgerDamaged) as error:
-            _raise_if_the_disk_failed(error)
-            return _Copy(None, False)
+        records = _table(database, "records")
+        if "spare" in names and (inner := _table(database, "spare")) != records:
+            records, is_well_formed = _Copy(records).verified() or _Copy(inner).verified(), False
+        return _Copy(records, is_well_formed and records is not None, "spare" in names)
+
+
+def _table(database: sqlite3.Connection, name: str) -> list[Record] | None:
+    try:
+        return select_records(database, f"{name} ORDER BY key")
+    except (sqlite3.DatabaseError, UnicodeDecodeError, LedgerDamaged) as error:
+        _raise_if_the_disk_failed(error)
+        return None
 
 
 def _is_in_order(database: sqlite3.Connection) -> bool:
     definitions = [sql for (sql,) in database.execute("SELECT sql FROM sqlite_master")]
     return (
-        all(f"{sql};" in SCHEMA for sql in definitions)
+        all(f"{sql};" in SCHEMA + _INNER_SPARE for sql in definitions)
         and database.execute("SELECT count(*) FROM term").fetchone() == (1,)
         and database.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",)
     )

@@ -3,7 +3,9 @@
 import asyncio
 import sqlite3
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 from aiohttp import web
@@ -11,8 +13,9 @@ from msgspec import Struct
 
 from tidepool.broker.ledger import checksum, spare
 from tidepool.broker.ledger.interface import LedgerDamaged, Record, TermLost
-from tidepool.broker.ledger.sqlite import SqliteLedger, SqliteTerm, create, files_of, fill, renew_index
+from tidepool.broker.ledger.sqlite import SqliteLedger, SqliteTerm, files_of, fill, renew_index
 from tidepool.broker.peers import BrokerPeers
+from tidepool.broker.replication.audit import until_damaged
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role
@@ -63,6 +66,22 @@ class Holder:
             records = await asyncio.to_thread(spare.sound_records, self._path)
         return web.Response(body=await asyncio.to_thread(msgspec.msgpack.encode, records))
 
+    async def keep_scrubbing(self) -> NoReturn:
+        """Opening it again mends it. If nothing is left, the leader sends the whole ledger."""
+
+        async def is_damaged() -> bool:
+            if not (opened := self._open):
+                return False
+            found = await asyncio.to_thread(spare.is_damaged, self._path, self._tip.sequence)
+            return found and opened is self._open
+
+        while True:
+            await until_damaged(is_damaged)
+            async with self._turn:
+                self._close()
+            with suppress(TidepoolError):
+                await self._take(Step())
+
     async def retire(self) -> None:
         async with self._turn:
             self._is_wanted = False
@@ -91,6 +110,7 @@ class Holder:
             return
         if step.whole is not None:
             self._close()
+            self._tip = Tip()
             for file in files_of(self._path):
                 await asyncio.to_thread(fill, file, step.whole)
             await self._term()
@@ -112,16 +132,9 @@ class Holder:
 
     def _mended(self) -> list[Record]:
         renew_index(self._path)
-        try:
-            if spare.mend(self._path):
-                self._peers.note_damage("its mirror of the ledger was damaged, and was mended")
-            return spare.sound_records(self._path)
-        except TidepoolError as error:
-            if error.code is not Code.UNFIT_MACHINE:
-                raise
-        self._peers.note_damage("its mirror of the ledger was damaged, and is copied afresh")
-        create(self._path, [])
-        return []
+        if fate := spare.mend_or_give_up(self._path, self._tip.sequence):
+            self._peers.note_damage(f"its mirror of the ledger {fate}")
+        return spare.sound_records(self._path)
 
     def _close(self) -> None:
         if self._open:

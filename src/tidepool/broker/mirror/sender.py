@@ -74,6 +74,10 @@ class History:
         if floors := writes.get(_FLOORS):
             self._floor = msgspec.msgpack.decode(floors, type=Floors).sequence
 
+    @property
+    def position(self) -> int:
+        return max(self._terms.values(), default=0)
+
     def lacks(self, tip: Tip) -> bool:
         return tip.sequence > max(self._terms.get(tip.term, 0), self._floor)
 
@@ -180,10 +184,12 @@ class Mirrors:
         else:
             tip = await self._line.send(name, Step())
             if tip.checksum in mirror.follows:
-                return self.heard.add(name)
+                self.heard.add(name)
+                return
         if self._history.lacks(tip):
             self.heard.discard(name)
-            return self._on_ahead(name, tip)
+            self._on_ahead(name, tip)
+            return
         self.heard.add(name)
         if self._may_send():
             await self._send_whole(name, mirror, tip)

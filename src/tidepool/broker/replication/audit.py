@@ -5,8 +5,9 @@ those damaged goes its own way, so they are compared with the other members'.
 """
 
 import asyncio
+import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
@@ -23,6 +24,18 @@ COMPARE_SECONDS = 1.0
 SCRUB_SECONDS = 5.0
 SCRUB_SHARE = 0.01  # of the time, which spaces out the scrubs of a large ledger
 DIFFERENCES_IN_A_ROW = 2  # one may come of a stale read after a pause
+
+
+async def until_damaged(is_damaged: Callable[[], Awaitable[bool]]) -> None:
+    """For files of SQLite. A disk that fails shows at the next write."""
+    took = 0.0
+    while True:
+        await asyncio.sleep(max(SCRUB_SECONDS, took / SCRUB_SHARE))
+        began = time.monotonic()
+        with suppress(sqlite3.OperationalError):
+            if await is_damaged():
+                return
+        took = time.monotonic() - began
 
 
 class _Opinion(NamedTuple):

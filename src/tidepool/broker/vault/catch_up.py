@@ -12,6 +12,7 @@ import secrets
 import time
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
@@ -53,7 +54,7 @@ class _Standing:
     unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
     lacks_since: float = _ALWAYS  # it has every write that began before then, or that is on its way
     missed_since: float = inf  # when the earliest write that is in `missed` began
-    filled_run: str = ""  # its latest run that has been sent all that could be read here
+    filled_run: str = ""  # its latest run that has been sent all that this can read and that can open
 
     @property
     def level(self) -> bool:
@@ -126,22 +127,22 @@ async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
     run = await peer.post("run", None, str)
     while standing.missed:
         standing.owed.setdefault(standing.missed.pop(), _NEVER)
-    standing.missed_since, began = inf, time.monotonic()
+    standing.missed_since, began, is_filling = inf, time.monotonic(), run != standing.filled_run
     if run != standing.compared_run or began >= standing.compare_at:
         if run != standing.compared_run:
             standing.lacks_since = _ALWAYS
         standing.owed, standing.unlisted = await replicas.off_loop(_everything, replicas.disk, standing.owed)
         standing.compared_run = run
         try:
-            await _push(replicas, peer, standing.owed)
+            await _push(replicas, peer, standing.owed, is_filling)
         finally:
             now = time.monotonic()
             standing.compare_at = now + BETWEEN_FULL_COMPARISONS.after(now - began)
     elif standing.owed:
-        await _push(replicas, peer, standing.owed)
+        await _push(replicas, peer, standing.owed, is_filling)
     standing.filled_run = run
     if hidden := next(iter(standing.unlisted or standing.owed), None):
-        raise TidepoolError(Code.UNAVAILABLE, f"This broker cannot read all of its own vault: {hidden}")
+        raise TidepoolError(Code.UNAVAILABLE, f"Part of one of the two vaults cannot be read: {hidden}")
 
 
 def _everything(disk: Disk, owed: _Owed) -> tuple[_Owed, list[OSError]]:
@@ -170,9 +171,9 @@ def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, dict[Namespace
     yield listing, listed
 
 
-async def _push(replicas: Replicas, peer: Peer, owed: _Owed) -> None:
+async def _push(replicas: Replicas, peer: Peer, owed: _Owed, is_filling: bool) -> None:
     """Strikes off each namespace that the peer has whole."""
-    listings = _listings(replicas.disk, owed)
+    listings, passed_over = _listings(replicas.disk, owed), set[Namespace]()
     while step := await replicas.off_loop(lambda: next(listings, None)):
         listing, listed = step
         lacking = await peer.post("compare", listing, list[list[Digest]]) if listing else []
@@ -184,10 +185,24 @@ async def _push(replicas: Replicas, peer: Peer, owed: _Owed) -> None:
         )
         wanted.extend(_Push(namespace, []) for namespace, has_remnants in listed.items() if has_remnants)
         try:
-            await _send(replicas, peer, wanted, owed)
+            while wanted:
+                try:
+                    await _send(replicas, peer, wanted, owed)
+                except TidepoolError:
+                    # Its vote waits for the fill, and must not wait for what it can never store.
+                    if not (is_filling and await _cannot_open(peer, wanted[0].namespace)):
+                        raise
+                    passed_over.add(wanted[0].namespace)
+                    wanted = deque(push for push in wanted if push.namespace not in passed_over)
         finally:
-            for namespace in listed.keys() - {push.namespace for push in wanted}:
+            for namespace in listed.keys() - passed_over - {push.namespace for push in wanted}:
                 del owed[namespace]
+
+
+async def _cannot_open(peer: Peer, namespace: Namespace) -> bool:
+    with suppress(TidepoolError):
+        return await peer.post("unopenable", namespace, bool)
+    return False
 
 
 async def _send(replicas: Replicas, peer: Peer, wanted: deque[_Push], owed: _Owed) -> None:

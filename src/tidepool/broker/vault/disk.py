@@ -289,6 +289,14 @@ class Disk:
             return self.unpacked(namespace), False
         return [], False
 
+    def is_unopenable(self, namespace: Namespace) -> bool:
+        try:
+            with suppress(FileNotFoundError):
+                os.listdir(self._folder(namespace).path)
+        except OSError:
+            return True
+        return not self.in_sight(namespace)[1]
+
     def out_of_sight(self, namespace: Namespace, digests: Iterable[Digest]) -> list[Digest]:
         """As `lacking`, but what cannot be listed counts as lacking too."""
         present = set(self.in_sight(namespace)[0])

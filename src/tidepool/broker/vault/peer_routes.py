@@ -36,6 +36,7 @@ def peer_routes(
         web.post("/vault/peer/vouch", peer.vouch),
         web.post("/vault/peer/room", peer.room),
         web.post("/vault/peer/compare", peer.compare),
+        web.post("/vault/peer/unopenable", peer.unopenable),
         web.post("/vault/peer/list", peer.list_namespace),
         web.post("/vault/peer/chain", peer.chain),
         web.post("/vault/peer/sending", peer.sending),
@@ -91,6 +92,11 @@ class _Peer:
     async def compare(self, request: web.Request) -> web.Response:
         listing = await self._listing(request)
         return json_response(await self._vault(Vault.on_disk, _out_of_sight, listing))
+
+    async def unopenable(self, request: web.Request) -> web.Response:
+        self._admit(request)
+        namespace = wire.parse(await body_of(request), Namespace)
+        return json_response(await self._vault(Vault.on_disk, Disk.is_unopenable, namespace))
 
     async def list_namespace(self, request: web.Request) -> web.Response:
         self._admit(request)

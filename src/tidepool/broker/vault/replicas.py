@@ -6,7 +6,7 @@ an old or empty disk can lack a blob, but can never give a wrong one (rule 15).
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -24,7 +24,7 @@ from tidepool.broker.vault.questions import Brokers
 from tidepool.files import blobs
 from tidepool.files.wire import LARGE_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Digest
+from tidepool.model.ids import Address, Digest
 from tidepool.model.job import Head
 from tidepool.model.problem import Problem
 
@@ -33,6 +33,7 @@ CHAIN_THREADS = 2  # more, each opening file after file, would keep the interpre
 FETCHES_AT_ONCE = 16
 READ_HEDGE_SECONDS = 0.5
 LAST_VOTE_SECONDS = 0.3
+FAILURES_KEPT = 10_000
 LEAVING_SECONDS = 30.0  # after the last word of it, since the administrator may have given up
 
 P = ParamSpec("P")
@@ -65,6 +66,7 @@ class Replicas:
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._leaving: dict[str, float] = {}  # brokers that are being revoked, and until when that holds
         self.answering: set[str] = set()  # other brokers, whose disks work
+        self._could_not_store = deque[tuple[str, Namespace]](maxlen=FAILURES_KEPT)
         self._excuse = ""  # while this broker leaves its work to the others
         self._waiting: set[asyncio.Future[Any]] = set()  # for the disk
         self._closed = False
@@ -172,6 +174,9 @@ class Replicas:
             }
         ):
             await asyncio.wait(pending, timeout=LAST_VOTE_SECONDS)
+        for name, copy in copies.items() if needed == 1 else ():
+            if copy.done() and has_failed(copy):
+                self._could_not_store.append((name, write.namespace))
         if needed == 1 and sum(copy.done() and not has_failed(copy) for copy in copies.values()) < 2:
             for name, copy in copies.items():
                 self.copier.mark_vital(name, write.namespace, copy)
@@ -205,8 +210,32 @@ class Replicas:
         """Those that fewer than a majority of the brokers vouch for. A silent minority is not waited for."""
         while True:
             short = await self._count_votes(namespace, digests, voters := self._staying(brokers))
+            if len(voters) == 1 and len(short) < len(digests):
+                lacking = {*short, *await self._not_on_the_others(namespace, digests, voters)}
+                short = [digest for digest in digests if digest in lacking]
             if voters == self._staying(brokers):
                 return short
+
+    async def _not_on_the_others(
+        self, namespace: Namespace, digests: list[Digest], voters: Brokers
+    ) -> set[Digest]:
+        """A write with one voter waits for all that answer, unless it fails there. So must an offer."""
+
+        async def lacking_on(name: str, address: Address) -> list[Digest]:
+            if (name, namespace) in self._could_not_store:
+                return []
+            vote = asyncio.create_task(self._count_votes(namespace, digests, {name: address}))
+            try:
+                while not vote.done() and name in (self.peers.me, *self.answering):
+                    await asyncio.wait([vote], timeout=LAST_VOTE_SECONDS)
+                with suppress(TidepoolError):
+                    return vote.result() if vote.done() else []
+                return []
+            finally:
+                await cancel_all([vote])
+
+        others = (lacking_on(*each) for each in self.peers.brokers().items() if each[0] not in voters)
+        return {digest for lacking in await asyncio.gather(*others) for digest in lacking}
 
     async def _count_votes(
         self, namespace: Namespace, digests: list[Digest], brokers: Brokers
