@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import random
 
 import msgspec
@@ -42,6 +43,27 @@ def test_verify_refuses_salvaged_output_that_has_rotted(broker, tmp_path, lackin
     pack.write_bytes(bytes(pack.stat().st_size))
     with pytest.raises(TidepoolError, match="missing or damaged"):
         asyncio.run(verify_backup(backup))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+@pytest.mark.parametrize("command", ["verify", "restore"])
+def test_root_leaves_nothing_of_its_own_in_another_users_backup(broker, tmp_path, command):
+    pool, (head, blob) = Pool(), segments.extend(Head(), b"rescued")
+    job = pool.running()
+    pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(replace(pool.record(job), output=Output(head)))
+    backup, old = back_up(pool, broker, tmp_path / "theirs/backup"), tmp_path / "theirs/old"
+    Disk(backup.vault).put(Namespace.of_job("ada", job), head.digest, blob)
+    [pack] = backup.vault.glob("users/*/*/*/pack")
+    pack.write_bytes(pack.read_bytes().replace(blob, blob[:8] + bytes([blob[8] ^ 1]) + blob[9:]))
+    Disk(old / "data/vault").put_many([Write(Namespace.of_job("ada", n), {head.digest: blob}) for n in "12"])
+    for pack in old.glob("data/vault/users/*/*/*/pack"):
+        pack.unlink()  # so its log is replayed
+    for path in old.parent.rglob("*"):
+        os.chown(path, 4321, 4321)
+    asyncio.run(
+        verify_backup(backup) if command == "verify" else restore_backup(backup, tmp_path / "new", [old])
+    )
+    assert [path for path in old.parent.rglob("*") if path.stat().st_uid != 4321] == []
 
 
 def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replayed(

@@ -50,6 +50,12 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     except TidepoolError as error:
         if is_new and error.code is not Code.UNAVAILABLE:  # after silence, the pool may know this key
             shutil.rmtree(layout.keys)
+        if error.code is Code.UNAVAILABLE:
+            advice = (
+                "If the token's brokers have all been replaced since it was made, get a new one from "
+                f"`tidepool token {token.role}`."
+            )
+            raise TidepoolError(error.code, f"{error.message} {advice}") from None
         raise
     return complete(path, settings, token.authority_pem, enrolled)
 

@@ -14,6 +14,7 @@ from contextlib import suppress
 from typing import Protocol
 
 import aiohttp
+from msgspec.structs import replace
 
 from tidepool.host.line import Deputy, Line
 from tidepool.host.memory import Memory
@@ -31,7 +32,7 @@ from tidepool.model.host_messages import (
     Welcome,
 )
 from tidepool.model.ids import Address
-from tidepool.node.servers import ask_for_servers
+from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 
 log = logging.getLogger(__name__)
 
@@ -219,7 +220,7 @@ class ControllerLink:
         if servers:
             self._suggested = servers.controllers
         else:
-            self._complain("the brokers", TurnAway("none answers"))
+            self._complain("the brokers", TurnAway(NO_BROKER_ANSWERS))
 
     async def _visit(self, address: Address) -> tuple[bool, TurnAway]:
         """Whether it was reached, and why it does not serve. A welcome cancels this, but not the talk."""
@@ -233,7 +234,7 @@ class ControllerLink:
 
     def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
-        line.channel.send(self._host.hello())
+        line.channel.send(replace(self._host.hello(), brokers=tuple(self.brokers())))
         self._greeted[line] = Pulse(
             line.channel, lambda: self._host.is_busy, self._relies_on_deputy, self._review
         )

@@ -33,6 +33,7 @@ class Known(Struct, frozen=True):
 class Memory:
     def __init__(self, path: Path, on_damage: Callable[[str], None] = lambda _: None) -> None:
         self.path = path
+        self.on_brokers: Callable[[tuple[Address, ...]], None] = lambda brokers: None
         self.known = self._written = recall(path, Known, on_damage)
         self._changed = asyncio.Event()
         self._writing = asyncio.Lock()
@@ -52,6 +53,7 @@ class Memory:
             controllers=welcome.controllers,
             brokers=welcome.brokers,
         )
+        self.on_brokers(welcome.brokers)
         if welcome.stamp:
             self.witness(welcome.stamp)
         self._changed.set()

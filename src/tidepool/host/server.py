@@ -47,6 +47,7 @@ from tidepool.host.work_folder import WorkFolder
 from tidepool.model.errors import TidepoolError
 from tidepool.net.http import client_session, serve
 from tidepool.node.folder import Folder
+from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
 
 log = logging.getLogger(__name__)
@@ -71,6 +72,8 @@ async def run(folder: Folder) -> None:
     runtime = Runtimes(folder.host.vms, disk)
     damage = Damage()
     memory = Memory(folder.data / "known.json", damage.found)
+    brokers = KnownBrokers(folder)
+    memory.on_brokers = brokers.learn
     meter = WriteMeter(folder.data, offer.daily_writes, damage.found)
     store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk, damage.found)
     work_folder = WorkFolder(work)
@@ -96,7 +99,7 @@ async def run(folder: Folder) -> None:
             runtime,
             memory,
             work,
-            folder.brokers,
+            brokers.addresses,
             http,
             to_vault,
             connections,
@@ -113,7 +116,8 @@ async def run(folder: Folder) -> None:
         agent.spawn(_keep_probing(agent, runtime, work_folder, problem))
         agent.spawn(footprint.keep_trimmed(lambda: agent.is_busy))
         agent.spawn(memory.keep_written(core.saves))
-        agent.spawn(tls.keep_renewed(lambda: memory.known.brokers))
+        agent.spawn(brokers.keep_saved())
+        agent.spawn(tls.keep_renewed(lambda: (*memory.known.brokers, *brokers.addresses)))
         await _serve(folder, tls, agent, meter, runtime.kvm_problem)
 
 

@@ -33,6 +33,7 @@ from tidepool.net.tls import client_context
 from tidepool.node import service
 from tidepool.node.enrolment import Servers
 from tidepool.node.folder import Folder
+from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.servers import ask_for_neighbours, ask_for_servers
 
 OLDEST_ETCD = (3, 4, 23)
@@ -69,7 +70,8 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     if not certificate.is_well:
         return
     known = Memory(folder.data / "known.json").known if role is Role.HOST else Known()
-    brokers = [*([folder.address] if role is Role.BROKER else []), *known.brokers, *folder.brokers]
+    brokers = [*([folder.address] if role is Role.BROKER else []), *known.brokers]
+    brokers += KnownBrokers(folder).addresses
     async with client_session(client_context(folder.credentials), folder.source_ip) as http:
         told = await ask_for_servers(http, list(dict.fromkeys(brokers)))
         neighbours = await ask_for_neighbours(http, told.brokers) if told and role is Role.HOST else []

@@ -103,6 +103,7 @@ class Hello(Message, frozen=True):
     transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
     advertise: Address | None = None  # where peers reach it instead
     streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and relays while it receives
+    brokers: tuple[Address, ...] = ()  # for a controller that was off while they were replaced
 
 
 class Beat(Message, frozen=True, omit_defaults=True):

@@ -1,7 +1,7 @@
 """A node's folder.
 
 node.toml      its settings
-credentials/   who it is; identity.json is written last, so a folder that has it is complete
+credentials/   who it is, and where the brokers are. identity.json is written last, and makes it complete.
 data/          everything else, which may be wiped
 """
 
@@ -38,6 +38,7 @@ class Layout:
         self.keys = keys
         self.identity = keys / "identity.json"
         self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
+        self.known_brokers = keys / "brokers.txt"  # hosts and controllers only
         self.pool_keys = keys / "pool.json"  # brokers only
         tls = (self.credentials.authority, self.credentials.certificate, self.credentials.key)
         self.spares = Spares(keys / "spares.jsonl", self.settings, (self.identity, self.pool_keys, *tls))

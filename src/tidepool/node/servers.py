@@ -15,6 +15,11 @@ from tidepool.node.enrolment import NEIGHBOURS_PATH, SERVERS_PATH, Servers
 
 T = TypeVar("T")
 
+NO_BROKER_ANSWERS = (
+    "none answers. If all were replaced while this node was off, put a new one's address under `brokers` "
+    "in its node.toml, and restart it."
+)
+
 _DEADLINE = aiohttp.ClientTimeout(total=5)
 
 

@@ -35,11 +35,11 @@ from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.knock import knock
 from tidepool.node.folder import Folder
+from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
-from tidepool.node.servers import ask_for_servers
+from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 from tidepool.policy.tuning import Tuning
 from tidepool.site.controller import ControllerCore, MustStop, Probe, ToConnection
-from tidepool.site.known_brokers import KnownBrokers
 from tidepool.site.saves_file import SavesFile
 from tidepool.site.stamp_file import StampFile
 
@@ -51,6 +51,7 @@ REDIAL_SECONDS = 0.2
 DOUBTED_BEATS = 3  # unheard: the other brokers are dialled, so that an heir finds us already waiting
 DIAL_SECONDS = 10.0  # a busy leader is slow to let us in, and a new attempt would start from nothing
 ASK_SECONDS = 1.0
+SUGGESTED_BROKERS = 8
 REPORTS_A_TURN = 100  # of the loop, so that a wave of work delays no beat
 TURN_SECONDS = 0.1  # for a campus's decisions, likewise (journal/leader-at-scale.md)
 REPORTS_AHEAD = 64  # that one host may have waiting
@@ -82,6 +83,7 @@ class Controller:
         self._saves_file = SavesFile(folder.data)
         self._core.recall(self._stamp_file.stored)
         self.known = KnownBrokers(folder)
+        self._suggested: tuple[Address, ...] = ()  # by a host, so only asked, and not kept
         self._dialling: set[Address] = set()
         self._leader: Channel[ToSite, FromSite] | None = None
         self._beats_unheard = 0
@@ -167,6 +169,7 @@ class Controller:
                         reports += 1
                     elif isinstance(message, Hello) and 0 < message.port < 1 << 16:
                         greeted = True
+                        self._take_suggestion(message.brokers)
                         address = _address_of(message, channel.peer_ip)
                         self._core.host_connected(
                             channel, peer.name, peer.campus, address, message, time.monotonic(), peer.lab
@@ -221,14 +224,24 @@ class Controller:
 
     async def _ask_for_brokers(self) -> None:
         """The leader may be a broker that joined while this controller was away."""
+        has_complained = False
         while True:
             await self._searching.wait()
             await asyncio.sleep(ASK_SECONDS)
-            if self._leader is None and (
-                servers := await ask_for_servers(self._session, self.known.addresses)
-            ):
+            if self._leader:
+                continue
+            suggested, self._suggested = self._suggested, ()
+            if servers := await ask_for_servers(self._session, [*self.known.addresses, *suggested]):
                 self.known.learn(servers.brokers)
                 self._dial_new_brokers()
+            elif not has_complained:
+                log.warning("Of the brokers at %s, %s", ", ".join(self.known.addresses), NO_BROKER_ANSWERS)
+            has_complained = not servers
+
+    def _take_suggestion(self, brokers: tuple[Address, ...]) -> None:
+        if self._leader is None and (new := [each for each in brokers if each not in self.known.addresses]):
+            with suppress(TidepoolError):
+                self._suggested = tuple(map(checked_address, new[:SUGGESTED_BROKERS]))
 
     def _dial_new_brokers(self) -> None:
         for address in self.known.addresses:

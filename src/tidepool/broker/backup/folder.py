@@ -6,7 +6,9 @@ vault/     as a broker's, with at least what that ledger refers to
 restored   the ledger's sequence after the last restore, so that no node's stamp halts the next one
 """
 
-from contextlib import suppress
+import os
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -37,6 +39,21 @@ class Backup(msgspec.Struct, frozen=True):
     lacking: frozenset[str] | None = None
 
 
+@contextmanager
+def given_back(folder: Path, like: Path) -> Iterator[None]:
+    """Even reading a vault mends it. What root writes there goes to the user who owns the file `like`."""
+    owner = like.stat() if os.geteuid() == 0 and like.exists() else None
+    try:
+        yield
+    finally:
+        if owner and owner.st_uid:
+            for _, folders, files, parent in os.fwalk(folder.resolve()):
+                for name in (*folders, *files):
+                    with suppress(OSError):  # it may be read-only
+                        if os.stat(name, dir_fd=parent, follow_symlinks=False).st_uid == 0:
+                            os.chown(name, owner.st_uid, owner.st_gid, dir_fd=parent, follow_symlinks=False)
+
+
 class BackupFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -54,6 +71,10 @@ class BackupFolder:
             make_directory(self.path)
             self.path.chmod(0o700)
         open_versioned_directory(self.path, Format.BACKUP)
+
+    def left_to_its_owner(self) -> AbstractContextManager[None]:
+        """Who can read the pool's keys already, unlike one who owns only the folder."""
+        return given_back(self.path, self._pool)
 
     @property
     def is_complete(self) -> bool:

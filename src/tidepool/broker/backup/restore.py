@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.backup.files import Inventory, Need, Reader
-from tidepool.broker.backup.folder import Backup, BackupFolder
+from tidepool.broker.backup.folder import Backup, BackupFolder, given_back
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
@@ -48,7 +48,8 @@ KNOCK_SECONDS = 3.0
 async def verify_backup(source: BackupFolder) -> Summary:
     """Reads every byte that a restore would need."""
     backup = source.read()
-    return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
+    with source.left_to_its_owner():
+        return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
 
 
 async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Path] = ()) -> Summary:
@@ -65,7 +66,15 @@ async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Pat
     inventory = Inventory(backup.records, backup.pool_keys)
     brokers = inventory.core.members.of_role(Role.BROKER)
     await asyncio.gather(*(_require_stopped(broker) for broker in brokers if not broker.revoked))
+    with source.left_to_its_owner():
+        return await _restore(source, backup, inventory, path, salvage)
+
+
+async def _restore(
+    source: BackupFolder, backup: Backup, inventory: Inventory, path: Path, salvage: Sequence[Path]
+) -> Summary:
     await _read_whole(source, backup, inventory)
+    brokers = inventory.core.members.of_role(Role.BROKER)
     others = [broker for broker in brokers if broker.name != backup.broker.name]
     records = _with_skip(_recovered(backup.records, others, source.restored_sequence()))
     source.note_restored(Snapshot(records).floors().sequence)
@@ -75,7 +84,9 @@ async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Pat
     vault = Disk(layout.data / "vault")
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
     for old in salvage:
-        missed = await asyncio.to_thread(_salvage, Disk(Layout(old).data / "vault"), vault, inventory)
+        old_vault = Layout(old).data / "vault"
+        with given_back(old_vault, old_vault / "users"):
+            missed = await asyncio.to_thread(_salvage, Disk(old_vault), vault, inventory)
         summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)

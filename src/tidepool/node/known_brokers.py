@@ -1,4 +1,4 @@
-"""The brokers' addresses, kept on disk because those that a controller joined through may be replaced."""
+"""The brokers' addresses, kept beside a node's keys, since those that it joined through may be replaced."""
 
 import asyncio
 import logging
@@ -8,7 +8,7 @@ from tidepool.durable import write_file
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import checked_address
-from tidepool.node.folder import Folder
+from tidepool.node.folder import Folder, Layout
 
 FORMER_BROKERS = 32
 
@@ -28,8 +28,8 @@ def _read(path: Path) -> tuple[Address, ...]:
 
 class KnownBrokers:
     def __init__(self, folder: Folder) -> None:
-        self._path = folder.data / "brokers.txt"
-        self._configured = folder.brokers
+        self._path = Layout(folder.path).known_brokers
+        self._configured = (*_read(folder.data / "brokers.txt"), *folder.brokers)  # where 0.3.0 kept them
         self._learnt = _read(self._path)
         self._unsaved = asyncio.Event()
 
