@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** None.
 
-**Test.** The last of `tests/files/test_unpacking_beside_others.py`.
+**Test.** `test_a_script_of_submit_wait_and_fetch_can_be_run_again` in `tests/files/test_unpacking_beside_others.py`.

@@ -216,3 +216,10 @@ def test_a_job_that_saves_faster_than_it_is_exported_can_be_resumed(pool, key, s
     pool.wait(seconds)
     assert resumed_from(pool, job, request) == {0: Origin(FILES, 1)}
     refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RESUME)
+
+
+def test_an_array_that_saved_nothing_goes_on_from_its_inputs(pool):
+    pool.core.control.cancel("ada", array := pool.submit(array=3))
+    request = RerunRequest("again", resume=True)
+    first, second = (pool.core.admission.rerun("ada", array, request) for _ in range(2))
+    assert (first.count, second.id, second.repeated) == (3, first.id, True)

@@ -62,3 +62,10 @@ def test_a_declared_link_that_leads_nowhere_is_missing(tmp_path, target):
     link_up(write(tmp_path, {"run/model": b"2"}), {"best": target})
     packed, missing = pack_results(tmp_path, ["best"])
     assert (paths_in(packed), missing) == (["best", "run", "run/model"], ("best",))
+
+
+@pytest.mark.parametrize("name", ["latest", "selected"])
+def test_a_link_through_one_that_becomes_a_copy_stays_a_link_however_it_sorts(tmp_path, name):
+    links = {"project/runs": "../scratch", f"project/{name}": "runs/7"}
+    job = sent(tmp_path, {"scratch/7/model": b"1", "project/a": b""}, links, [(".", "project")])
+    assert (job / name).is_symlink() and (job / name / "model").read_bytes() == b"1"

@@ -8,6 +8,8 @@ from contextlib import suppress
 import pytest
 
 from tests.files.test_bundles import contents_of, write
+from tidepool import linux
+from tidepool.client import vault
 from tidepool.files import unpack as module
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
@@ -117,3 +119,10 @@ def test_a_script_of_submit_wait_and_fetch_can_be_run_again(pool, tidepool, tmp_
         return run("submit", "--key", "two", "-i", tmp_path / "stage", "--", "true")
 
     assert script() == script() != ""
+
+
+def test_a_fetch_ends_only_once_its_files_are_on_the_disk(tmp_path, monkeypatch):
+    packed, synced = contents_of(write(tmp_path / "source", {"model": b"1"})), []
+    monkeypatch.setattr(linux, "sync_file_system", lambda folder: synced.append(os.listdir(folder)))
+    vault._fetch(packed.blob, {}, packed.bundle, tmp_path / "here", lambda *_: None, False)
+    assert synced == [["model"]]

@@ -413,3 +413,11 @@ async def test_nor_is_stdout_saved_that_a_script_collects_in_tmp(start):
     await job.reach_safe_point()
     with pytest.raises(Declined, match="temporary file"):
         await job.sandbox.freeze()
+
+
+async def test_a_list_of_logs_among_the_inputs_is_not_believed(start, tmp_path):
+    (work := tmp_path / "inputs").mkdir()
+    (work / "log").write_text("old\n")
+    (work / ".tidepool-tee").write_text("/work/log\n")
+    assert await (await start("echo new | tee log", work=work)).finish() == SUCCESS
+    assert {path.name: path.read_text() for path in work.iterdir()} == {"log": "new\n"}

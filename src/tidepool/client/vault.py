@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from tidepool import linux
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
@@ -108,6 +109,7 @@ def _fetch(
             entries = unpack(bundle, source, directory, overwrite=overwrite)
             if spool.path.exists():
                 shutil.rmtree(spool.path)
+            linux.sync_file_system(directory)  # the next command may well be `remove`
     except OSError as error:
         message = f"Cannot write the files in {directory}: {error.strerror}. Fix that and fetch again."
         raise TidepoolError(Code.INVALID, message) from error

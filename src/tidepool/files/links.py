@@ -10,7 +10,7 @@ from tidepool.files.cursor import Cursor
 from tidepool.files.tree import Found, reading, too_large
 
 _ROOT = b"/"
-_MAX_HOPS = 40  # as in Linux
+MAX_HOPS = 40  # as in Linux
 _MAX_STEPS = 40 * MAX_ENTRIES  # over all links, since a job can make each one take thousands
 
 
@@ -51,7 +51,7 @@ class Links:
                 at = parent_of(at) if at else _ROOT
             else:
                 path = at + b"/" + name if at else name
-                if path not in self._tree or hops > _MAX_HOPS:
+                if path not in self._tree or hops > MAX_HOPS:
                     return Way(passed)
                 passed.append(path)
                 if not is_link(self._tree[path]):

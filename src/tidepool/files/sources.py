@@ -15,7 +15,7 @@ from typing import NamedTuple
 from tidepool.files import tree
 from tidepool.files.bundle import MAX_ENTRIES, is_safe_path, shown
 from tidepool.files.cursor import Cursor, Place
-from tidepool.files.links import Links, Way, is_link
+from tidepool.files.links import MAX_HOPS, Links, Way, is_link
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import SCRATCH, SOFTWARE
@@ -70,12 +70,19 @@ def _replace_outward_links(
         if is_link(found) and _Sent.of(path, found.status) in sent
     ]
     copies: Counter[Path] = Counter()
+    unjudged, put_off = {path for path, _ in waiting}, Counter[bytes]()
     for path, trail in waiting:
+        unjudged.discard(path)
         link = chosen[path].place.root / os.fsdecode(chosen[path].place.path)
         way = links.way_from(path)
         if _works_in_every_job(way):
             continue
         if not (os.path.isfile(link) or os.path.isdir(link)):  # the job lacks nothing that is here
+            continue
+        if not unjudged.isdisjoint(way.passed) and put_off[path] < MAX_HOPS:  # it may work once those do
+            waiting.append((path, trail))
+            unjudged.add(path)
+            put_off[path] += 1
             continue
         # ".." may lead elsewhere in the job than it does here, so a name proves nothing.
         if way.inside is not None and renamed.isdisjoint(way.passed) and _is_sent_as(link, way.inside, sent):
@@ -96,6 +103,7 @@ def _replace_outward_links(
             sent.add(_Sent.of(inner, found.status))
             if is_link(found):
                 waiting.append((inner, (*trail, link)))
+                unjudged.add(inner)
         if len(chosen) > MAX_ENTRIES:
             raise too_large(f"with what the link {str(link)!r} leads to, there are over {MAX_ENTRIES:,}")
 

@@ -151,7 +151,8 @@ class Admission:
         limits.check_spec(spec)
         if spec.runtime == VM and spec.memory != old.spec.memory:
             raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")
-        if spec.runtime != VM and (size := max(each.bundle.size for each in origins.values())) > spec.disk:
+        size = max((each.bundle.size for each in origins.values()), default=0)
+        if spec.runtime != VM and size > spec.disk:
             raise TidepoolError(Code.INVALID, f"The checkpoint takes {format_size(size)}. Ask for more disk.")
         chosen = to_bitmap(tasks, spec.array) if spec.array else None
         new = Submission(
@@ -292,7 +293,8 @@ def _key_is_taken(family: Family) -> TidepoolError:
 
 def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
     has_its_limits = first.spec == _with_limits(first.spec, request)
-    return first.rerun_of == job and bool(first.origins) == request.resume and has_its_limits
+    may_have_resumed = first.origins or (request.resume and first.spec.array and "." not in job)
+    return first.rerun_of == job and bool(may_have_resumed) == request.resume and has_its_limits
 
 
 def _is_repeated_by(first: Submission, again: Submission) -> bool:

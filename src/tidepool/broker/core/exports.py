@@ -95,6 +95,7 @@ class Exports:
         if (least := self._resumes.least(subject, key)) is None:
             self._resumes.begin(subject, key, records)
         origins, why = {}, "No checkpoint is kept."
+        is_array = bool(family.submission.spec.array) and subject == str(family.number)
         for record in records:
             view, latest = self._view(family, record), record.checkpoint.number if record.checkpoint else 0
             is_old = record.resumable and view.number < (least or {}).get(record.id, latest)
@@ -106,7 +107,7 @@ class Exports:
                 )
             if origin := self._origin(family, record):
                 origins[task_of(record.id)] = origin
-            elif len(tasks) == 1:
+            elif not is_array:
                 why = view.reason
             elif view.number or latest > 1:
                 raise TidepoolError(
@@ -114,7 +115,7 @@ class Exports:
                     f"{view.id} would lose its saved work. {view.reason} Resume the other jobs singly, or "
                     f"remove {view.id} first.",
                 )
-        if not origins:
+        if not (origins or is_array):
             raise TidepoolError(Code.CONFLICT, f"There is nothing to resume from. {why}")
         return origins
 

@@ -182,6 +182,8 @@ class ProcessSandbox:
 
     def _set_up(self) -> None:
         bubblewrap.prepare(self._launch)
+        if not (self._launch.checkpoint or self._launch.spec.resume):
+            self._logs.disown_inputs()
         if jobs := cgroups.claimed():
             limits, room = self._launch.limits, self._launch.memory_room
             self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))

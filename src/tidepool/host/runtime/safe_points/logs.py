@@ -65,6 +65,11 @@ class Logs:
         """Whether the exit with 85 is no safe point yet, as the next start must show what it empties."""
         return bool(self._on_trial)
 
+    def disown_inputs(self) -> None:
+        """Before a job's very first start. A list among its inputs is of another job's checkpoint."""
+        self._is_listed = any(os.path.isfile(self._directory / name) for name in (LIST, EARLIER))
+        self.unlist()
+
     def begin(self) -> None:
         """Before each start."""
         listed = _LISTED.findall(_read(self._directory, LIST))

@@ -115,6 +115,7 @@ class Job:
         pipes = " ".join(f"pipe:[{os.fstat(pipe).st_ino}]" for pipe in (stdout, stderr))
         self._environment = order["environment"] | {"TIDEPOOL_OUTPUT": pipes}  # for the job's `tee`
         self._logs = logs.Logs(Path(WORK), Path(MOUNT), 0, lambda folder: hand_over(folder, JOB_USER))
+        self._logs.disown_inputs()
         self._exits = Exits(on_held=self._note_exit)
         allocations = Allocations(drive.size, lambda _: drive.look(is_full=True), lambda _: None)
         seccomp.listen([self._exits, allocations])

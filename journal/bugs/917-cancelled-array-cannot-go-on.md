@@ -1,0 +1,13 @@
+# 917: an array's cancelled jobs could not be run again unless one had saved
+
+State: fixed.
+
+**Found by** independent testing of the clients.
+
+**Cause.** `rerun --resume` refused when no job had a checkpoint, although such a job of an array starts from its inputs.
+
+**Fix.** Only a single job is refused for that. An array is still refused if saved work is lost.
+
+**Cost.** None.
+
+**Test.** The last of `tests/broker_core/test_core_exports.py`.
