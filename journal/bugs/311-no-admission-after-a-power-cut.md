@@ -11,6 +11,16 @@ State: open.
 **Why no fix was made.** Take two pools in which the servers and the same few hosts have just started. One has had a power cut. In the other those machines went back to snapshots, and the hosts that are off have later stamps. Nothing in reach
 differs, so either both admit a job or neither does. In the second that job is lost when the administrator puts the newest disk back, as a halt advises, which breaks P4.
 
+**Built, and thrown away: one host of every lab.** The attendance also listed the labs that were in touch, and the ledger was confirmed by a majority or by one host from each of those. A lab's power
+comes back as one, so this is what a power cut looks like. The script for this bug passed, with the job over 5 s after the power returned, and so did all 60 tests of old disks, copies and two histories.
+
+It is unsound even if no host's disk goes back. With everything off, the servers were snapshotted. The first host of each lab returned, and job 2 was acknowledged. The servers went back to the snapshot, the second host of each lab returned,
+and another job 2 was acknowledged, in two runs of two on real processes. Under the majority rule neither is.
+
+So the majority is no cautious guess: any two majorities share a host, which has the stamp of the earlier run. Any rule that accepts whichever three hosts of nine return accepts two sets that share none. The ages of the stamps do not help,
+as both sets were in touch up to the snapshot. A fixed set of witnesses would be sound, such as most of the hosts that are never switched off, but would wait just as long where those are the ones that stay off.
+No test had covered this, and `tests/broker_core/test_core_quorum_of_hosts.py` now does.
+
 **Weighed.** Controllers could keep the jobs that are admitted in doubt, as they keep withdrawals, and give them to whichever ledger wins. They would need the inputs too, which are on the disk that is taken away, and ids
 that no lost write can have used. Admitting only jobs without inputs would help few. The wait ends with one `tidepool broker recover`.
 
