@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import random
+import subprocess
 
 import msgspec
 import pytest
@@ -107,6 +108,58 @@ def test_a_file_that_the_pool_has_lost_stops_no_backup_of_the_rest(brokers, tmp_
     pool.pool.kill("broker1")
     assert asyncio.run(restore_backup(backup, tmp_path / "new")).lost == named
     assert [file.read_bytes() for file in (tmp_path / "new").rglob(kept.name)] == [kept.read_bytes()]
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    (path := tmp_path / "small").mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "none", path], check=False).returncode:
+        pytest.skip("needs the right to mount a disk")
+    yield path
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def test_a_backup_that_filled_its_disk_can_be_taken_once_the_pool_is_smaller(brokers, small_disk, tmp_path):
+    pool, data, backup = brokers(1), tmp_path / "data", BackupFolder(small_disk / "backup")
+    backup.prepare()
+    with pool.client() as client:
+
+        def submit(size):
+            data.write_bytes(random.Random(size).randbytes(size))
+            return client.submit(JobSpec(("true",)), inputs=[data])
+
+        submit(100_000)
+        first = asyncio.run(take_backup(pool.folder("broker1"), backup))
+        large = [submit(300_000 + number) for number in range(16)]
+        with pytest.raises((TidepoolError, OSError)):
+            asyncio.run(take_backup(pool.folder("broker1"), backup))
+        assert asyncio.run(verify_backup(backup)).vault_bytes == first.vault_bytes
+        for job in large:
+            client.cancel(job)
+            client.remove(job)
+        submit(1_000_000)
+    assert asyncio.run(take_backup(pool.folder("broker1"), backup)).vault_bytes > 1_100_000
+
+
+def test_a_run_that_fills_the_disk_keeps_only_the_output_that_the_earlier_backup_has(
+    broker, tmp_path, monkeypatch
+):
+    pool, (head, blob) = Pool(), segments.extend(Head(), b"early")
+    later, later_blob = segments.extend(head, random.Random(0).randbytes(100_000))
+    job = pool.running()
+    pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(replace(pool.record(job), output=Output(head)))
+    backup, namespace = back_up(pool, broker, tmp_path / "backup"), Namespace.of_job("ada", job)
+    Disk(backup.vault).put(namespace, head.digest, blob)
+
+    async def fill(*_):
+        Disk(backup.vault).put(namespace, later.digest, later_blob)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(take, "_read_ledger", fill)
+    with pytest.raises(OSError, match="No space"):
+        asyncio.run(take_backup(broker, backup))
+    assert Disk(backup.vault).digests(namespace) == [head.digest]
+    assert asyncio.run(verify_backup(backup)).vault_bytes == len(blob)
 
 
 def test_a_backup_is_not_replaced_by_one_that_hides_output_which_it_has(broker, tmp_path, monkeypatch):

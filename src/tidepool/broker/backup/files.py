@@ -117,6 +117,16 @@ class Reader:
         then, _ = await self._contents.referred_to(namespace, earlier.output, None, earlier.gaps)
         return bool(holes and then - now)
 
+    def remove_others(self, needs: Iterable[Need]) -> None:
+        for namespace in set(self.disk.namespaces()) - {need.namespace for need in needs}:
+            self.disk.remove(namespace)
+
+    async def trim(self, need: Need) -> None:
+        """Not if it has a hole, behind which anything may be wanted."""
+        digests, holes = await self._contents.referred_to(*need)
+        if not holes:
+            self.disk.trim(need.namespace, digests)
+
     async def read_ledger_file(self, name: str) -> bytes:
         namespace = Namespace.of_ledger_file(name)
         return await self._replicas.read(namespace, namespace.upload[0])

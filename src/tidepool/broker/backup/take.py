@@ -8,8 +8,10 @@ import asyncio
 import sqlite3
 import tempfile
 import time
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
+
+import aiohttp
 
 from tidepool.broker.backup.files import Inventory, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
@@ -27,6 +29,7 @@ from tidepool.broker.replication.process import client_endpoint, make_credential
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.leader_client import voters
 from tidepool.broker.vault.namespace import Namespace
+from tidepool.durable import sync_directory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.site_messages import SITE_BEAT_SECONDS
 from tidepool.net.http import client_session
@@ -39,6 +42,28 @@ STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
 
 async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     """An earlier backup in `target` is brought up to date, and stays whole until that is done."""
+    try:
+        return await _take(broker, target)
+    except (TidepoolError, OSError) as error:
+        if isinstance(error, OSError) or error.code is Code.UNFIT_MACHINE:
+            with suppress(TidepoolError, OSError):
+                await _give_room_back(target)
+        raise
+
+
+async def _give_room_back(target: BackupFolder) -> None:
+    """What a run has copied is otherwise kept for the next, which on a full disk would never succeed."""
+    sync_directory(target.path)  # so that no power cut brings an older ledger back
+    kept = target.read() if target.is_complete else None
+    needs = Inventory(kept.records, kept.pool_keys).needs if kept else []
+    async with aiohttp.ClientSession() as session, aclosing(Reader(target.vault, session, {}, {})) as reader:
+        reader.remove_others(needs)
+        for need in needs:
+            with suppress(TidepoolError, OSError):
+                await reader.trim(need)
+
+
+async def _take(broker: Folder, target: BackupFolder) -> Summary:
     keys, files = broker.pool_keys(), broker.credentials
     earlier = target.read() if target.is_complete else None
     if earlier and earlier.pool_keys.secret != keys.secret:
@@ -88,8 +113,7 @@ async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     lacking = frozenset(name for each in found for name in each.lost | each.in_gaps)
     backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys, lacking)
     target.commit(backup)
-    for namespace in set(reader.disk.namespaces()) - {need.namespace for need in inventory.needs}:
-        reader.disk.remove(namespace)
+    reader.remove_others(inventory.needs)
     return summarise(backup, inventory, reader)
 
 

@@ -1,0 +1,16 @@
+# 956: a backup that had once filled its disk could never be taken again
+
+State: fixed.
+
+**Found by** independent testing of the operator's tools.
+
+**Cause.** Files that a backup does not need were deleted only after a run had succeeded. A run that filled the disk left its files, so the next had no room even after the large jobs were removed.
+
+**Fix.** A run that fails on its own disk deletes all that the last finished backup does not need, including later output of the jobs that it has. Output with a hole is left alone.
+After any other failure the files stay, so that the next run need not copy them again.
+
+**Weighed.** Clearing up at the start of every run would make a large first backup start over after each interruption.
+
+**Limit.** What a killed run left can cost one more failure.
+
+**Tests.** The two about a full disk in `tests/server/test_backup_losses.py`.
