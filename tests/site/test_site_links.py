@@ -157,3 +157,16 @@ def test_a_lone_host_behind_a_fast_link_does_not_get_every_copy():
     jobs = [f"{array}.{task}" for task in range(12)]
     pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs))
     assert sum(pool.machines[lone.name] in pool.holders(job) for job in jobs) <= 4
+
+
+def test_a_whole_copy_for_a_new_holder_does_not_wait_behind_every_smaller_save():
+    pool = thin_pool(3, 5)
+    job = pool.saved_job(LARGE)
+    pool.submit(replace(LONG, size=8 * MIB, delta_size=8 * MIB), array=10, checkpoint_every=1.0)
+    pool.run(100)
+    pool.until_saved(job)
+    for machine in pool.machines.values():
+        if any(each == job for each, _ in machine.disk.written) and machine is not pool.runner(job):
+            machine.agent.has_room_for = lambda each, *_: each != job
+    pool.run(1)
+    pool.until_saved(job, 3.5 * COPY_SECONDS)

@@ -9,7 +9,6 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
-from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
 from tidepool.files import wire
 from tidepool.files.results import pack_results
@@ -65,8 +64,3 @@ def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines(
         before = {(job, pool.oracle.records[job].checkpoint) for job in jobs}
         pool.until(lambda old=before: all(pool.oracle.records[job].checkpoint != was for job, was in old), 5)
         leader.start()
-
-
-@open_bug("bug 868: a whole copy waits behind a full link")
-def test_a_job_whose_holder_is_full_is_saved_soon_after_the_faults_stop():
-    assert not run_seed(883088, crowd=True).promise

@@ -16,6 +16,7 @@ from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.spec import JobSpec
 from tidepool.policy.cadence import Delta
+from tidepool.policy.freshness import Freshness
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 
@@ -82,13 +83,14 @@ class Run:
         self.ended_by_host = False  # the closed epoch was, as against by a hold or the job's own failure
         self.stay_until = 0.0  # after a move that found no better place, or took too long
         self.late_moves = 0  # that were called off, since it came to this runner
+        self.freshness = Freshness()  # of the save that it would leave this runner from
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
-        self._may_have_paused = False
+        self._may_have_paused, self.freshness = False, Freshness()
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
 
     def note_runner(self, host: Host, is_listed: bool, now: float) -> None:

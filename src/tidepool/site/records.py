@@ -45,6 +45,7 @@ class Records:
             self.take(news)
         for job in state.jobs.values():
             job.changing = False
+            self._reconciler.reconsider_move(job)
             state.invite(job)
             state.mark(job)
 

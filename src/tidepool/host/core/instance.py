@@ -31,6 +31,7 @@ from tidepool.model.job import (
     Outcome,
     Proposal,
 )
+from tidepool.policy.freshness import RECENT_SECONDS, Freshness
 
 SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also saved as a checkpoint
 # A shutdown may kill one of a job's processes a moment before its signal reaches the sandbox's witness or the
@@ -48,7 +49,6 @@ LAST_SAVE_SECONDS = (
     30.0,
 )  # the least and the most ahead of a time limit, for a job that answers at once
 
-YOUNG_SECONDS = 20.0  # a move that loses no more than this does not wait for a checkpoint
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
 
@@ -77,7 +77,9 @@ class Instance:
         self.shared_disk = 0  # of its own, which the copy that it came from takes
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
-        self._may_move = self._has_tried_to_move = self._lost_its_end = False
+        self._move_from: Proposal | None = None  # that has just been saved
+        self._freshness = Freshness()
+        self._has_tried_to_move = self._lost_its_end = False
         self.proposal: Proposal | None = None
         self.draft: Proposal | None = None
         self.trouble = ""
@@ -160,7 +162,7 @@ class Instance:
         if self.proposal and self.proposal.checkpoint in (record.checkpoint, record.draft):
             # A draft may have only used up its number, with no copy anywhere.
             is_saved = self.proposal.checkpoint == record.checkpoint
-            self._may_move = self._move is not None and is_saved
+            self._move_from = self.proposal if self._move and is_saved else None
             self._lost_its_end = self.proposal.end is not None and not is_saved
             self.draft, self.proposal = self.proposal, None
         if self.draft and self.draft.checkpoint == record.checkpoint:
@@ -290,13 +292,21 @@ class Instance:
                 self._finish(Outcome(Cause.TIME_LIMIT), now)
             else:
                 self.abandon(_FAILED_TRIAL, now)
-        elif self._move and (self._may_move or (self.is_runner and self._ran(now) < YOUNG_SECONDS)):
+        elif self._move and self._may_move(now):
             self.abandon(self._move, now)
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
                 self._shown_at = now
                 self._effects.append(SetDue(self.job, self.ticket))
+
+    def _may_move(self, now: float) -> bool:
+        """A save may have waited out an outage, or for a link. Then the job is captured again."""
+        saved, self._move_from = self._move_from, None
+        if saved is None:
+            return self.is_runner and self._ran(now) < RECENT_SECONDS
+        self._has_tried_to_move = False
+        return self._freshness.accepts(self._ran(now) - saved.ran_seconds)
 
     def _lead(self, limit: float) -> float:
         """Only the safe point need come before the limit. The end is recorded once that has been saved."""

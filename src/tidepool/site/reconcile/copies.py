@@ -47,7 +47,12 @@ class Copies:
         for target in sorted(
             unserved, key=lambda host: (not _has_base(job, capture, host), host is not job.pace.drafts_to)
         ):
-            if self._send(job, capture, sources, runner, target, priority) and _is_first_hop(sources, runner):
+            need = (
+                min(priority, Priority.FIRST_SAVE)
+                if self._awaits_whole_copy(job, capture, target)
+                else priority
+            )
+            if self._send(job, capture, sources, runner, target, need) and _is_first_hop(sources, runner):
                 break
         self._record_repair(job, runner)
         return len(job.save.holders) >= HOLDERS
@@ -167,6 +172,16 @@ class Copies:
             return Priority.FIRST_SAVE
         holders = self._state.holders(job, job.record.saved.checkpoint)
         return Priority.SAVE if _span_two_labs([h for h in holders if h is not runner]) else Priority.REPAIR
+
+    def _awaits_whole_copy(self, job: Job, capture: Capture, target: Host) -> bool:
+        """Intervals allow for deltas alone. Behind those, a whole copy would get little but its floor."""
+        state, since, proposal = self._state, job.save.wanted_since, capture.proposal
+        return (
+            proposal.size > 2 * proposal.delta_size
+            and not job.is_followed_by(target, job.record.checkpoint)
+            and since is not None
+            and state.clock.reached(since + state.tuning.recheck_seconds)
+        )
 
     def _record_repair(self, job: Job, runner: Host) -> None:
         """One that has ended while a save is in hand. That save may have long to wait."""

@@ -62,6 +62,16 @@ def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:
     return at if job.save.safe_at < at and state.clock.reached(at) else None
 
 
+def needs_newer_save(job: Job, runner: Host, state: CampusState) -> bool:
+    """Of a move that is about to set out. Its save may have waited out an outage, or for a link."""
+    now = state.clock.now
+    age = now - job.save.safe_at
+    if job.run.candidate or job.run.leaves_for or now >= _last_save_at(job, runner, state):
+        return False
+    thinnest = min((link.budget for link in job.pace.route), default=inf)
+    return not job.run.freshness.accepts(age, 2 * job.pace.delta_size / thinnest)
+
+
 def give_up_at(job: Job, runner: Host, move: Move, state: CampusState) -> float:
     """A job is not saved while it moves. Each try gets longer, so that a slow move still arrives."""
     tuning, ends = state.tuning, [runner, *([job.run.candidate.host] if job.run.candidate else [])]

@@ -53,6 +53,13 @@ class Reconciler:
                 self._step(job)
         return clock.deadline
 
+    def reconsider_move(self, job: Job) -> None:
+        """After an outage, through which a job that was about to leave has gone on working."""
+        if job.run.phase is RunPhase.MOVING:
+            self._candidates.abandon(job)
+            if job.run.leaves_for:
+                job.run.leaves_for = job.run.move_after = None
+
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
         for part in (

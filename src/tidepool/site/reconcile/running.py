@@ -8,7 +8,14 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
-from tidepool.site.reconcile.moves import Move, give_up_at, last_save_due, move_from_cut_off, wanted_move
+from tidepool.site.reconcile.moves import (
+    Move,
+    give_up_at,
+    last_save_due,
+    move_from_cut_off,
+    needs_newer_save,
+    wanted_move,
+)
 from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
@@ -116,6 +123,9 @@ class Running:
     def _move_or_order_save(self, job: Job, placement: Placement, runner: Host, move: Move | None) -> None:
         """A move is a save at once, and then a restore from it."""
         state, run, saved = self._state, job.run, job.record.saved
+        if move and job.save.safe_at >= move.saved_after and needs_newer_save(job, runner, state):
+            move = move._replace(saved_after=state.clock.now)
+            state.mark(job)
         run.move_after = move.saved_after if move else last_save_due(job, runner, state)
         if move and saved and job.save.safe_at >= move.saved_after:
             if state.clock.reached(give_up_at(job, runner, move, state)):

@@ -1,0 +1,17 @@
+"""A healthy job is stopped for a move only from a recent safe point, since the work after it is lost."""
+
+RECENT_SECONDS = 20.0
+
+
+class Freshness:
+    """Asks less after each refusal, so that a job whose every save is slow still moves."""
+
+    def __init__(self) -> None:
+        self._allowed = RECENT_SECONDS
+
+    def accepts(self, age: float, sending_seconds: float = 0.0) -> bool:
+        """Of a saved safe point. `sending_seconds` is what any save is known to take."""
+        if age <= self._allowed + sending_seconds:
+            return True
+        self._allowed *= 2
+        return False

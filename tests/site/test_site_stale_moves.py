@@ -1,0 +1,64 @@
+"""A healthy job is stopped for a move only from a recent safe point."""
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_drains import drain
+from tests.site.test_site_moves_into_memory import ask_to_move
+from tidepool.policy.freshness import Freshness
+
+
+def steps_lost(pool, job):
+    pool.until(lambda: len(pool.starts(job)) == 2, 200)
+    first, second = pool.starts(job)
+    return len(first.lines) - len(second.began_with)
+
+
+def test_a_move_into_memory_does_not_set_out_from_before_an_outage():
+    pool = Pool()
+    job = pool.saved_job()
+    pool.run(30)
+    instance = pool.runner(job).agent.core._capacity.instances[job]
+    (broker,) = pool.brokers.values()
+    broker.process.kill()
+    pool.run(20)
+    instance.move_into_memory(MIB)
+    pool.run(80)
+    pool.starts(job)[0].mishap = "it may now be moved"
+    broker.start()
+    assert steps_lost(pool, job) < 15
+
+
+def test_a_move_into_memory_does_not_set_out_from_a_save_that_waited_for_its_controller():
+    pool = Pool()
+    job = pool.saved_job()
+    pool.run(30)
+    ask_to_move(pool, job)
+    pool.controllers["north-site"].process.kill()
+    pool.run(100)
+    pool.starts(job)[0].mishap = "it may now be moved"
+    pool.controllers["north-site"].start()
+    assert steps_lost(pool, job) < 15
+
+
+@pytest.mark.parametrize("outage", ["kill", "pause"])
+@pytest.mark.parametrize("moment", ["berth", "candidate"])
+def test_a_drain_that_meets_an_outage_keeps_the_work_of_the_outage(moment, outage):
+    pool = Pool(grid("north", 5, 1))
+    job = pool.saved_job(replace(LONG, safe_every=10))
+    run = pool.controllers["north-site"].core._campuses["north"].state.jobs[job].run
+    drain(pool, pool.runner(job).node)
+    assert pool.run_until(lambda: getattr(run, moment), 30, step=0.001)
+    (broker,) = pool.brokers.values()
+    getattr(broker.process, outage)()
+    pool.run(100)
+    broker.start() if outage == "kill" else broker.process.resume()
+    assert steps_lost(pool, job) < 15
+
+
+def test_a_job_whose_every_save_is_slow_still_moves():
+    freshness = Freshness()
+    assert [freshness.accepts(100) for _ in range(4)] == [False, False, False, True]
+    assert Freshness().accepts(100, sending_seconds=90)
