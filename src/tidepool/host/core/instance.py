@@ -77,7 +77,7 @@ class Instance:
         self.shared_disk = 0  # of its own, which the copy that it came from takes
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
-        self._move_from: Proposal | None = None  # that has just been saved
+        self._is_saved_to_move = False  # by the news in hand
         self._freshness = Freshness()
         self._has_tried_to_move = self._lost_its_end = False
         self.proposal: Proposal | None = None
@@ -162,7 +162,7 @@ class Instance:
         if self.proposal and self.proposal.checkpoint in (record.checkpoint, record.draft):
             # A draft may have only used up its number, with no copy anywhere.
             is_saved = self.proposal.checkpoint == record.checkpoint
-            self._move_from = self.proposal if self._move and is_saved else None
+            self._is_saved_to_move = self._move is not None and is_saved
             self._lost_its_end = self.proposal.end is not None and not is_saved
             self.draft, self.proposal = self.proposal, None
         if self.draft and self.draft.checkpoint == record.checkpoint:
@@ -302,11 +302,10 @@ class Instance:
 
     def _may_move(self, now: float) -> bool:
         """A save may have waited out an outage, or for a link. Then the job is captured again."""
-        saved, self._move_from = self._move_from, None
-        if saved is None:
+        if not self._is_saved_to_move:
             return self.is_runner and self._ran(now) < RECENT_SECONDS
-        self._has_tried_to_move = False
-        return self._freshness.accepts(self._ran(now) - saved.ran_seconds)
+        self._is_saved_to_move = self._has_tried_to_move = False
+        return self._freshness.accepts(now - self._captured_at)
 
     def _lead(self, limit: float) -> float:
         """Only the safe point need come before the limit. The end is recorded once that has been saved."""
