@@ -5,7 +5,10 @@ from msgspec.structs import replace
 
 from drills.chaos.agent import Agent
 from drills.chaos.layout import SLOT, Desktop
+from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_waits import upload
+from tidepool.host.core import events
 from tidepool.model.job import Cause, Outcome
 
 MIB = 2**20
@@ -129,3 +132,42 @@ def test_a_restored_job_gets_back_the_disk_that_its_hosts_own_copy_took():
     pool.run(60)
     assert pool.status(job).saved_checkpoint == number and len(pool.holders(job)) == 2
     assert not [key for key in pool.runner(job).disk.written if key[1].number == number]
+
+
+@pytest.mark.parametrize("kind", ["data", "software"])
+def test_a_restore_whose_mounts_take_disk_goes_before_new_jobs(kind):
+    runners = (Desktop(f"run{n}", "north", f"run-{n}", 2, 744 * MIB, labels=("run",)) for n in (1, 2))
+    pool = Pool((*runners, *desktops(2048, 2048)))
+    bundle = upload(pool, 200 * MIB)
+    mounts = {"data": {"ref": bundle}} if kind == "data" else {"software": bundle}
+    job = pool.saved_job(labels=("run",), disk=400 * MIB, **mounts)
+    lost = pool.runner(job)
+    for steps in (7, 10):
+        pool.submit(Program(steps=steps, safe_every=0), array=100, labels=("run",), disk=300 * MIB)
+        pool.run(3)
+    lost.kill()
+    pool.until(lambda: pool.status(job).epoch > 1, 30)
+
+
+def test_a_job_that_its_own_copy_cramps_waits_for_a_third_lab_and_says_so():
+    pool = Pool(desktops(2048, 16, 16, 16))
+    large, *small, third = pool.machines.values()
+    for machine in (*small, third):
+        machine.kill()
+    pool.run(10)
+    job = pool.submit(replace(LONG, size=40 * MIB), checkpoint_every=1000.0)
+    pool.until_state(job, "running")
+    for machine in small:
+        machine.start()
+    pool.until_saved(job)
+    large.kill()
+    pool.until(lambda: pool.status(job).epoch > 1 and pool.status(job).state == "running")
+    run = pool.starts(job)[-1]
+    run.mishap = "it needs the disk that its copy takes"
+    run.machine.agent.tell(events.DiskUsed(job, run.ticket, SLOT.disk))
+    pool.run(100)
+    assert len(pool.starts(job)) == 2
+    assert pool.status(job).reason.endswith("or a third lab to hold that copy.")
+    third.start()
+    pool.until(lambda: len(pool.starts(job)) == 3)
+    pool.finish(job)

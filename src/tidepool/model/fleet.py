@@ -6,9 +6,11 @@ from msgspec import Struct
 
 from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
+from tidepool.model.job import JobRecord
 from tidepool.model.spec import JobSpec, Resources
 
 GBIT = 125_000_000
+LENT_DISK_IS_FULL = "the host's lent disk is full"
 FAILED_A_START = "It failed to start a job and will be tried again"  # a host's reason, before the error
 
 
@@ -48,8 +50,18 @@ def shared_disk(disk: int, copy: int, lent: int) -> int:
 
 
 def disk_with_copy(disk: int, copy: int, lent: int) -> int:
-    """What a restore takes of a host that lends so much."""
+    """The least that a restore takes of a host that lends so much."""
     return disk + copy - shared_disk(disk, copy, lent)
+
+
+def disk_to_start(record: JobRecord, spec: JobSpec, copy: int, lent: int) -> int:
+    """What must be free for an instance and its copy. Hosts refuse by this, and controllers place by it.
+
+    A job that needs the whole offer is not refused for its mounts and inputs, or it could run nowhere.
+    """
+    least = disk_with_copy(record.needs.disk, copy, lent)
+    unpacking = first.size if (first := spec.first_files) and not record.saved else 0
+    return max(least, min(least + spec.extra_disk + unpacking, lent))
 
 
 class Offer(Struct, frozen=True):

@@ -11,10 +11,11 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
+from tidepool.model.fleet import disk_to_start
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import JobSpec, Resources
 from tidepool.policy.cadence import Delta
 from tidepool.policy.freshness import Freshness
 from tidepool.policy.links import Link
@@ -83,6 +84,7 @@ class Run:
         self.ended_by_host = False  # the closed epoch was, as against by a hold or the job's own failure
         self.stay_until = 0.0  # after a move that found no better place, or took too long
         self.late_moves = 0  # that were called off, since it came to this runner
+        self.outgrew: Checkpoint | None = None  # it was stopped for the disk that this copy took of its own
         self.freshness = Freshness()  # of the save that it would leave this runner from
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
@@ -249,6 +251,11 @@ class Job:
         if saved and started_at is not None and saved.checkpoint.epoch == self.record.epoch:
             return min(self.save.safe_at, started_at + saved.ran_seconds)
         return self.save.safe_at
+
+    def room_on(self, host: Host, copy: int = 0) -> Resources:
+        """What must be free there for it to start, besides a copy of that size."""
+        needs, lent = self.record.needs, host.offer.total.disk if host.offer else 0
+        return replace(needs, disk=disk_to_start(self.record, self.spec, copy, lent) - copy)
 
     def instance_on(self, host: Host) -> InstanceReport | None:
         holding = host.holdings.get(self.id)

@@ -18,7 +18,7 @@ from tidepool.host.core.residence import footprint_of, memory_room
 from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
 from tidepool.host.core.wear import Wear
-from tidepool.model.fleet import Offer, Room, shared_disk
+from tidepool.model.fleet import LENT_DISK_IS_FULL, Offer, Room, disk_to_start, shared_disk
 from tidepool.model.host_messages import (
     SHUTTING_DOWN,
     SMALL_DRAFTS_BYTES,
@@ -275,7 +275,7 @@ class HostCore:
             case events.DiskUsed():
                 unused, instance.used_disk = instance.unused_disk, event.size
                 if instance.unused_disk < unused and self._capacity.is_overdrawn:  # no copy may go (rule 5)
-                    instance.abandon(Outcome(Cause.LOST, detail="the host's lent disk is full"), now)
+                    instance.abandon(Outcome(Cause.LOST, detail=LENT_DISK_IS_FULL), now)
             case events.CaptureFailed():
                 instance.capture_failed(event.reason, now)
             case events.Prepared():
@@ -301,7 +301,7 @@ class HostCore:
         self._tickets += 1
         share.instance = instance = Instance(f"{self.run}-{self._tickets}", order, self._effects)
         instance.shared_disk = shared_disk(record.needs.disk, share.disk.kept, self.offer.total.disk)
-        if refusal := self._refuse(share, instance):
+        if refusal := self._refuse(share, record, instance):
             instance.has_directory = False
             instance.abandon(refusal, now)
         else:
@@ -325,18 +325,18 @@ class HostCore:
         fits = taken + instance.disk_bytes <= self._shared_memory  # or it might be refused a write
         return memory_room(instance.needs, instance.spec, footprint, self.offer, free) if fits else 0
 
-    def _refuse(self, share: Share, candidate: Instance) -> Outcome | None:
+    def _refuse(self, share: Share, record: JobRecord, candidate: Instance) -> Outcome | None:
         if self.reason:
             return Outcome(Cause.NO_ROOM, detail=self.reason)
-        if share.record and share.record.saved and not self.would_write(share.record.saved.size):
+        if record.saved and not self.would_write(record.saved.size):
             return Outcome(Cause.NO_ROOM, detail="the host may not write that much more today")
-        # A job that needs the whole offer is not refused for its inputs, or it could run nowhere.
-        most = self.offer.total.disk - share.disk.kept
-        wanted = max(candidate.needs.disk - candidate.shared_disk, min(candidate.disk_bytes, most))
+        wanted = (
+            disk_to_start(record, candidate.spec, share.disk.kept, self.offer.total.disk) - share.disk.kept
+        )
         if wanted > self._capacity.spare_bytes or not self._capacity.can_back(
             candidate.needs, candidate.shared_disk
         ):
-            return Outcome(Cause.NO_ROOM, detail="the host's lent disk is full")
+            return Outcome(Cause.NO_ROOM, detail=LENT_DISK_IS_FULL)
         if candidate.has_slot and not self._capacity.room().fits(replace(candidate.needs, disk=0)):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")
         if candidate.origin and not share.copies.is_on_disk(candidate.origin):

@@ -5,9 +5,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tidepool.model.fleet import least_room
+from tidepool.model.fleet import LENT_DISK_IS_FULL, least_room
 from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
-from tidepool.model.job import Outcome
+from tidepool.model.job import Cause, Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted
@@ -18,7 +18,7 @@ from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.services.detector import Verdict
 from tidepool.site.services.health import doubled
-from tidepool.site.services.placement import Placement, disk_to_restore
+from tidepool.site.services.placement import Placement, disk_to_restore, room_beside_copy
 from tidepool.site.state import CampusState
 
 DISCARD_SECONDS = 0.2  # for a host to clear away a stray
@@ -121,6 +121,8 @@ class Candidates:
         """A candidate or an instance came to nothing on that host. A job that can run nowhere is held."""
         health = self._state.health
         health.failed(job, host, instance, outcome)
+        if outcome.cause is Cause.LOST and outcome.detail == LENT_DISK_IS_FULL:
+            job.run.outgrew = instance.origin
         if not self._another_may_run(job, instance) and health.cannot_be_set_up(job):
             tried = counted(len(health.failed_on(job)), "host")
             reason = f"It could not be set up on any of {tried}: {outcome.detail}"
@@ -145,9 +147,10 @@ class Candidates:
     def _book_slot(self, job: Job, host: Host, holders: list[Host]) -> None:
         state, record = self._state, job.record
         room = min(least_room(record.footprint), host.unbooked.free.memory)
+        needs = room_beside_copy(job, host, holders)
         if holders and host not in holders:
-            host.booked_copies[job.id] = disk_to_restore(job, host, holders) - record.needs.disk
-        state.book(host, job.id, replace(record.needs, memory=max(record.needs.memory, room)))
+            host.booked_copies[job.id] = disk_to_restore(job, host, holders) - needs.disk
+        state.book(host, job.id, replace(needs, memory=max(needs.memory, room)))
         state.watch(job, host)
         if holders and not host.local and all(each.lab.campus != host.lab.campus for each in holders):
             state.fleet.other_campuses[host.lab.campus].expects[job.id] = job.size

@@ -16,7 +16,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.spec import Resources
 from tidepool.site.fleet import Host, left_of
 from tidepool.site.job import Job
-from tidepool.site.services.placement import can_fetch, disk_shared_with_copy, disk_to_restore
+from tidepool.site.services.placement import can_fetch, disk_to_restore, is_cramped_by_copy, room_beside_copy
 from tidepool.site.state import CampusState
 
 
@@ -32,12 +32,10 @@ def room_wanted(job: Job, host: Host, holders: list[Host]) -> Resources | None:
         return None
     if holders and not can_fetch(job, host, holders, host.offer.total.disk):
         return None
-    whole = disk_to_restore(job, host, holders) if holders else needs.disk
+    whole = disk_to_restore(job, host, holders)
     if whole > host.offer.total.disk:
         return None
-    return replace(
-        needs, disk=needs.disk - disk_shared_with_copy(job, host, holders) if host in holders else whole
-    )
+    return room_beside_copy(job, host, holders) if host in holders else replace(needs, disk=whole)
 
 
 class Earmarks:
@@ -91,7 +89,7 @@ class Earmarks:
             host: wanted
             for host in suitable
             if not (host.name in barred or state.health.avoids(job, host))
-            and not job.instance_on(host)
+            and not (job.instance_on(host) or is_cramped_by_copy(job, host, holders, state))
             and (wanted := room_wanted(job, host, holders))
             and _has_place(host, wanted)
         }
@@ -142,7 +140,7 @@ class Earmarks:
         """Once its jobs have ended, beside those that it is kept for already. Its copies will stay."""
         jobs = self._state.jobs
         running = (jobs[each] for each, holding in host.holdings.items() if holding.instance and each in jobs)
-        freed = sum(each.record.needs.disk for each in running) - sum(
+        freed = sum(each.record.needs.disk + each.spec.extra_disk for each in running) - sum(
             each.disk for each in host.earmarks.values()
         )
         return wanted.disk - host.unbooked.free.disk - freed

@@ -116,9 +116,9 @@ class Exchange:
 
     def _successor(self, job: Job, runner: Host, restores: list[Job]) -> Job | None:
         """One of those that could run in the job's place."""
-        state, freed = self._state, job.record.needs
+        state, freed = self._state, job.room_on(runner)
         for each in restores if runner.takes_more else ():
-            needs, saved = each.record.needs, each.record.checkpoint
+            needs, saved = each.room_on(runner), each.record.checkpoint
             if needs.within(freed) and runner.could_run(each.spec, needs):
                 holders = state.holders(each, saved) if saved else []
                 if can_fetch(each, runner, holders, freed.disk) and not state.health.avoids(each, runner):

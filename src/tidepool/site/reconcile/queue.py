@@ -58,7 +58,7 @@ class SlotQueue:
         """Of a host that has room for it. As the broker does for the jobs in its own queue (rule 13)."""
         if job.is_restore or not (self.has(job) and self._state.fleet.other_labs):
             return False
-        if not host.room_for(job.id).fits(job.record.needs):
+        if not host.room_for(job.id).fits(job.room_on(host)):
             return True  # it is kept for another, and so hidden from other campuses
         now, tuning, seen = self._state.clock.now, self._state.tuning, self._waiters[job].had_room
         first, last = seen.get(host, (now, now))
@@ -79,11 +79,11 @@ class SlotQueue:
             has_waited = self._state.clock.reached(
                 self._waiters[job].since + self._state.tuning.recheck_seconds
             )
-            fits_afar = has_waited and any(host.has_slot_for(job.spec, needs) for host in far)
+            fits_afar = has_waited and any(host.has_slot_for(job.spec, job.room_on(host)) for host in far)
             return not fits_afar and any(host.could_run(job.spec, needs) for host in hosts)
         free = (host for lab in fleet.home_labs for host in lab.free)
         if len(self.misfits) < MOST_MISFITS and any(
-            host.could_run(job.spec, needs) and not host.unbooked.fits(needs) for host in free
+            host.could_run(job.spec, needs) and not host.unbooked.fits(job.room_on(host)) for host in free
         ):
             self.misfits[job] = None
             self._state.has_free_slot = True

@@ -11,7 +11,12 @@ from tidepool.model.units import counted, format_size
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.services.placement import disk_that_no_host_lends, disk_to_restore, is_short_of_disk
+from tidepool.site.services.placement import (
+    disk_that_no_host_lends,
+    disk_to_restore,
+    is_cramped_by_copy,
+    is_short_of_disk,
+)
 from tidepool.site.state import CampusState
 
 Why: TypeAlias = tuple[str, str]
@@ -76,6 +81,9 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
         if host.in_touch and host.offer and host.could_run(job.spec, job.record.needs):
             if holders and (disk := disk_to_restore(job, host, holders)) > host.offer.total.disk:
                 lack = f"a host that lends {format_size(disk)} of disk, for its files and their copy"
+                continue
+            if is_cramped_by_copy(job, host, holders, state):
+                lack = "a host with the disk for its files and their copy, or a third lab to hold that copy"
                 continue
             if not host.drained:
                 why = f"Waiting for a free slot. On {fleet.campus} it goes before any new job."

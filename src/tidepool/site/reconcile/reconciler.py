@@ -108,7 +108,7 @@ class Reconciler:
             for host in awaited:
                 state.order(host, Ask(job.id))
                 if job.id in host.bookings:
-                    state.book(host, job.id, job.record.needs)
+                    state.book(host, job.id, host.bookings[job.id])
 
     def _awaits(self, job: Job, host: Host) -> bool:
         shipment, record = self._transfers.of(job).get(host), job.record

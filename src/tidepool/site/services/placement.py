@@ -10,10 +10,9 @@ from enum import IntEnum
 from itertools import chain, islice
 from math import inf
 
-from msgspec.structs import replace
-
 from tidepool.model.fleet import disk_with_copy, least_room, shared_disk
 from tidepool.model.job import Proposal
+from tidepool.model.spec import Resources
 from tidepool.policy.cadence import affordable_interval, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
@@ -50,9 +49,10 @@ class Placement:
         failed = state.health.failed_on(job)
 
         def will_do(host: Host) -> bool:
-            shared = disk_shared_with_copy(job, host, holders)
-            wanted = replace(needs, disk=needs.disk - shared) if shared else needs
+            wanted = room_beside_copy(job, host, holders)
             if not host.has_slot_for(job.spec, wanted) or barred(host) or state.health.avoids(job, host):
+                return False
+            if is_cramped_by_copy(job, host, holders, state):
                 return False
             room = host.room_for(job.id) if host.earmarks or host.booked_copies else host.unbooked
             kept = host.unbooked.free.disk - room.free.disk  # which its copy may not take either
@@ -320,7 +320,7 @@ class Placement:
         """A restore must fetch the copy, unless this host has a slot that no other job takes first."""
         tuning = self._state.tuning
         fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
-        fetches += not host.has_slot_for(job.spec, job.record.needs)
+        fetches += not host.has_slot_for(job.spec, job.room_on(host))
         wait = fetches * self._fetch_seconds(job, host)
         worn = self._worn(job, host.disk.weight)
         worn += tuning.failure_loss_seconds * (host.written > tuning.daily_write_bytes)
@@ -382,8 +382,8 @@ class Placement:
         return (
             host in host.lab.free
             and len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
-            and host.has_slot_for(job.spec, job.record.needs)
-            and disk_for(job, host, self._state) >= job.record.needs.disk + job.size
+            and host.has_slot_for(job.spec, job.room_on(host))
+            and disk_for(job, host, self._state) >= job.room_on(host).disk + job.size
             and _rivals(host, runner) < host.unbooked.slots
         )
 
@@ -426,8 +426,25 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
 
 def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
     """For its directory and its copy together."""
-    lent = host.offer.total.disk if host.offer else 0
-    return disk_with_copy(job.record.needs.disk, _copy_bytes(job, host, holders), lent)
+    copy = _copy_bytes(job, host, holders)
+    return job.room_on(host, copy).disk + copy
+
+
+def room_beside_copy(job: Job, host: Host, holders: Sequence[Host]) -> Resources:
+    return job.room_on(host, _copy_bytes(job, host, holders))
+
+
+def is_cramped_by_copy(job: Job, host: Host, holders: Sequence[Host], state: CampusState) -> bool:
+    """Whether it would again be stopped for the disk that its copy takes. Two other labs would free that."""
+    if job.run.outgrew != job.record.checkpoint or not disk_shared_with_copy(job, host, holders):
+        return False
+
+    def could_hold(other: Host) -> bool:
+        return other in holders or (other.takes_more and disk_for(job, other, state) >= job.size)
+
+    labs = state.fleet.labs.values()
+    able = (lab for lab in labs if any(each is not host and could_hold(each) for each in lab.hosts))
+    return len(list(islice(able, 2))) < 2
 
 
 def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) -> int:
@@ -448,7 +465,7 @@ def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:
 def _copy_bytes(job: Job, host: Host, holders: Sequence[Host]) -> int:
     """`job.size` is compressed, and a copy is not. Older hosts do not say."""
     told = (each.holdings[job.id].disk for each in ([host] if host in holders else holders))
-    return min(told, default=0) or job.size
+    return (min(told) or job.size) if holders else 0
 
 
 def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:
