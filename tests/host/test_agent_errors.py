@@ -41,7 +41,7 @@ async def test_later_output_waits_for_the_upload_of_a_capture(pool, monkeypatch,
         overtaken.wait(2.0)
         return 0.0
 
-    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded, seen):
+    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded, seen, pacer):
         seen(file.read_bytes()[start:end])
         if end > 2:
             asyncio.get_running_loop().call_later(0.2, overtaken.set)

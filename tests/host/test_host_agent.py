@@ -227,7 +227,7 @@ async def test_a_job_that_ends_while_its_capture_is_sealed_is_both_captured_and_
         results_are_in.wait(1.0)
         return seal(*arguments)
 
-    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded, seen):
+    async def upload_output(self, job, epoch, stream, before, file, start, end, uploaded, seen, pacer):
         seen(file.read_bytes()[start:end])
         return [SegmentReceipt(stream, before, Head(end, "a" * 64), "seal")]
 

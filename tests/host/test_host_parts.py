@@ -26,7 +26,7 @@ class FlakyVault:
         self.failures = list(failures)
         self.received = b""
 
-    async def upload_output(self, job, epoch, stream, before, file, start, end, *, uploaded, seen):
+    async def upload_output(self, job, epoch, stream, before, file, start, end, *, uploaded, seen, pacer):
         if self.failures:
             raise TidepoolError(self.failures.pop(), "no")
         self.received += file.read_bytes()[start:end]

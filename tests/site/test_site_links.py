@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
+from tidepool.host.core import events
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.reasons import Reason
 
@@ -170,3 +171,17 @@ def test_a_whole_copy_for_a_new_holder_does_not_wait_behind_every_smaller_save()
             machine.agent.has_room_for = lambda each, *_: each != job
     pool.run(1)
     pool.until_saved(job, 3.5 * COPY_SECONDS)
+
+
+def test_the_output_of_running_jobs_is_booked_on_their_labs_link():
+    pool = thin_pool(3, 1)
+    job = pool.saved_job(checkpoint_every=1000.0)
+    agent, ticket = pool.runner(job).agent, pool.starts(job)[0].ticket
+    link = pool.controllers["north-site"].core._campuses["north"].host(pool.runner(job).node).lab.link.outward
+    pool.run(10)
+    agent.tell(events.Uploading(job, ticket, 200 * MIB))
+    pool.run(0.1)
+    assert 0.9 * link.budget < link.granted <= link.budget
+    agent.tell(events.Uploading(job, ticket, 0))
+    pool.run(0.1)
+    assert link.granted == 0

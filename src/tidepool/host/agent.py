@@ -147,7 +147,7 @@ class Agent:
         elif isinstance(order, SetResultRate):
             for worker in self._workers.values():
                 if worker.place.job == order.job:
-                    worker.place.results_pacer.rate = order.rate
+                    worker.place.uploads.set_rate(order.rate)
         elif isinstance(order, Prepare) and order.stock_seconds:
             self._stocking[order.job] = self.spawn(self._stock(order))
         elif isinstance(order, Abort) and order.id == STOCKING:

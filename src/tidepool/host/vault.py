@@ -55,6 +55,7 @@ class VaultClient:
         *,
         uploaded: Output = _NO_OUTPUT,
         seen: Callable[[bytes], None] = lambda _: None,
+        pacer: Pacer | None = None,
     ) -> list[SegmentReceipt]:
         """Extend the stream from `before` by the file's bytes from `start` to `end`, as `seen`."""
         other = uploaded.stderr if stream is Stream.STDOUT else uploaded.stdout
@@ -62,6 +63,8 @@ class VaultClient:
         for offset in range(start, end, segments.SEGMENT_BYTES):
             length = min(segments.SEGMENT_BYTES, end - offset)
             before, blob = await asyncio.to_thread(_segment, before, file, offset, length, seen)
+            if pacer:
+                await pacer.admit(len(blob))
             path = f"/vault/jobs/{job}/output/{stream}/{before.digest}?epoch={epoch}&other={other.length}"
             receipts.append(wire.parse(await self.line.request("PUT", path, blob), SegmentReceipt))
         return receipts

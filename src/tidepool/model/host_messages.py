@@ -54,6 +54,7 @@ class InstanceReport(Struct, frozen=True):
     ending: Ending | None = None  # set exactly when it has ended
     trouble: str = ""  # why its latest capture failed, until one succeeds
     draft: Proposal | None = None  # the one so given up, which a new controller may yet have to save
+    uploading: int = 0  # bytes of output or results that want a `SetResultRate`; older hosts do not say
 
 
 class Holding(Message, frozen=True):
@@ -202,7 +203,7 @@ class ShareInputs(Message, frozen=True):
 
 
 class SetResultRate(Message, frozen=True, tag="Drain"):
-    """The rate at which the job's results may go to the vault. Until it is told, a host trickles them."""
+    """The rate for the upload in hand, of results or output. Until it is told, a host trickles it."""
 
     job: JobId
     rate: int

@@ -66,6 +66,12 @@ class DiskUsed(InstanceEvent, frozen=True):
     size: int
 
 
+class Uploading(InstanceEvent, frozen=True):
+    """So much output or results want a rate for their way to the vault. 0 once they have gone."""
+
+    size: int
+
+
 class Captured(InstanceEvent, frozen=True):
     """The checkpoint is in the store and its output is in the vault."""
 
@@ -183,6 +189,7 @@ Progress: TypeAlias = (
     | RewritesMuch
     | MemoryUnused
     | DiskUsed
+    | Uploading
     | Captured
     | CaptureFailed
     | Stopped

@@ -276,6 +276,8 @@ class HostCore:
                 unused, instance.used_disk = instance.unused_disk, event.size
                 if instance.unused_disk < unused and self._capacity.is_overdrawn:  # no copy may go (rule 5)
                     instance.abandon(Outcome(Cause.LOST, detail=LENT_DISK_IS_FULL), now)
+            case events.Uploading():
+                instance.uploading, share.must_report = event.size, True
             case events.CaptureFailed():
                 instance.capture_failed(event.reason, now)
             case events.Prepared():

@@ -83,6 +83,7 @@ class Instance:
         self.proposal: Proposal | None = None
         self.draft: Proposal | None = None
         self.trouble = ""
+        self.uploading = 0
         self.wake_at = inf
         self._effects = effects
         self._inputs_bytes = first.size if (first := order.spec.first_files) and not self.origin else 0
@@ -150,6 +151,7 @@ class Instance:
             ending,
             self.trouble,
             draft=self.draft,
+            uploading=self.uploading,
         )
 
     def learn(self, record: JobRecord) -> None:

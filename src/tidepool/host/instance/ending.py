@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from contextlib import AsyncExitStack
+from functools import partial
 
 from tidepool.files.pack import Packed
 from tidepool.files.results import missing_results, pack_results
@@ -42,12 +43,11 @@ async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: 
     services = place.services
     while True:
         try:
-            return await with_retries(
-                place.job,
-                lambda: services.vault.upload_results(
-                    place.job, epoch, packed, uploaded=output, pacer=place.results_pacer
-                ),
-            )
+            with place.uploads.of(packed.bundle.size) as pacer:
+                send = partial(
+                    services.vault.upload_results, place.job, epoch, packed, uploaded=output, pacer=pacer
+                )
+                return await with_retries(place.job, send)
         except TidepoolError as error:
             if error.code is not Code.OVER_QUOTA:
                 raise

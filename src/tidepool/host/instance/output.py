@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.host.instance.uploads import Uploads
 from tidepool.host.retry import with_retries
 from tidepool.host.runtime import spool_file
 from tidepool.host.runtime.interface import OutputPositions
@@ -19,6 +20,7 @@ from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import MAX_TAIL_BYTES
 from tidepool.model.ids import JobId
 from tidepool.model.job import Output, SegmentReceipt, Stream, beyond
+from tidepool.net.pacer import Pacer
 
 
 class Spool:
@@ -29,6 +31,7 @@ class Spool:
         start: Output,
         vault: VaultClient,
         on_damage: Callable[[str], None] = lambda _: None,
+        uploads: Uploads | None = None,
     ) -> None:
         """`start` is the job's committed output, which the spool files continue."""
         self._job = job
@@ -36,6 +39,7 @@ class Spool:
         self._start = start
         self._vault = vault
         self._on_damage = on_damage
+        self._uploads = uploads or Uploads()
         self._uploaded = start
         self._checksums = dict.fromkeys(Stream, 0)  # of what has been uploaded
         self._next_marks = dict.fromkeys(Stream, 0)
@@ -82,14 +86,24 @@ class Spool:
                 nonlocal checksum
                 checksum = zlib.crc32(content, checksum)
 
-            async def send() -> list[SegmentReceipt]:
+            async def send(pacer: Pacer | None) -> list[SegmentReceipt]:
                 nonlocal checksum
                 checksum = self._checksums[stream]
                 return await self._vault.upload_output(
-                    self._job, epoch, stream, head, path, begin, end, uploaded=self._uploaded, seen=see
+                    self._job,
+                    epoch,
+                    stream,
+                    head,
+                    path,
+                    begin,
+                    end,
+                    uploaded=self._uploaded,
+                    seen=see,
+                    pacer=pacer,
                 )
 
-            receipts = await with_retries(self._job, send)
+            with self._uploads.of(end - begin) as granted:
+                receipts = await with_retries(self._job, lambda: send(granted))
             # Without their receipts, the segments can never be committed.
             mark = await in_thread(spool_file.find_mark, path, end, checksum, self._next_marks[stream])
             if mark is None:

@@ -7,8 +7,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tidepool.host import memory_folders
+from tidepool.host.core import events
 from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
+from tidepool.host.instance.uploads import Uploads
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime.interface import Launch, Runtime, Use
 from tidepool.host.runtime.looks import LookFolder
@@ -16,10 +18,9 @@ from tidepool.host.runtime.space import Space
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.host.vault import VaultClient
-from tidepool.model.host_messages import UNGRANTED_RATE, Prepare
+from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Ticket, task_of
 from tidepool.model.job import Stream
-from tidepool.net.pacer import Pacer
 
 
 @dataclass(frozen=True)
@@ -48,10 +49,12 @@ class Workplace:
         self.use = Use()
         self.looks = LookFolder()
         self.scratch = self.folder / "scratch"
-        self.spool = Spool(order.job, self.folder, order.record.output, services.vault, services.on_damage)
+        self.uploads = Uploads(lambda size: services.tell(events.Uploading(order.job, ticket, size)))
+        self.spool = Spool(
+            order.job, self.folder, order.record.output, services.vault, services.on_damage, self.uploads
+        )
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
-        self.results_pacer = Pacer(UNGRANTED_RATE)
         self.mounts = Mounts(None, {})
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
 

@@ -1,6 +1,6 @@
-"""Grants a finished job a rate for its results, which may have to cross the campus's uplink.
+"""Grants a job a rate for its results, and for large output. They may have to cross the campus's uplink.
 
-Nobody knows how large they are. So they begin in a band for small transfers, and drop to the next each time
+An older host does not say how large they are. So they begin in a band for small transfers, and drop to the next each time
 that they outlast it.
 """
 
@@ -30,7 +30,9 @@ class Results:
     def step(self, job: Job, runner: Host | None) -> None:
         instance = job.instance_on(runner) if runner and runner.in_touch else None
         if runner and instance and instance.phase is Phase.FINISHING:
-            self._pace(job, runner)
+            self._pace(job, runner, Priority.RESTORE, instance.uploading)
+        elif runner and instance and instance.phase is Phase.RUNNING and instance.uploading:
+            self._pace(job, runner, Priority.SAVE, instance.uploading)
         else:
             self.forget(job)
 
@@ -38,20 +40,24 @@ class Results:
         if (upload := self._uploads.pop(job, None)) and upload.flow:
             self._state.links.close(upload.flow)
 
-    def _pace(self, job: Job, runner: Host) -> None:
+    def _pace(self, job: Job, runner: Host, priority: Priority, size: int) -> None:
         state, tuning, now = self._state, self._state.tuning, self._state.clock.now
         upload = self._uploads.setdefault(job, _Upload(now))
         if (flow := upload.flow) is None:
-            if not state.clock.reached(upload.counted_at + tuning.unpaced_results_seconds):
+            if not (size or state.clock.reached(upload.counted_at + tuning.unpaced_results_seconds)):
                 return
-            links, size = [duplex.outward for duplex in runner.links], tuning.usual_results
-            flow = upload.flow = Flow(links, size, Priority.RESTORE, now, partial(state.mark, job))
+            is_near = state.fleet.has_broker and runner.local
+            links = [each.outward for each in runner.links if not (is_near and each is runner.lab.uplink)]
+            flow = upload.flow = Flow(
+                links, size or tuning.usual_results, priority, now, partial(state.mark, job)
+            )
             state.links.request(flow)
             state.links.grant()
         upload.granted_bytes += upload.rate * (now - upload.counted_at)
         upload.counted_at, upload.rate = now, flow.rate
-        if upload.granted_bytes >= flow.size:
-            state.links.rerank(flow, flow.priority, int(upload.granted_bytes * tuning.band_ratio))
+        outgrown = int(upload.granted_bytes * tuning.band_ratio) * (upload.granted_bytes >= flow.size)
+        if priority < flow.priority or max(size, outgrown) > flow.size:
+            state.links.rerank(flow, priority, max(size, outgrown, flow.size))
         if flow.rate:
             state.clock.again_in((1 + flow.size - upload.granted_bytes) / flow.rate)
         state.order(runner, SetResultRate(job.id, flow.rate or tuning.trickle_rate))

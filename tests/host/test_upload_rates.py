@@ -1,0 +1,40 @@
+"""Large output and results go to the vault at the rate that the controller grants."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
+from tidepool.host.instance import uploads
+from tidepool.host.vault_line import VaultLine
+from tidepool.model.host_messages import ANY_RATE, Holding, SetResultRate
+
+pytestmark = pytest.mark.timeout(60)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "head -c 900000 /dev/urandom; cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600",
+        "head -c 900000 /dev/urandom",
+        "head -c 900000 /dev/urandom > result",
+    ],
+)
+async def test_a_large_upload_waits_for_its_rate(pool, monkeypatch, script):  # noqa: F811
+    sent = asyncio.Event()
+
+    async def request(self, method, path, body=None):
+        sent.set()
+        await asyncio.sleep(600)
+
+    monkeypatch.setattr(VaultLine, "request", request)
+    monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1)
+    host = await pool.start("a", await pool.controller())
+    await host.run(QUEUED, replace(SPEC, command=("sh", "-c", script)))
+    holding = await host.says(Holding, lambda held: held.instance.uploading)
+    assert holding.instance.uploading >= 900_000
+    await asyncio.sleep(0.3)
+    assert not sent.is_set()
+    host.channel.send(SetResultRate("7", ANY_RATE))
+    await asyncio.wait_for(sent.wait(), 30)
