@@ -161,7 +161,7 @@ def test_a_job_that_its_own_copy_cramps_waits_for_a_third_lab_and_says_so():
         machine.start()
     pool.until_saved(job)
     large.kill()
-    pool.until(lambda: pool.status(job).epoch > 1 and pool.status(job).state == "running")
+    pool.until(lambda: len(pool.starts(job)) == 2)
     run = pool.starts(job)[-1]
     run.mishap = "it needs the disk that its copy takes"
     run.machine.agent.tell(events.DiskUsed(job, run.ticket, SLOT.disk))

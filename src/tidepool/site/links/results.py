@@ -1,7 +1,7 @@
 """Grants a job a rate for its results, and for large output. They may have to cross the campus's uplink.
 
-An older host does not say how large they are. So they begin in a band for small transfers, and drop to the next each time
-that they outlast it.
+An older host does not say how large they are. So they begin in a band for small transfers, and drop to
+the next each time that they outlast it.
 """
 
 from dataclasses import dataclass
