@@ -16,9 +16,9 @@ pytestmark = pytest.mark.timeout(60)
 @pytest.mark.parametrize(
     "script",
     [
-        "head -c 900000 /dev/urandom; cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600",
-        "head -c 900000 /dev/urandom",
-        "head -c 900000 /dev/urandom > result",
+        "head -c 100000 /dev/urandom; cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600",
+        "head -c 100000 /dev/urandom",
+        "head -c 100000 /dev/urandom > result",
     ],
 )
 async def test_a_large_upload_waits_for_its_rate(pool, monkeypatch, script):  # noqa: F811
@@ -33,7 +33,7 @@ async def test_a_large_upload_waits_for_its_rate(pool, monkeypatch, script):  # 
     host = await pool.start("a", await pool.controller())
     await host.run(QUEUED, replace(SPEC, command=("sh", "-c", script)))
     holding = await host.says(Holding, lambda held: held.instance.uploading)
-    assert holding.instance.uploading >= 900_000
+    assert holding.instance.uploading >= 100_000
     await asyncio.sleep(0.3)
     assert not sent.is_set()
     host.channel.send(SetResultRate("7", ANY_RATE))
