@@ -1,0 +1,17 @@
+# 942: output left a lab at the line's speed
+
+State: fixed.
+
+**Found by** independent testing of the core. A job that printed 200 MB took 325% of its lab's budget for 10 s.
+
+**Cause.** Nothing paced output but the vault, which knows only uplinks.
+
+**Fix.** Output and results share one mechanism. A host reports each upload of over 32 KiB, with its size, and the controller books it at once: as a save while the job runs, and as a restore once it has ended.
+The worst 10 s now take 91%. Where the campus has a broker, the uplink is left out of the booking, or a thin one would slow output that never crosses it. The vault paces what does.
+
+**Cost.** A job that prints faster than its lab's budget waits at its safe points. An upload that no controller has answered goes at 1 MiB/s, and one keeps its last rate through a controller's outage.
+An older host's output is not paced. Under an older controller, a running job's output goes at 1 MiB/s.
+
+**Left.** Uploads of up to 32 KiB are not booked. Each blob is still a burst ([420](420-links-pass-their-budgets.md)).
+
+**Test.** `tests/host/test_upload_rates.py`, and `test_the_output_of_running_jobs_is_booked_on_their_labs_link` in `tests/site/test_site_links.py`.
