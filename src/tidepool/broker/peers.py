@@ -63,7 +63,9 @@ class Standing(Struct, frozen=True):
     rest: Rest | None = None  # set while it is stopped and knows what its disk holds
     without: tuple[str, ...] = ()  # brokers that an administrator has given up
     waiting: str = ""
-    too_old_for: int = 0  # a generation that must be founded again, since it refuses this broker's etcd
+    too_old_for: int = (
+        0  # a generation that must be founded again, for this broker's etcd or its later ledger
+    )
 
 
 class Report(Struct, frozen=True):

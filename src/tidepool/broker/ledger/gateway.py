@@ -30,6 +30,7 @@ class Header(Struct):
     member_id: int = 0
     revision: int = 0
     raft_term: int = 0
+    cluster_id: int = 0
 
 
 class Pair(Struct):

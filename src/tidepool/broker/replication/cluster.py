@@ -2,10 +2,10 @@
 
 from msgspec import Struct, field
 
-from tidepool.broker.ledger.etcd import OPEN, barrier, record_steps
+from tidepool.broker.ledger.etcd import OPEN, RECORDS, barrier, record_steps
 from tidepool.broker.ledger.gateway import Gateway, Header, Range, delete, put, unchanged_since
 from tidepool.broker.ledger.hedge import Unanswered
-from tidepool.broker.ledger.interface import Record, split_writes
+from tidepool.broker.ledger.interface import Record, decode_key, split_writes
 from tidepool.broker.replication.cold_start import Disk, Found
 from tidepool.broker.replication.process import broker_at, peer_url
 from tidepool.model.errors import TidepoolError
@@ -80,6 +80,11 @@ class Cluster:
             raise Garbled("a member's account of the cluster is damaged") from None
         revisions = {seat: pair.mod_revision for seat, pair in seats.items()}
         return View(disk, revisions, await self.members(), values.get(OPEN))
+
+    async def records_under(self, prefix: str) -> list[Record]:
+        """As one member has them. Needs no quorum."""
+        found = await self.gateway.snapshot(RECORDS + prefix.encode())
+        return [(decode_key(key.removeprefix(RECORDS)), value) for key, value in found.items()]
 
     async def members(self) -> list[Member]:
         """As one member sees them. Needs no quorum."""

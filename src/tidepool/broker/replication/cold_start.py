@@ -26,6 +26,8 @@ class Rest(Struct, frozen=True):
     disk: Disk | None  # None if it is empty or unreadable
     is_copy: bool = False  # its folder was copied, so it may well be old
     etcd: tuple[int, ...] = ()  # its major and minor version; empty from a broker that hands over no ledger
+    halted_after: tuple[str, int] | None = None  # the last believed write of `disk`, if it has halted
+    newer: int = 0  # the sequence of a ledger that it had set aside, and offers in place of that one
 
 
 class Found(Struct, frozen=True):
@@ -58,7 +60,11 @@ def decide(
         return disk.generation, sequence, disk.revision, address in disk.seats, address
 
     source = max(disks, key=progress)
-    best = disks[source]
+    best, halted_after = disks[source], rests[source].halted_after
+    offers = [
+        a for a in best.seats if a in rests and rests[a].newer and rests[a].halted_after == halted_after
+    ]
+    source = max(offers, key=lambda address: (rests[address].newer, address), default=source)
     seats = {seat: name for seat, name in best.seats.items() if name not in without or seat == source}
     if absent := sorted(name for seat, name in seats.items() if seat not in rests and seat not in answering):
         return Wait(waiting_for(absent))

@@ -13,8 +13,9 @@ from typing import NoReturn
 import aiohttp
 from msgspec.structs import replace
 
+from tidepool.broker.core.schema import Table
 from tidepool.broker.core.trust import after_cold_start, past_lost_numbers
-from tidepool.broker.ledger.checksum import with_checksum
+from tidepool.broker.ledger.checksum import position, with_checksum
 from tidepool.broker.ledger.cold import without_files
 from tidepool.broker.ledger.etcd import barrier
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
@@ -23,6 +24,7 @@ from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.origin import Origin
 from tidepool.broker.peers import FILLING, BrokerPeers, Report, Standing
 from tidepool.broker.recovery import Notes
+from tidepool.broker.replication import lineage
 from tidepool.broker.replication.audit import Audit
 from tidepool.broker.replication.cluster import Cluster, Member, View
 from tidepool.broker.replication.cold_start import Found, Rest, Wait, decide, founder
@@ -40,7 +42,7 @@ from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.replication.upkeep import Upkeep
 from tidepool.broker.replication.watch import Watch
 from tidepool.broker.room import NoRoom
-from tidepool.broker.tasks import first_of
+from tidepool.broker.tasks import first_of, until
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.net.tls import Credentials, client_context
@@ -48,6 +50,7 @@ from tidepool.node.folder import Folder
 
 STEP_SECONDS = 0.1
 WAIT_SECONDS = 0.5
+OFFER_SECONDS = 2.0
 CATCH_UP_SECONDS = 900.0
 
 log = logging.getLogger(__name__)
@@ -106,7 +109,8 @@ class Keeper:
             self._stand(Standing())
             self._peers.say(impostor)
             return await asyncio.sleep(WAIT_SECONDS)
-        if voters := [address for address, report in reports.items() if report.standing.voting]:
+        voters = [address for address, report in reports.items() if report.standing.voting]
+        if voters and not any(reports[each].standing.too_old_for for each in voters):
             cluster = self._cluster(voters)
             try:
                 view = await cluster.view()
@@ -128,6 +132,8 @@ class Keeper:
             self._peers.say("Waiting for another broker to catch up with the ledger: only one can at a time.")
         elif () < (own := await _etcd_series()) < (needed := await cluster.gateway.cluster_version()):
             await self._ask_to_found(cluster, view, own, needed)
+        elif not self._peers.standing.rest and self._storage.may_have_more_than(await _id_of(cluster)):
+            await self._rest()
         else:
             await self._join(cluster, view)
 
@@ -179,7 +185,7 @@ class Keeper:
     async def _take_seat(self, cluster: Cluster, me: Member) -> None:
         await self._draw_level(cluster)  # with what was written while it was held back
         await self._audit.scrub()  # etcd sent it a copy of its leader's file, with any damage in that
-        self._storage.may_vote()
+        self._storage.may_vote(await _id_of(cluster))
         await cluster.take_seat(self._me, self._folder.name)
         while me in await cluster.members_or([me]):  # it is listed as a learner
             try:
@@ -188,13 +194,45 @@ class Keeper:
             except Unanswered:
                 await asyncio.sleep(STEP_SECONDS)
 
+    async def _rest(self) -> None:
+        """Reads this disk, and says what it holds."""
+        names = {address: name for name, address in self._peers.brokers().items()}
+        salvage = await self._storage.salvage(names | {self._me: self._folder.name})
+        rest = Rest(secrets.token_hex(8), None, self._origin.is_copy(), await _etcd_series())
+        if salvage:
+            newer = await asyncio.to_thread(self._newer_than, salvage.records)
+            halted = lineage.halted_after(salvage.records)
+            rest = replace(rest, disk=salvage.disk, halted_after=halted, newer=position(newer))
+            salvage = replace(salvage, records=newer or salvage.records)
+        self._handover.salvage = salvage
+        self._stand(Standing(rest=rest))
+
+    def _newer_than(self, records: list[Record]) -> list[Record]:
+        ledgers = (each.records for each in self._storage.set_aside().values())
+        return max((each for each in ledgers if lineage.supersedes(each, records)), key=position, default=[])
+
+    async def _offer_newer(self) -> NoReturn:
+        """Once the ledger halts for want of one that was set aside here, has every member stop."""
+        while not await self._has_newer():
+            await asyncio.sleep(OFFER_SECONDS)
+        self._peers.amend(too_old_for=self._peers.standing.generation)
+        await until(lambda: not self._other_voters())
+        raise MemberStopped("its disk has a later ledger than the one that has halted")
+
+    async def _has_newer(self) -> bool:
+        all_would_take_it = all(each.filled is not None for each in self._peers.reports.values())
+        with suppress(Unanswered):
+            if (
+                self._storage.has_set_aside()
+                and all_would_take_it
+                and await self._own.records_under(lineage.HALT)
+            ):
+                return bool(await asyncio.to_thread(self._newer_than, await self._own.records_under("")))
+        return False
+
     async def _try_cold_start(self) -> None:
         if not self._peers.standing.rest:
-            names = {address: name for name, address in self._peers.brokers().items()}
-            salvage = await self._storage.salvage(names | {self._me: self._folder.name})
-            self._handover.salvage, disk = salvage, salvage.disk if salvage else None
-            rest = Rest(secrets.token_hex(8), disk, self._origin.is_copy(), await _etcd_series())
-            self._stand(Standing(rest=rest))
+            await self._rest()
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
@@ -216,6 +254,7 @@ class Keeper:
 
     async def _found(self, plan: Found, records: list[Record]) -> NoReturn:
         doubt = after_cold_start(without_files(records), copied=plan.rests_on_copies)
+        doubt |= lineage.before_doubt(records, is_from_sqlite=plan.generation == 1)
         if plan.may_lack_writes:
             doubt |= past_lost_numbers(without_files(records), secrets.randbits(64))
         records = with_checksum((dict(records) | doubt).items())
@@ -232,7 +271,7 @@ class Keeper:
             while not await self._own.members_or([]):
                 await asyncio.sleep(STEP_SECONDS)
             await self._own.found(plan, records)
-            self._storage.may_vote()
+            self._storage.may_vote(await _id_of(self._own))
             await self._vote()
 
     async def _vote(self) -> NoReturn:
@@ -243,14 +282,17 @@ class Keeper:
             with suppress(Unanswered):
                 if (view := await self._own.view()) and view.disk.opened:
                     await barrier(self._own.gateway)
+                    terms = await self._own.records_under(Table.TERM.key(""))
                     break
                 await Upkeep(self._own, self._peers).tend_members()
             await asyncio.sleep(STEP_SECONDS)
-        self._storage.discard_salvage()
+        await asyncio.to_thread(self._storage.discard_salvage, terms)
         with suppress(OSError):
             await asyncio.to_thread(self._origin.adopt)
         upkeep = Upkeep(self._own, self._peers)
-        await first_of(upkeep.run(), self._audit.keep_scrubbing(), self._audit.keep_comparing())
+        await first_of(
+            upkeep.run(), self._audit.keep_scrubbing(), self._audit.keep_comparing(), self._offer_newer()
+        )
         raise AssertionError("none returns")
 
     @asynccontextmanager
@@ -284,6 +326,10 @@ class Keeper:
         self._peers.standing = replace(
             standing, without=self._notes.without(), waiting=self._peers.standing.waiting
         )
+
+
+async def _id_of(cluster: Cluster) -> int:
+    return (await cluster.status()).header.cluster_id
 
 
 async def _etcd_series() -> tuple[int, ...]:

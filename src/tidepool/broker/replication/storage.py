@@ -3,8 +3,9 @@
 format          the version of all this
 ledger.sqlite   a lone broker's ledger, and `ledger.sqlite.spare` its second copy
 etcd/           the member's data; with a file `learner` in it until the member may vote, or once it is
-                found damaged, and a file `generation`
+                found damaged, and files `generation` and `cluster`
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks
+set-aside-*     as `salvaged`, but with a write that the running ledger lacks, and kept until it has that
 """
 
 import asyncio
@@ -26,11 +27,14 @@ from tidepool.broker.ledger.etcd import record_pages
 from tidepool.broker.ledger.gateway import Gateway
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
+from tidepool.broker.ledger.sqlite import files_of, unlink
 from tidepool.broker.replication.cluster import Cluster, Garbled
 from tidepool.broker.replication.cold_start import Disk
+from tidepool.broker.replication.lineage import has, last_write
 from tidepool.broker.replication.process import MemberStopped, make_credentials, running_etcd
 from tidepool.broker.room import FULL_BELOW_BYTES, NoRoom, lack_of_room
 from tidepool.durable import make_directory, open_versioned_directory, sync_directory, write_file
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.net.http import client_session
@@ -60,22 +64,37 @@ class Storage:
         self.etcd = self.directory / "etcd"
         self._learner = self.etcd / "learner"
         self._generation = self.etcd / "generation"
+        self._cluster = self.etcd / "cluster"
         self._salvaged = self.directory / "salvaged"
         open_versioned_directory(self.directory, Format.LEDGER)
         data.chmod(0o700)  # SQLite makes its files readable by all, and they hold every job's variables
 
     async def salvage(self, brokers: dict[Address, str]) -> Salvage | None:
         """The furthest ledger on this disk. `brokers` are the seats of one that was in SQLite."""
-        if self.sqlite.exists():
-            records = await asyncio.to_thread(spare.sound_records, self.sqlite)
+        if self._has_sqlite():
+            records = await asyncio.to_thread(self._read_sqlite, has_others=len(brokers) > 1)
             disk = Disk(0, 0, brokers, opened=False, sequence=position(records))
             if records:  # a mirror may have been sent nothing yet
                 await asyncio.to_thread(self._keep, Salvage(disk, records))
-            self.sqlite.unlink()
+            for file in files_of(self.sqlite):
+                unlink(file)
         if self.etcd.exists() and not self._learner.exists() and (found := await self._read_member()):
             await asyncio.to_thread(self._keep, found)
             await self.discard_member()
-        return await asyncio.to_thread(self._kept)
+        return await asyncio.to_thread(self._kept, self._salvaged)
+
+    def may_have_more_than(self, cluster_id: int) -> bool:
+        """Whether it has a ledger that is yet to be read, other than a member of that very cluster."""
+        with suppress(OSError):
+            if self._cluster.read_bytes() == b"%d" % cluster_id:
+                return False
+        return self._has_sqlite() or (self.etcd.exists() and not self._learner.exists())
+
+    def set_aside(self) -> dict[Path, Salvage]:
+        return {path: kept for path in self.directory.glob("set-aside-*") if (kept := self._kept(path))}
+
+    def has_set_aside(self) -> bool:
+        return any(self.directory.glob("set-aside-*"))
 
     async def discard_member(self) -> None:
         """Renames it first, so that a crash leaves no half of it to be read."""
@@ -103,11 +122,18 @@ class Storage:
         write_file(self._learner, b"")
         write_file(self._generation, b"%d" % generation)
 
-    def may_vote(self) -> None:
+    def may_vote(self, cluster_id: int) -> None:
+        write_file(self._cluster, b"%d" % cluster_id)
         self._learner.unlink()
         sync_directory(self.etcd)
 
-    def discard_salvage(self) -> None:
+    def discard_salvage(self, running: list[Record]) -> None:
+        """Given the running ledger's records of its terms."""
+        for path, kept in self.set_aside().items():
+            if has(running, last_write(kept.records)):
+                path.unlink()
+        if salvaged := self._kept(self._salvaged):
+            self._set_aside_if_lacked(salvaged, running)
         self._salvaged.unlink(missing_ok=True)
         for path in self.directory.glob(f"{self.sqlite.name}*"):
             path.unlink()
@@ -116,9 +142,21 @@ class Storage:
         if lack := lack_of_room(self._name, self.directory, needed):
             raise NoRoom(lack)
 
-    def _kept(self) -> Salvage | None:
+    def _has_sqlite(self) -> bool:
+        return any(file.exists() for file in files_of(self.sqlite))
+
+    def _read_sqlite(self, *, has_others: bool) -> list[Record]:
         try:
-            kept = msgspec.msgpack.decode(self._salvaged.read_bytes(), type=Salvage)
+            return spare.sound_records(self.sqlite)
+        except TidepoolError as error:
+            if error.code is not Code.UNFIT_MACHINE or not has_others:
+                raise
+        self.on_damage("its ledger was damaged in both its files, and counted as an empty disk")
+        return []
+
+    def _kept(self, path: Path) -> Salvage | None:
+        try:
+            kept = msgspec.msgpack.decode(path.read_bytes(), type=Salvage)
             verify(kept.records)
             if kept.checksum in (None, _checksum_of(kept.disk)):
                 return kept
@@ -126,18 +164,23 @@ class Storage:
             return None
         except (ValueError, LedgerDamaged):
             pass
-        self.on_damage(f"{self._salvaged} was damaged, and counts as an empty disk")
+        self.on_damage(f"{path} was damaged, and counts as an empty disk")
         return None
 
     def _keep(self, found: Salvage) -> None:
-        kept = self._kept()
-        if not kept or (found.disk.generation, found.disk.revision) >= (
-            kept.disk.generation,
-            kept.disk.revision,
-        ):
-            write_file(
-                self._salvaged, msgspec.msgpack.encode(replace(found, checksum=_checksum_of(found.disk)))
-            )
+        kept = self._kept(self._salvaged)
+        if kept and (found.disk.generation, found.disk.revision) < (kept.disk.generation, kept.disk.revision):
+            self._set_aside_if_lacked(found, kept.records)
+            return
+        if kept:
+            self._set_aside_if_lacked(kept, found.records)
+        _write(self._salvaged, found)
+
+    def _set_aside_if_lacked(self, salvage: Salvage, records: list[Record]) -> None:
+        term, sequence = last = last_write(salvage.records)
+        if not has(records, last):
+            _write(path := self.directory / f"set-aside-{sequence}-{term.partition('/')[2]}", salvage)
+            log.warning("This disk has writes that the pool's ledger lacks. They are kept in %s", path)
 
     async def _read_member(self) -> Salvage | None:
         for _ in range(READ_ATTEMPTS):
@@ -186,6 +229,10 @@ class Storage:
         if self._generation.exists() and self._generation.read_bytes() != b"%d" % view.disk.generation:
             raise LedgerDamaged("it is of another generation than it was made for")
         return Salvage(replace(view.disk, sequence=position(records)), records)
+
+
+def _write(path: Path, salvage: Salvage) -> None:
+    write_file(path, msgspec.msgpack.encode(replace(salvage, checksum=_checksum_of(salvage.disk))))
 
 
 def _checksum_of(disk: Disk) -> bytes:

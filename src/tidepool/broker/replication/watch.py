@@ -44,7 +44,7 @@ class Watch:
         if any(other.generation > self._peers.standing.generation for other in others.values()):
             raise MemberStopped("the others have founded a later generation")
         if any(other.too_old_for == self._peers.standing.generation for other in others.values()):
-            raise MemberStopped("a broker with an older etcd must found the ledger again")
+            raise MemberStopped("a broker with an older etcd or a later ledger must found it again")
         given_up = {self._peers.brokers().get(name) for name in self._peers.given_up()} - {self._me}
         stopped = sum(not others[each].running if each in others else each in given_up for each in voters)
         if voters and 2 * (len(voters) - stopped) <= len(voters):

@@ -233,6 +233,8 @@ def _inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:
 
 
 def _verdict(core: BrokerCore, namespace: Namespace) -> CollectionVerdict:
+    if core.trust.is_unwitnessed:  # it may yet give way to a ledger that used the numbers which it skipped
+        return CollectionVerdict()
     if namespace.section is Section.LEDGER:
         return CollectionVerdict(gone=core.has_let_go_of_file(namespace.name))
     if namespace.section is Section.INPUTS:

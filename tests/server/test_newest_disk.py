@@ -1,0 +1,66 @@
+"""A disk that was given up, and has the only copy of a write, is never erased, and ends the halt."""
+
+import pytest
+
+from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
+from tidepool.broker.recovery import recover, start_without
+
+
+def lose_the_newest_disk(pool, survivors):
+    """Those that are left found a generation that lacks some jobs."""
+    pool.submit(1)
+    pool.wait_until_ready()
+    old = {name: pool.photograph(name) for name in survivors}
+    pool.wait_until_ready()
+    pool.submit(2)
+    [site] = controllers(pool)
+    pool.pool.kill(site)
+    (stamp := pool.folder(site).data / "stamp.json").unlink(missing_ok=True)
+    pool.pool.start(site)
+    pool.eventually(stamp.exists)  # so it is a witness of those jobs
+    pool.pool.kill(*pool.names)
+    roll_back_whole_disks(pool, old)
+    start_without(pool.folder(survivors[0]), set(pool.names) - set(survivors))
+
+
+def set_aside(pool):
+    return list((pool.folder("broker1").data / "ledger").glob("set-aside-*"))
+
+
+@pytest.mark.parametrize("returns", ["after the halt", "before the halt", "to a cold start"])
+@pytest.mark.parametrize("count", [2, 3])
+def test_the_newest_disk_is_put_back(brokers, count, returns):
+    pool = brokers(count)
+    lose_the_newest_disk(pool, survivors := pool.names[1:])
+    pool.pool.pause(*controllers(pool))
+    pool.pool.start(*survivors)
+    pool.leader()
+    if returns == "before the halt":
+        pool.pool.start("broker1")
+        pool.eventually(lambda: set_aside(pool))
+    pool.pool.resume(*controllers(pool))
+    if returns != "before the halt":
+        pool.eventually(lambda: any("lost writes" in pool.status(name)["state"] for name in survivors))
+        if returns == "to a cold start":
+            pool.pool.kill(*survivors)
+        pool.pool.start("broker1", *(survivors if returns == "to a cold start" else ()))
+    pool.submit(1)
+    pool.check_nothing_is_lost()
+
+
+def test_a_disk_that_returns_after_its_loss_was_accepted_is_kept_and_undoes_nothing(brokers):
+    pool = brokers(2)
+    lose_the_newest_disk(pool, ["broker2"])
+    pool.pool.start("broker2")
+    pool.wait_until_it_says("broker2", "lost writes")
+    recover(pool.folder("broker2"))
+    pool.eventually(lambda: not (pool.folder("broker2").data / "recover").exists())
+    pool.acknowledged = {"job-0": pool.acknowledged["job-0"]}
+    pool.submit(1, "broker2")
+    pool.pool.start("broker1")
+    pool.eventually(lambda: set_aside(pool))
+    pool.pool.kill(*pool.names)
+    pool.pool.start(*pool.names)
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+    assert set_aside(pool)
