@@ -2,8 +2,12 @@
 
 import pytest
 
+from tests.broker_core.harness import Pool
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
+from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.recovery import recover, start_without
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.questions import AskVerdicts
 
 
 def lose_the_newest_disk(pool, survivors):
@@ -64,3 +68,13 @@ def test_a_disk_that_returns_after_its_loss_was_accepted_is_kept_and_undoes_noth
     pool.wait_until_ready()
     pool.check_nothing_is_lost()
     assert set_aside(pool)
+
+
+def test_a_ledger_in_doubt_has_no_file_deleted_for_a_number_that_it_skipped():
+    pool, question = Pool(), AskVerdicts((Namespace.of_job("ada", "7"),))
+    pool.submit()
+    pool.restart()
+    pool.core._outbox.skip(SUBMISSION_COUNTER, 100)
+    assert question.put_to(pool.core).verdicts[0].gone
+    pool.core.trust.begin(copied=False)
+    assert not question.put_to(pool.core).verdicts[0].gone

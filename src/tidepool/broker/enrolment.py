@@ -65,7 +65,7 @@ def hand_over_rescue_token(folder: Folder, token: str) -> None:
         brokers = (folder.address, *folder.brokers)
         config = {"brokers": brokers, "token": token, "ca": folder.pool_keys().authority}
         write_file(path, msgspec.toml.encode(config))
-        log.warning("The revocations that were repeated left no administrator. %s has a new token.", path)
+        log.warning("The pool was left with no administrator. %s has a token for one.", path)
 
 
 def enrolment_routes(

@@ -26,7 +26,7 @@ from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.cold import FileUnreadable
 from tidepool.broker.ledger.etcd import SILENCE_SECONDS, EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway
-from tidepool.broker.ledger.interface import LedgerDamaged, Record
+from tidepool.broker.ledger.interface import Ledger, LedgerDamaged, Record
 from tidepool.broker.lone import LoneLeader
 from tidepool.broker.mirror import holder
 from tidepool.broker.mirror.sender import Line
@@ -35,6 +35,7 @@ from tidepool.broker.replication import handover
 from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.keeper import Keeper
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
+from tidepool.broker.replication.sole import SparedLedger
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.room import is_lack_of_room
@@ -359,7 +360,11 @@ class Broker:
                 self._forwarder.follow,
                 self._peers.refuses_connections,
             )
-            await first_of(keeper.run(), self._lead_while_enrolled(ledger, keeper))
+            spared = SparedLedger(ledger, self._storage, self._peers, self._is_the_only_voter)
+            await first_of(keeper.run(), spared.keep_tidy(), self._lead_while_enrolled(spared, keeper))
+
+    def _is_the_only_voter(self) -> bool:
+        return self._voters().keys() == {self._folder.name}
 
     async def _book_catch_up(self) -> int:
         return (await self._vault.reach(Vault.ask, BookCatchUp(self._folder.name))).rate
@@ -393,7 +398,7 @@ class Broker:
         absent = set(self._peers.brokers().values()) - {self._folder.address, *reports}
         return not absent or any(report.standing.generation for report in reports.values())
 
-    async def _lead_while_enrolled(self, ledger: EtcdLedger, keeper: Keeper) -> NoReturn:
+    async def _lead_while_enrolled(self, ledger: Ledger, keeper: Keeper) -> NoReturn:
         def may_lead() -> bool:
             if self._vault.disk_trouble and self._peers.others_can_serve():  # a leader reads all output
                 return False

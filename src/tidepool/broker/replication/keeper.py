@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.schema import Table
 from tidepool.broker.core.trust import after_cold_start, past_lost_numbers
+from tidepool.broker.enrolment import hand_over_rescue_token
 from tidepool.broker.ledger.checksum import position, with_checksum
 from tidepool.broker.ledger.cold import without_files
 from tidepool.broker.ledger.etcd import barrier
@@ -52,6 +53,11 @@ STEP_SECONDS = 0.1
 WAIT_SECONDS = 0.5
 OFFER_SECONDS = 2.0
 CATCH_UP_SECONDS = 900.0
+ONLY_DISK_IS_DAMAGED = "The only broker's ledger and its spare are both damaged. Restore a backup."
+ONLY_DISK_IS_EMPTY = (
+    "The only broker's disk is empty. Put it back, restore a backup, or run `tidepool broker recover DIR` "
+    "to go on without the jobs."
+)
 
 log = logging.getLogger(__name__)
 
@@ -237,6 +243,11 @@ class Keeper:
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
         match decide(rests, reports.keys(), self._peers.given_up()):
+            case Wait() if self._is_alone_and_empty(rests):
+                if self._notes.wants_recovery() and not self._storage.etcd.exists():
+                    hand_over_rescue_token(self._folder, self._folder.pool_keys().admin_token)
+                    await self._found(Found(self._me, 1, {self._me: self._folder.name}), [])
+                self._peers.say(ONLY_DISK_IS_DAMAGED if self._storage.etcd.exists() else ONLY_DISK_IS_EMPTY)
             case Wait(reason):
                 self._peers.say(reason)
             case Found() as plan if founder(plan, rests) == self._me:
@@ -245,6 +256,10 @@ class Keeper:
                 again = await self._peers.survey()
                 if self._rests(again) == rests and not any(each.standing.running for each in again.values()):
                     await self._found(plan, records)
+
+    def _is_alone_and_empty(self, rests: Mapping[Address, Rest]) -> bool:
+        is_alone = self._peers.roster.brokers.keys() == {self._folder.name} and not self._peers.reports
+        return is_alone and not rests[self._me].disk
 
     async def _records_of(self, source: Address, rest: Rest) -> list[Record]:
         if source != self._me:

@@ -4,6 +4,7 @@ format          the version of all this
 ledger.sqlite   a lone broker's ledger, and `ledger.sqlite.spare` its second copy
 etcd/           the member's data; with a file `learner` in it until the member may vote, or once it is
                 found damaged, and files `generation` and `cluster`
+etcd/spare/     the same ledger in SQLite, named after its generation, while the pool has no other broker
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks
 set-aside-*     as `salvaged`, but with a write that the running ledger lacks, and kept until it has that
 """
@@ -65,6 +66,7 @@ class Storage:
         self._learner = self.etcd / "learner"
         self._generation = self.etcd / "generation"
         self._cluster = self.etcd / "cluster"
+        self._spares = self.etcd / "spare"
         self._salvaged = self.directory / "salvaged"
         open_versioned_directory(self.directory, Format.LEDGER)
         data.chmod(0o700)  # SQLite makes its files readable by all, and they hold every job's variables
@@ -78,10 +80,17 @@ class Storage:
                 await asyncio.to_thread(self._keep, Salvage(disk, records))
             for file in files_of(self.sqlite):
                 unlink(file)
-        if self.etcd.exists() and not self._learner.exists() and (found := await self._read_member()):
+        found = await self._read_member() if self.etcd.exists() and not self._learner.exists() else None
+        if found := await asyncio.to_thread(self._or_its_spare, found, brokers):
             await asyncio.to_thread(self._keep, found)
             await self.discard_member()
         return await asyncio.to_thread(self._kept, self._salvaged)
+
+    def spare_of_member(self, generation: int) -> Path:
+        return self._spares / f"{generation}.sqlite"
+
+    def discard_spare_of_member(self) -> None:
+        shutil.rmtree(self._spares, ignore_errors=True)
 
     def may_have_more_than(self, cluster_id: int) -> bool:
         """Whether it has a ledger that is yet to be read, other than a member of that very cluster."""
@@ -141,6 +150,19 @@ class Storage:
     def _require_room(self, needed: int) -> None:
         if lack := lack_of_room(self._name, self.directory, needed):
             raise NoRoom(lack)
+
+    def _or_its_spare(self, member: Salvage | None, brokers: dict[Address, str]) -> Salvage | None:
+        """Whichever has the later write."""
+        for generation in {path.name.partition(".")[0] for path in self._spares.glob("[0-9]*.sqlite*")}:
+            with suppress(TidepoolError):
+                records = spare.sound_records(self.spare_of_member(int(generation)))
+                if position(records) > (position(member.records) if member else 0):
+                    if not member:
+                        self.on_damage("its member of the ledger was damaged, and was rebuilt from its spare")
+                    seats = {address: name for address, name in brokers.items() if name == self._name}
+                    disk = member.disk if member else Disk(int(generation), 0, seats, opened=True)
+                    member = Salvage(replace(disk, sequence=position(records)), records)
+        return member
 
     def _has_sqlite(self) -> bool:
         return any(file.exists() for file in files_of(self.sqlite))

@@ -1,0 +1,83 @@
+"""A pool that is down to one or two brokers keeps its ledger in etcd, and must fare as any of its size."""
+
+import shutil
+
+import pytest
+
+from tests.server.test_damaged_and_copied_folders import database_of, flip, warnings_of
+from tests.server.test_ledger_open_bugs import accepted, open_bug
+from tidepool.broker.recovery import recover
+from tidepool.client import Client, ClientConfig
+from tidepool.model.spec import JobSpec
+
+
+def moved(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.submit(2)
+    with pool.client() as client:
+        client.admin.revoke_member("broker1")
+    pool.pool.kill("broker1")
+    pool.names.remove("broker1")
+    pool.eventually(lambda: spares(pool))
+    return pool
+
+
+def spares(pool):
+    return list((pool.folder("broker2").data / "ledger/etcd/spare").glob("*.sqlite"))
+
+
+@pytest.mark.parametrize("when", ["running", "stopped", "without its files"])
+def test_the_only_member_is_rebuilt_from_its_spare(brokers, when):
+    pool = moved(brokers)
+    pool.submit(2)
+    database = database_of(pool, "broker2")
+    pool.eventually(lambda: b"job-3" in database.read_bytes())
+    if when == "running":
+        pool.eventually(lambda: flip(database, b"job-3", 4))
+    else:
+        pool.pool.kill("broker2")
+        flip(database, b"job-3", 4) if when == "stopped" else shutil.rmtree(database.parents[1])
+        pool.pool.start("broker2")
+    pool.eventually(lambda: "rebuilt from its spare" in warnings_of(pool, "broker2"))
+    pool.submit(1)
+    pool.check_nothing_is_lost()
+
+
+def test_the_only_broker_recovers_from_a_wipe(brokers):
+    pool = moved(brokers)
+    pool.pool.kill("broker2")
+    pool.pool.wipe("broker2")
+    pool.pool.start("broker2")
+    pool.wait_until_it_says("broker2", "disk is empty")
+    recover(pool.folder("broker2"))
+    pool.wait_until_it_says("broker2", "lost writes")
+    recover(pool.folder("broker2"))
+    pool.wait_until_ready()
+    with Client(ClientConfig.load(pool.folder("broker2").path / "admin.toml")) as client:
+        assert not list(client.jobs())
+
+
+def with_a_second(brokers):
+    pool = moved(brokers)
+    pool.names.insert(0, "broker1")
+    pool.enrol(3)
+    pool.names.remove("broker1")
+    pool.pool.start("broker3")
+    pool.wait_until_ready()
+    return pool
+
+
+def test_a_spare_does_not_outlive_its_use(brokers):
+    pool = with_a_second(brokers)
+    pool.eventually(lambda: not spares(pool))
+    pool.submit(1)
+    pool.check_nothing_is_lost()
+
+
+@open_bug("bug 922: two brokers on etcd stop when either does")
+def test_the_first_of_two_goes_on_alone_after_a_move(brokers):
+    pool = with_a_second(brokers)
+    pool.pool.kill("broker3")
+    with pool.client("broker2", patience=15) as client:
+        assert accepted(lambda: client.submit(JobSpec(("true",))))
