@@ -147,7 +147,7 @@ class Admission:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
         origins = self._exports.origins(job, request.key, family, tasks)
         records = filter(None, (self._jobs.record(family, task) for task in origins))
-        spec = _with_limits(_as_released(old.spec, list(records)), request)
+        spec = _with_limits(_as_released(old.spec, list(records)) if origins else old.spec, request)
         limits.check_spec(spec)
         if spec.runtime == VM and spec.memory != old.spec.memory:
             raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")
