@@ -1,13 +1,24 @@
 """A disk that was given up, and has the only copy of a write, is never erased, and ends the halt."""
 
+import asyncio
+import os
+import signal
+from contextlib import suppress
+
 import pytest
 
 from tests.broker_core.harness import Pool
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.ledger.gateway import open_gateway
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.recovery import recover, start_without
+from tidepool.broker.replication.cluster import Cluster
+from tidepool.broker.replication.process import client_endpoint
+from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
+from tidepool.net.tls import Credentials, client_context
 
 
 def lose_the_newest_disk(pool, survivors):
@@ -78,3 +89,29 @@ def test_a_ledger_in_doubt_has_no_file_deleted_for_a_number_that_it_skipped():
     assert question.put_to(pool.core).verdicts[0].gone
     pool.core.trust.begin(copied=False)
     assert not question.put_to(pool.core).verdicts[0].gone
+
+
+async def remove_member(pool, name):
+    keys, endpoint = pool.folder(name).data / "ledger/keys", client_endpoint(pool.folder("broker1").address)
+    tls = client_context(Credentials(keys / "ca.pem", keys / "member.pem", keys / "member.key"))
+    async with open_gateway(tls, None, lambda: [endpoint]) as gateway:
+        for member in await Cluster(gateway).members():
+            if member.broker == pool.folder(name).address:
+                with suppress(Unanswered):
+                    await Cluster(gateway).remove(member)
+                return False
+    return True
+
+
+def test_a_member_that_heard_of_its_own_removal_is_not_called_damaged(brokers):
+    pool = brokers(3)
+    pool.wait_until_ready()
+    [node] = pool.pool.select(["broker3"])
+    os.kill(pool.pool.process(node).pid, signal.SIGSTOP)  # and not its etcd
+    pool.eventually(lambda: asyncio.run(remove_member(pool, "broker3")))
+    pool.submit(5, "broker1")
+    pool.pool.kill(*pool.names)
+    damage, storage = [], Storage(pool.folder("broker3").data)
+    storage.on_damage = damage.append
+    asyncio.run(storage.salvage({}))
+    assert not damage

@@ -51,6 +51,10 @@ class MemberStopped(Exception):
     """The etcd process has exited, or has no reason to go on."""
 
 
+class MemberRemoved(MemberStopped):
+    """It had heard of its own removal from the cluster, after which etcd cannot run it alone."""
+
+
 def client_endpoint(broker: Address) -> Address:
     host, port = split_address(broker)
     return join_address(host, port + 1)
@@ -136,7 +140,9 @@ async def running_etcd(
     except TimeoutError:
         if not scope.expired():
             raise
-        raise MemberStopped(f"etcd exited with status {process.returncode}") from None
+        raise (MemberRemoved if await exited else MemberStopped)(
+            f"etcd exited with status {process.returncode}"
+        ) from None
     finally:
         inside = False
         with suppress(ProcessLookupError):
@@ -144,12 +150,16 @@ async def running_etcd(
         await exited
 
 
-async def _log_until_exit(process: asyncio.subprocess.Process) -> None:
+async def _log_until_exit(process: asyncio.subprocess.Process) -> bool:
+    """True if it died for want of any voter."""
     assert process.stderr is not None
+    was_removed = False
     async for line in process.stderr:
+        was_removed |= line.startswith(b"panic: removed all voters")
         if not any(chatter in line for chatter in _CHATTER):
             log.warning("etcd: %s", line.decode(errors="replace").rstrip())
     await process.wait()
+    return was_removed
 
 
 def _environment(settings: Mapping[str, str]) -> dict[str, str]:

@@ -1,0 +1,25 @@
+# 921: putting the newest disk back erased its ledger
+
+State: fixed.
+
+**Found by** independent testing of the fix of 313. After `recover --without`, the pool halted and asked for the newest ledger. Its broker was started, joined the halted generation and deleted its own ledger unread.
+
+**Cause.** Joining took any running cluster to have all that the joiner's disk has. That holds only for the cluster that the disk was a member of. A cold start, likewise, let a later generation overwrite an earlier one.
+
+**Fix.**
+- A member notes its cluster's id. A disk of any other cluster, or in SQLite, is read before its broker joins.
+- A ledger is deleted only for one that has its last write. Otherwise it stays, as `set-aside-*`.
+- Each founding records the last write at which the ledger was believed (`replication/lineage.py`). If the ledger halts in doubt, and a set-aside one has that write and a later believed one, its broker has
+  every member stop, and offers it at the cold start. The offer counts only while the furthest disk is still that halted ledger, so it cannot undo a `recover`.
+- A ledger in doubt lets no file be collected. It had skipped a million ids, and so would have called the missing jobs and uploads removed. That was found by reading.
+
+**Rejected.**
+- Comparing generations' numbers: two histories can both reach 2.
+- Giving the returning disk a higher generation on disk: if its broker were then off for a week, it would beat a pool that had been recovered meanwhile.
+- Halting whenever a returning disk has a write that the pool lacks: a given-up voter may well have one that was never acknowledged.
+- Taking back any ledger with an unknown write: the one that gave way has such writes too, so the two would swap for ever.
+
+**Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it.
+If a controller or client was given a stamp by the generation that gave way, the pool halts again, now with every job, and needs `recover`.
+
+**Tests.** `tests/server/test_newest_disk.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.

@@ -1,0 +1,19 @@
+# 922: a pool that was down to one or two brokers lacked what its size promises
+
+State: fixed for one broker. Open for two, where it costs only time.
+
+**Found by** independent testing of the operator's procedures. A move leaves the ledger in etcd for good. One flipped bit then lost the whole ledger, `recover` did nothing after a wipe, and with a second broker added the pool stopped whenever that one did.
+
+**Fix, of the spare** (`replication/sole.py`). While the leader is the only voter, each write goes first to SQLite in the member's folder. A cold start takes whichever has the later write. The spare is scrubbed, is filled only from
+verified records, and goes when a second broker votes, since a stale one would pass for a disk with one seat.
+
+**Fix, of the wipe.** The only broker, with no member on its disk, founds an empty ledger on `recover`, and writes `admin.toml`. A witness then halts it, as it would a wiped SQLite broker, and a second `recover` goes on.
+
+**Cost.** Two more syncs in each commit of such a pool, and a new term when it shrinks to one.
+
+**Open: two brokers on etcd stop when either does.** Nothing is lost, and `recover --without` goes on. Two ways were worked through, and neither was built:
+- Going back to SQLite. `replicated` only ever becomes true, in every release's merging of rosters, and that is what keeps an old first broker from leading. It would need an epoch that all releases respect.
+- Letting the first give up a silent second by itself. Its disk does have every acknowledged write. But the two must never disagree on which is first, and no fact that both keep says so: members have no date of joining,
+  and older releases drop unknown fields of the roster. The vault's majority and backups would have to follow too.
+
+**Tests.** `tests/server/test_pools_that_shrank.py`, where the open part is an expected failure. Removing only the member's log was tried as a fault: etcd then starts from its database alone, and reports nothing.
