@@ -9,6 +9,7 @@ from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.host.core import events
+from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause, Outcome
 
 MIB = 2**20
@@ -171,3 +172,12 @@ def test_a_job_that_its_own_copy_cramps_waits_for_a_third_lab_and_says_so():
     third.start()
     pool.until(lambda: len(pool.starts(job)) == 3)
     pool.finish(job)
+
+
+def test_a_job_that_cannot_be_saved_does_not_keep_new_jobs_off_a_campus_that_saves_afar():
+    north = Desktop("north-a1", "north", "north-a", 3, 8192 * MIB, labels=("north",))
+    south = (Desktop(f"south-{lab}1", "south", f"south-{lab}", spare_disk=64 * MIB) for lab in "abc")
+    pool = Pool((north, *south), (CampusPlan("north", uplink=4 * MIB),))
+    large = pool.submit(replace(LONG, size=1000 * MIB, delta_size=1000 * MIB), labels=("north",))
+    pool.until(lambda: pool.status(large).reason_code == "no_second_lab")
+    pool.saved_job(replace(LONG, size=MIB), labels=("north",))

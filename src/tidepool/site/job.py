@@ -15,6 +15,7 @@ from tidepool.model.fleet import disk_to_start
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
+from tidepool.model.reasons import Reason
 from tidepool.model.spec import JobSpec, Resources
 from tidepool.policy.cadence import Delta
 from tidepool.policy.freshness import Freshness
@@ -236,6 +237,10 @@ class Job:
     def has_lost_its_host(self) -> bool:
         """Of one that waits for a slot. A restore may also follow a retry or a release."""
         return self.record.runner is not None or self.run.ended_by_host
+
+    @property
+    def has_nowhere_to_save(self) -> bool:
+        return self.record.reason_code in (Reason.NO_SECOND_LAB, Reason.TOO_LARGE_TO_RESTORE)
 
     @property
     def size(self) -> int:

@@ -2,7 +2,6 @@
 
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
-from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Note
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -21,8 +20,6 @@ from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.saving import Saving
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
-
-_NO_SAVE = (Reason.NO_SECOND_LAB, Reason.TOO_LARGE_TO_RESTORE)
 
 
 class Running:
@@ -63,7 +60,7 @@ class Running:
         if has_ended or job.save.capture:
             job.run.leaves_for = None
         # A move begins with a save, and would keep its slot for as long as there can be none.
-        is_unsaved = instance.trouble or job.record.reason_code in _NO_SAVE
+        is_unsaved = instance.trouble or job.has_nowhere_to_save
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
         move = wanted_move(job, runner, state) if may_move else None
         move = move_from_cut_off(job, runner, has_ended, state) or move

@@ -52,7 +52,7 @@ class Admission:
                 unknown += 1
             elif self._weighed.get(job) is not (job.size > 0) and (job.size or job.record.runner):
                 self._weigh(job)
-            owed += 0 if job.record.saved else job.size
+            owed += 0 if job.record.saved or job.has_nowhere_to_save else job.size
         left = self._bearable_bytes() - owed
         by_window = int(self._window * left / self._bearable_bytes()) - unknown
         return max(int(left / usual) - unknown, by_window, 0 if owed or unknown else 1)

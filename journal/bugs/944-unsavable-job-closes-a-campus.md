@@ -1,0 +1,18 @@
+# 944: one job that could not be saved kept all new jobs off its campus
+
+State: fixed.
+
+**Found by** reading the controller's admission, and then shown in the imitated pool.
+
+**Cause.** A campus of fewer than three labs takes jobs no faster than it can send their first copies. A large job whose copy had nowhere to go counted as owed for as long as it ran.
+
+**Fix.** A job that says `no_second_lab`, or is too large to restore, sends nothing and is not counted.
+
+**Cost.** While the other campuses are away, such a campus goes on taking jobs, and their first copies queue when those return.
+
+**Test.** `test_a_job_that_cannot_be_saved_does_not_keep_new_jobs_off_a_campus_that_saves_afar` in `tests/site/test_site_room.py`.
+
+**A check in question.** `python -m drills.chaos --seeds 941030 --crowd` fails, as it did at ef89e21: for 130 s a new job could have been started on a free slot.
+That campus has two labs and an uplink with a budget of 2 MB/s. It took two jobs in that time, and was sending first copies of 32 and 96 MiB at the whole budget.
+"It takes jobs no faster than it can send their first copies" (docs/scheduling.md) describes just that. `Duties._unplaced` excuses saves that cross an uplink, but not this wait for them, and so seems to demand more than is promised.
+The check has not been changed.
