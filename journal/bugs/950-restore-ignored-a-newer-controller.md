@@ -14,6 +14,7 @@ The log's checks for gaps cover it like any other entry.
 
 **Weighed.** The withdrawal of its join token was already logged, but names neither the controller nor, if the token is newer than the backup, its role. A controller's roster lists only those that are connected.
 
-**Cost.** A restore waits for more controllers, even one that joined and was never started.
+**Cost.** A restore waits for more controllers, even one that joined and was never started. So does the recovery of a halted pool: a test in `tests/acceptance/test_lost_servers.py`
+kills a controller that served in the lost writes, and now has to revoke it, as the manual says.
 
 **Test.** `test_a_review_waits_for_a_controller_that_joined_since_the_backup` in `tests/broker_core/test_core_withdrawal_log.py`.

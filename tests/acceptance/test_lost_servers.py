@@ -91,9 +91,12 @@ def has_halted(world):
     return False
 
 
-def recover_and_use_every_host(world):
+def recover_and_use_every_host(world, lost_controller=None):
     world.until(lambda: has_halted(world))
     world.run("broker", "recover", world.node("broker1"))
+    if lost_controller:  # it may know of saves that nothing else in reach does
+        world.until(lambda: f"It waits for {lost_controller} to say" in world.log("broker1"))
+        world.run("revoke", lost_controller)
     world.until(lambda: [host.name for host in world.client.hosts() if host.state == "ready"] == world.hosts)
     job = world.record()
     world.saved(job)
@@ -132,4 +135,4 @@ def test_an_old_ledger_is_noticed_and_recovered_when_only_idle_hosts_know_better
     shutil.rmtree(data)
     old.rename(data)
     world.local("start", "broker1", SITE)
-    recover_and_use_every_host(world)
+    recover_and_use_every_host(world, lost_controller="spare")
