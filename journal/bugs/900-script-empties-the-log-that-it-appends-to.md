@@ -14,6 +14,8 @@ Ending the watch as soon as the file had grown meant reading it while the job ra
 
 **Not covered.** A file that no process has open at the save. Emptying it in the next start looks like any later step.
 
+**Wrong turns, found by independent testing of this fix.** It failed every exit-85 job that ran `sort -o` or `sed -i` on its log at the end, since only a file's first use was watched. A change that follows a read is now the script's own affair. And `echo heading | tee log; P | tee -a log` was not watched at all: that `tee` now continues the file. A script that reads the log after exit 85, as with `tail`, is still taken to have dealt with it.
+
 **Cost.** Such a job now fails at its first restore, also if it would later have thrown that log away. Each start copies these logs, up to 32 MB each.
 
 **Test.** The last three of `tests/runtime/test_logs.py`.

@@ -10,6 +10,8 @@ State: fixed.
 
 **Weighed.** Searching the heap would copy a forked worker's every page.
 
+**Wrong turns, found by independent testing of this fix.** A subclass of `Process` may keep anything as `_args`, and the first offer then raised. Only lists, tuples and dictionaries are looked into.
+
 **Cost.** A queue that is only in a local, or inside another object, is not named to the host.
 
 **Test.** `tests/runtime/test_guest_side_effects.py`.

@@ -10,6 +10,8 @@ State: partly fixed.
 
 **Still open** for Pythons that are spawned, or started side by side by a script. Writing by lines everywhere would lose the `print("saving", end="")` before a restart file. Replacing `print` would change what `numba` and `pickle` see.
 
+**Wrong turns, found by independent testing of this fix.** It also buffered the workers of `python3 -u`, which lost half lines with no fault. It now acts only where the host turned buffering off.
+
 **Cost.** Half a line that such a worker has printed is not in a checkpoint.
 
 **Test.** `tests/runtime/test_guest_side_effects.py`.

@@ -6,9 +6,11 @@ State: partly fixed.
 
 **Cause.** Behind a shell, all that ran in the background counted as cut short. Behind anything else only a program with a handler did.
 
-**Fix.** `safe_points/heeding.py`. A program without a handler that changed no file before its `tee` ended has nothing to resume, so it was not cut. Behind a wrapper that is no shell, a stop file that appears within 2 s of the signal shows that it was.
+**Fix.** `safe_points/heeding.py`. A program without a handler that changed no file before its `tee` ended has nothing to resume, so it was not cut. Behind a wrapper that is no shell, a new file with a name such as `STOP`, `abort` or `halt` shows that it was.
 
 **Still open.** This is a rule of thumb. A program in the background that writes files and finishes its round by itself makes the same calls as one that a stop file has ended, and its `tee` is continued. Sending both back to their checkpoints would be right, and would never save the wrapper that the manual describes.
+
+**Wrong turns, found by independent testing of this fix.** Any empty file that changed within 2 s passed for a stop file, so a heartbeat doubled a log. And the signs were sought only after the exit, so a wrapper that removed its stop file lost 113 lines of 120. Stop files now go by name, and are seen as they are made. A folder that has changed since the signal counts as a changed file.
 
 **Cost.** A walk of `/work` and `/tmp` at such an exit, and two more calls in each `tee`.
 

@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** The first is a removal, the second is nothing, and closing that file may end the set.
 
+**Wrong turns, found by independent testing of this fix.** Closing a file that was only read could end the set although the job had taken more steps, which a restore repeated. It does so only if the job had not gone on when it opened the file. One that always has is never saved, as before.
+
 **Cost.** None.
 
 **Test.** `test_a_program_is_saved_that_afterwards` in `tests/runtime/test_restart_set_ends.py`.

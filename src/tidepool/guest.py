@@ -231,7 +231,9 @@ def _queue_locks() -> list[str]:
     if not queues:
         return []
     own = vars(sys.modules["multiprocessing"].current_process())
-    values = [*own.values(), *own.get("_args", ()), *own.get("_kwargs", {}).values()]
+    values = list(own.values())
+    values += [each for given in values if type(given) in (tuple, list) for each in given]
+    values += [each for given in own.values() if type(given) is dict for each in given.values()]
     values += [each for frame in _stack(sys._getframe(1)) for each in list(frame.f_globals.values())]
     kinds = (queues.Queue, queues.SimpleQueue)
     locks = {each._rlock._semlock.handle for each in values if issubclass(type(each), kinds)}
@@ -314,7 +316,7 @@ def _fork(write: Callable[[Path], object]) -> bool:
 def _stop_sharing_files() -> None:
     """Or the child would hold the job's locks on them, and move its positions in them.
 
-    A log stays shared, or if it is locked is only appended to, so that the child writes over nothing.
+    A log stays shared, or is only appended to if it is locked or can be read, so that no line is overwritten.
     """
     import fcntl
 
@@ -324,10 +326,10 @@ def _stop_sharing_files() -> None:
                 number = int(link.name)
                 flags, at = fcntl.fcntl(number, fcntl.F_GETFL), os.lseek(number, 0, os.SEEK_CUR)
                 mode = flags & os.O_ACCMODE
-                is_log = mode == os.O_WRONLY or (mode == os.O_RDWR and at == link.stat().st_size)
-                if is_log and b"\nlock:" not in Path(f"/proc/self/fdinfo/{number}").read_bytes():
+                if mode == os.O_WRONLY and b"\nlock:" not in Path(f"/proc/self/fdinfo/{number}").read_bytes():
                     continue
-                own = os.open(link, mode | (os.O_APPEND if mode == os.O_WRONLY else flags & os.O_APPEND))
+                is_log = mode == os.O_WRONLY or flags & os.O_APPEND or at == link.stat().st_size
+                own = os.open(link, mode | os.O_APPEND * bool(is_log))
                 os.lseek(own, at, os.SEEK_SET)
                 os.dup2(own, number, os.get_inheritable(number))
                 os.close(own)

@@ -222,4 +222,4 @@ def test_an_array_that_saved_nothing_goes_on_from_its_inputs(pool):
     pool.core.control.cancel("ada", array := pool.submit(array=3))
     request = RerunRequest("again", resume=True)
     first, second = (pool.core.admission.rerun("ada", array, request) for _ in range(2))
-    assert (first.count, second.id, second.repeated) == (3, first.id, True)
+    assert (first.jobs, second.id, second.repeated) == (3, first.id, True)

@@ -49,14 +49,18 @@ import os; os.kill(multiprocessing.active_children()[0].pid, 9); os._exit(0)"""
     assert (await run(start, source)).stdout == "a\nb\n"
 
 
-async def test_a_background_save_writes_where_it_seeks_in_a_file_that_the_job_has_open(start):
-    source = """from tidepool import guest
+MARK_AS_DONE = "progress.seek(6); progress.write('done'); progress.flush()"
+
+
+async def saved_once(start, before, within, after="pass"):
+    source = f"""import time
+from tidepool import guest
 open("progress", "w").write("saved ----")
-progress = open("progress", "r+")
+progress = open("progress", "r+"); {before}
 def write(folder):
-    (folder / "state").touch(); progress.seek(6); progress.write("done"); progress.flush()
+    (folder / "state").touch(); {within}
 guest.save_in_background(write)
-import time; time.sleep(600)"""
+{after}; time.sleep(600)"""
     job = await start(["python3", "-c", source])
     job.sandbox.set_wanted(True)
     point = await job.sandbox.next_event()
@@ -64,6 +68,11 @@ import time; time.sleep(600)"""
     saved = point.follow_up()
     await job.sandbox.resume()
     await asyncio.wrap_future(saved)
+    return job
+
+
+async def test_a_background_save_writes_where_it_seeks_in_a_file_that_the_job_has_open(start):
+    job = await saved_once(start, "pass", MARK_AS_DONE)
     assert (job.work / "progress").read_text() == "saved done"
 
 
@@ -110,3 +119,32 @@ os.read(done, 1); guest.safe_point()"""
     job = await start(["python3", "-c", source])
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == len("row\n")
+
+
+async def test_with_restart_files_a_worker_of_an_unbuffered_python_keeps_nothing_back(start):
+    source = "import os\nif os.fork(): os.wait()\nelse: print('half', end=''); os._exit(0)"
+    job = await start(["python3", "-u", "-c", source], **RESTART)
+    assert (await job.finish(), job.stdout) == (SUCCESS, "half")
+
+
+async def test_a_worker_may_keep_anything_as_its_arguments(start):
+    source = """import multiprocessing.queues
+from tidepool import guest
+class Worker(multiprocessing.Process):
+    def run(self): self._args = self._kwargs = 7; guest.safe_point()
+worker = Worker(); worker.start(); worker.join(); exit(worker.exitcode)"""
+    await run(start, source)
+
+
+async def test_a_background_save_does_not_move_the_job_in_a_file_that_it_is_extending(start):
+    after = "time.sleep(0.5); progress.write('!'); progress.flush(); print(flush=True)"
+    job = await saved_once(start, "progress.seek(0, 2)", "progress.seek(0)", after)
+    while not job.stdout:
+        await asyncio.sleep(0.01)
+    assert (job.work / "progress").read_text() == "saved ----!"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 972: the file passes for a log")
+async def test_and_writes_where_it_seeks_there_too(start):
+    job = await saved_once(start, "progress.seek(0, 2)", MARK_AS_DONE)
+    assert (job.work / "progress").read_text() == "saved done"

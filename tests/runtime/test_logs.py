@@ -330,7 +330,13 @@ async def test_a_script_that_begins_anew_the_log_to_which_it_appends_fails(
     assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
 
 
-async def test_so_does_one_that_exits_with_85(start):
+@pytest.mark.parametrize("rework", ["sort -r -o log log", "tac log >new; mv new log"])
+async def test_but_not_one_that_reworks_that_log_afterwards(start, rework):
+    job = await start(bash(f"{ROUND}(echo $n; {AGAIN}) >>log || exit; {rework}; wc log"))
+    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "3\n2\n1\n")
+
+
+async def test_one_that_begins_it_anew_after_exit_85_fails_too(start):
     outcome = await (await start(bash(f"{ROUND}echo head >log; (echo $n; {AGAIN}) >>log"))).finish()
     assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
 
@@ -343,6 +349,7 @@ async def test_so_does_one_that_exits_with_85(start):
         (f"cat log >old; : >log; {STEP} >>log", {"old": "step 0\n", "log": "step 1\n"}),
         (f"{STEP} >>log; echo done >log", {"log": "done\n"}),
         (f"{STEP} >>log; rm log", {}),
+        (f"echo head | tee log; {STEP} | tee -a log", {"log": "head\nstep 0\nhead\nstep 1\n"}),
         (f"exec 200>>lock; echo $TIDEPOOL_CHECKPOINT >lock; {STEP}", {"lock": "1\n"}),
     ],
 )
@@ -356,8 +363,8 @@ ROUNDS = {
         [
             "bash",
             "-c",
-            "trap : TERM; (echo $(ls | grep -c round); sleep 1) | tee log & until wait; do :; done; "
-            "sleep 0.1; [ -e round ] || { touch round; exit 85; }",
+            ": >>round; sleep 0.1; trap : TERM; (wc -l <round; sleep 2) | tee log & until wait; do :; done; "
+            "sleep 0.1; [ -s round ] || { echo 1 >round; exit 85; }",
         ],
         "1\n",
     ),
@@ -373,6 +380,24 @@ exit(85 * is_first)""",
         ],
         "0\n1\n",
     ),
+    "behind a shell that removes its stop file": (
+        bash("""touch count; sleep 0.1; trap 'touch stop' TERM
+(wc -l <count; until [ -e stop -o -s count ]; do sleep 0.01; done) | tee log & until wait; do :; done
+sleep 0.1; rm -f stop; [ -s count ] || { echo >count; exit 85; }"""),
+        "0\n1\n",
+    ),
+    "behind Python, beside a heartbeat": (
+        [
+            "python3",
+            "-c",
+            """import os, signal, subprocess
+is_first = not os.path.exists("beat")
+signal.signal(signal.SIGTERM, lambda *_: 0)
+subprocess.run("(ls | grep -c beat; sleep 1; touch beat) | tee log", shell=True)
+exit(85 * is_first)""",
+        ],
+        "1\n",
+    ),
 }
 
 
@@ -380,6 +405,7 @@ exit(85 * is_first)""",
 async def test_a_tee_is_cut_short_only_if_its_program_can_have_been_told(start, way):
     job = await start(ROUNDS[way][0], checkpoint_signal="SIGTERM")
     await appears(job.work / "log")
+    await asyncio.sleep(0.1)  # which sets the log's making apart from the signal
     job.sandbox.set_due(True)
     assert await job.sandbox.next_event() == SafePoint(exited=True)
     job.sandbox.set_due(False)
@@ -399,9 +425,10 @@ subprocess.run("cat $TIDEPOOL_SAFE_POINT", shell=True, stdout=second)"""
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 975: it passes for one that was stopped")
 async def test_nor_is_that_of_a_program_in_the_background_that_writes_files_and_finishes(start):
-    command = [word.replace("sleep 1)", "touch made; sleep 1)") for word in ROUNDS["in the background"][0]]
+    command = [word.replace("sleep 2)", "touch made; sleep 2)") for word in ROUNDS["in the background"][0]]
     job = await start(command, checkpoint_signal="SIGTERM")
     await appears(job.work / "log")
+    await asyncio.sleep(0.1)  # which sets the log's making apart from the signal
     job.sandbox.set_due(True)
     await job.sandbox.next_event()
     job.sandbox.set_due(False)

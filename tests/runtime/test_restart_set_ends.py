@@ -78,3 +78,10 @@ def test_nor_is_a_program_held_before_a_lasting_helper_has_made_the_last_file():
             sets.passed(gap)
             held.append(sets.finished(pid, name, {0}, True))
     assert held[-2:] == [False, True]
+
+
+async def test_a_restart_file_that_is_read_again_after_the_next_step_ends_no_set(start):
+    late = "put(f's{step}.cpt'); time.sleep(0.04); print('next step'); open(f's{step}.cpt', 'r+').read()"
+    job = await start(program(late), restart_files=("*.cpt",))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(checkpoints(job, 1), 12)

@@ -12,6 +12,7 @@ INIT = "tidepool.host.runtime.init"
 _MODULES = (
     "seccomp",
     "allocations",
+    "inotify",
     "leavings",
     "exits",
     "first_uses",

@@ -1,36 +1,32 @@
 """Tells a loop over separate cases from a script whose later stage builds on a program that has left off."""
 
-import ctypes
 import os
 import time
-from contextlib import suppress
 
-_ACCESS, _OPEN, _NO_LINKS = 0x1, 0x20, 0x2000000
+from tidepool.host.runtime.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
+
 PLACES = ("/work", "/tmp", "/dev/shm")
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
 TICK_SECONDS = 0.01  # a file's time may lag by that
-_libc = ctypes.CDLL(None)
 
 
 class Leavings:
     """The files that programs had changed when they exited with 85. What cannot be watched counts as used."""
 
     def __init__(self) -> None:
-        self._events = -1
+        self._inotify = Inotify()
         self._is_in_doubt = False
 
     def watch(self, pid: str) -> None:
         """While that process is held at its exit."""
-        if self._events < 0:
-            self._events = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
         try:
             outputs = [os.readlink(f"/proc/{pid}/fd/{number}") for number in (1, 2)]
             with open(f"/proc/{pid}/environ", "rb") as file:
                 ours = os.fsdecode(file.read().partition(b"TIDEPOOL_OUTPUT=")[2].partition(b"\0")[0]).split()
             self._is_in_doubt |= not (outputs[0] in ours or outputs[0].startswith("/"))  # as by `$(...)`
             for path in _changed_since(_start_of(pid)):
-                uses = _ACCESS if path in outputs else _ACCESS | _OPEN  # cases may append to one log
-                number = _libc.inotify_add_watch(self._events, os.fsencode(path), uses | _NO_LINKS)
+                uses = ACCESS if path in outputs else ACCESS | OPEN  # cases may append to one log
+                number = self._inotify.watch(path, uses | NO_LINKS)
                 if not 0 <= number < MAX_WATCHED:
                     raise OSError
         except OSError:
@@ -38,14 +34,12 @@ class Leavings:
             self._is_in_doubt = True
 
     def are_used(self) -> bool:
-        with suppress(BlockingIOError):
-            self._is_in_doubt |= self._events < 0 or bool(os.read(self._events, 4096))
+        self._is_in_doubt |= bool(self._inotify.finish())
         return self._is_in_doubt
 
     def forget(self) -> None:
-        if self._events >= 0:
-            os.close(self._events)
-        self._events, self._is_in_doubt = -1, False
+        self._inotify.finish()
+        self._is_in_doubt = False
 
 
 def program_of(pid: str) -> "list[bytes]":

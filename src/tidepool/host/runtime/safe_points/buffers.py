@@ -25,7 +25,7 @@ _STREAM_MARK = re.compile(rb"(?=..\xad\xfb)", re.DOTALL)
 
 def unbuffered_environment(given: Mapping[str, str]) -> dict[str, str]:
     """This does what `stdbuf` does."""
-    defaults = {"PYTHONUNBUFFERED": "1", "GFORTRAN_UNBUFFERED_PRECONNECTED": "y", "_STDBUF_O": "L"}
+    defaults = {"PYTHONUNBUFFERED": "tidepool", "GFORTRAN_UNBUFFERED_PRECONNECTED": "y", "_STDBUF_O": "L"}
     additions = {
         "LD_PRELOAD": next(filter(os.path.exists, _STDBUF_LIBRARIES), ""),
         "ASAN_OPTIONS": "verify_asan_link_order=0",  # or it refuses to run behind any preloaded library

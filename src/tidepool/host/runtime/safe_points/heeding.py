@@ -3,7 +3,6 @@
 A program may leave on its wrapper's word and end its `tee`, or may simply have finished its round.
 """
 
-import os
 import re
 import signal
 import stat
@@ -14,43 +13,50 @@ from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.host.runtime.folders import walk
+from tidepool.host.runtime.init.inotify import CREATE, Inotify
 from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.filters import SHELLS
 
-WORD_SECONDS = 2.0  # for a wrapper's handler to make its stop file
 TICK_SECONDS = 0.02  # a file's time may lag by that
-_STOP_FILE = re.compile("stop|exit|abort", re.IGNORECASE)
+_STOP_FILE = re.compile(rb"(.*[._-])?(stop\w*|abort\w*|halt|exit)(\.\w+)?", re.IGNORECASE)
 
 
 class Heeding:
-    """Made as the signal is sent.
+    """Made as the signal is sent, for a job with those folders. Call `close`.
 
     A shell has no word for a program in the foreground, as it takes its signal only afterwards.
     """
 
-    def __init__(self, pids: list[int], number: int) -> None:
-        self._is_shell, self._at = _is_shell(pids[1]), time.time()
+    def __init__(self, pids: list[int], number: int, folders: list[Path]) -> None:
+        self._is_shell, self._folders = _is_shell(pids[1]), folders
         reached = [pid for pid in pids[2:] if not self._is_shell or processes.is_in_background(pid)]
         self._pipes = processes.identities([pids[0], *reached] if self._is_shell else pids)
         self._has_handler = any(_handles(pid, number) and not _is_shell(pid) for pid in reached)
+        self._at = time.time() - TICK_SECONDS
         self._began_at = self._at - max(map(processes.age_of, reached), default=0.0)
+        self._made = Inotify()
+        for folder in () if self._is_shell else (*folders, *(f"/proc/{pid}/cwd" for pid in pids[1:])):
+            self._made.watch(str(folder), CREATE)
 
-    def cut_pipes(self, folders: list[Path], logs: Container[str], ended_at: float) -> set[str]:
-        """`ended_at` is when the last `tee` did. A program that has changed no file has nothing to resume."""
-        since = (self._began_at if self._is_shell else self._at) - TICK_SECONDS
-        until = ended_at if self._is_shell else min(ended_at, self._at + WORD_SECONDS)
-        changed = (
-            (path, file)
-            for folder in folders
+    def cut_pipes(self, logs: Container[str], ended_at: float) -> set[str]:
+        """`ended_at` is when the last `tee` did."""
+        is_told = any(_STOP_FILE.fullmatch(name) for _, _, name in self._made.finish())
+        is_cut = self._has_handler or is_told or (self._is_shell and self._may_have_state(logs, ended_at))
+        return self._pipes if is_cut else set()
+
+    def close(self) -> None:
+        self._made.finish()
+
+    def _may_have_state(self, logs: Container[str], ended_at: float) -> bool:
+        """A program that has changed no file has nothing to resume. A script may have moved one since."""
+        return any(
+            self._at <= file.st_ctime
+            if stat.S_ISDIR(file.st_mode)
+            else self._began_at <= file.st_ctime <= ended_at
+            for folder in self._folders
             for path, file in walk(folder)
-            if stat.S_ISREG(file.st_mode) and since <= file.st_ctime <= until
-        )
-        signs = (
-            self._is_shell or not file.st_size or _STOP_FILE.search(os.path.basename(path))
-            for path, file in changed
             if path not in logs and "/.tidepool-" not in path
         )
-        return self._pipes if self._has_handler or any(signs) else set()
 
 
 def _is_shell(pid: int) -> bool:

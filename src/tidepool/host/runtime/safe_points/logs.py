@@ -15,6 +15,7 @@ from typing import IO
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under, unnoticed
+from tidepool.host.runtime.init.first_uses import FirstUses
 from tidepool.host.runtime.safe_points import processes, tee_records
 from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
 from tidepool.host.runtime.safe_points.heeding import Heeding
@@ -55,6 +56,7 @@ class Logs:
         self._interrupted: set[str] = set()
         self._own: set[str] = set()
         self._appended: dict[str, IO[bytes]] = {}  # until this start's first checkpoint
+        self._uses = FirstUses()  # of those
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -86,7 +88,8 @@ class Logs:
             fresh.rename(folder)
         self._interrupted = {path for state, _, path in listed if state == INTERRUPTED}
         self._seen = {path: int(age) for state, age, path in listed if state == SEEN}
-        self._writers, self._ages, self._while_asked, self._heeding = {}, {}, set(), None
+        self._writers, self._ages, self._while_asked = {}, {}, set()
+        self._heed(None)
         self._own = {path for state, _, path in listed if state == OWN}
         appended = [path for state, _, path in listed if state == APPENDED and self._kept.status_of(path)]
         self._kept.keep(
@@ -94,6 +97,8 @@ class Logs:
         )
         self._let_go()
         self._appended = {log: self._kept.open(log) for log in appended[:MAX_APPENDED]}
+        for log, file in self._appended.items():
+            self._uses.follow(log, f"/proc/self/fd/{file.fileno()}")
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""
@@ -112,7 +117,7 @@ class Logs:
 
     def signalled(self, pids: list[int], number: int) -> None:
         self.look(pids, is_asked=True)
-        self._heeding = Heeding(pids, number)
+        self._heed(Heeding(pids, number, [self._directory, self._tmp]))
 
     def lost(self, pids: list[int]) -> tuple[str, bool] | None:
         """How this start has emptied a log, and whether the checkpoint before it is free of that danger.
@@ -122,12 +127,10 @@ class Logs:
         with self._lock:
             in_use = {path for pid in pids[1:] for path in processes.written_by(pid)}
             meant = in_use | self._appended.keys() | set(filter(self._has_worked_again, self._seen))
+            reworked = self._uses.changed_after_a_read()  # as by `sort -o`
             emptied = self._kept.mend(meant)
-            begun_anew = [
-                log
-                for log, old in self._appended.items()
-                if log in emptied or self._kept.is_replaced(log, old)
-            ]
+            replaced = {log for log, old in self._appended.items() if self._kept.is_replaced(log, old)}
+            begun_anew = (replaced | emptied & self._appended.keys()) - reworked
             self._let_go()
             for log in sorted(emptied & self._own - self._interrupted):
                 self._set_aside(log)
@@ -142,12 +145,16 @@ class Logs:
     def list_frozen(self, pids: list[int]) -> None:
         """For a capture. Call `unlist` before the job goes on."""
         with self._lock:
-            self._on_trial, self._while_asked, self._heeding = set(), set(), None
-            records = tee_records.carried(tee_records.read(self._tmp), processes.identities(pids), False)
+            self._on_trial, self._while_asked = set(), set()
+            self._heed(None)
+            appended = {log for pid in pids[1:] for log in appended_by(pid)}
+            records = tee_records.carried(
+                tee_records.read(self._tmp), processes.identities(pids), appended, False
+            )
             entries = [(each.state, each.cut_at, each.path) for each in records]
             own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
             own = {log for log in own - self._writers.keys() if self._kept.is_text(log)}
-            entries += self._still_appended({log for pid in pids[1:] for log in appended_by(pid)})
+            entries += self._still_appended(appended)
             self._list(entries + [(OWN, 1, log) for log in sorted(own)], self._interrupted)
 
     def noted_at_exit(self, wanted: str) -> set[str]:
@@ -166,14 +173,15 @@ class Logs:
         if is_asked:
             self._try_out({log for log in self._while_asked - self._replaced if self._kept.status_of(log)})
         else:
-            self._on_trial, self._heeding = set(), None
+            self._on_trial = set()
+            self._heed(None)
         if self._heeding and records:
             files = {f"{self._directory}{each.path.removeprefix(WORK)}" for each in records}
             ended_at = tee_records.last_end(self._tmp)
-            running |= self._heeding.cut_pipes([self._directory, self._tmp], files, ended_at)
-        carried = tee_records.carried(records, running, True)
+            running |= self._heeding.cut_pipes(files, ended_at)
+        carried = tee_records.carried(records, running, appended := self.noted_at_exit("appended"), True)
         entries = [(each.state, each.cut_at, each.path) for each in carried]
-        self._list(entries + self._still_appended(self.noted_at_exit("appended"), is_unread=True), unread)
+        self._list(entries + self._still_appended(appended, is_unread=True), unread)
         return min(filled, default="")
 
     def unlist(self) -> None:
@@ -188,6 +196,12 @@ class Logs:
         with self._lock:
             self._kept.forget_read()
             self._let_go()
+            self._heed(None)
+
+    def _heed(self, heeding: Heeding | None) -> None:
+        if self._heeding:
+            self._heeding.close()
+        self._heeding = heeding
 
     def _still_appended(self, logs: set[str], is_unread: bool = False) -> list[tuple[str, int, str]]:
         """The job's `tee` also appends to the files that it has been told to replace."""
@@ -196,6 +210,7 @@ class Logs:
         return [(APPENDED, 1, log) for log, file in found if file and not (is_unread and file.st_atime_ns)]
 
     def _let_go(self) -> None:
+        self._uses.changed_after_a_read()
         while self._appended:
             self._appended.popitem()[1].close()
 

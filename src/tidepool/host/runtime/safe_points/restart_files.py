@@ -42,6 +42,7 @@ class RestartFiles:
         ] = {}  # by thread: its process, and the descriptor that it closes
         self._stopwatch = Stopwatch()
         self._written = 0  # by the job, when a restart file was last touched
+        self._had_gone_on = False  # when the job last opened one, perhaps only to read it
         self._awaited: Future[Path | None] | None = None
         self._quiet = 0.0
         self._is_disturbed = False  # since the job was frozen
@@ -141,7 +142,9 @@ class RestartFiles:
                     may_be_last = self._sets.finished(pid, path, globs, bool(replaces), self._is_named(path))
             self._hold(pid, thread, descriptor, may_be_last, let_go)
 
-        if kind == b"removed" and self._has_gone_on():
+        if kind == b"began":
+            self._had_gone_on = self._has_gone_on()
+        if kind == b"removed" and (self._has_gone_on() or (not path and self._had_gone_on)):
             with self._lock:
                 self._sets.removed(pid, path)
             return answer()

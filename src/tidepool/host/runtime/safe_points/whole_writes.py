@@ -24,10 +24,15 @@ for _raw in (getattr(sys.stdout, "buffer", None), getattr(sys.stderr, "buffer", 
 
 
 def _join_words() -> None:
-    """Or those of one `print` would mix with another worker's."""
+    """Or those of one `print` would mix with another worker's. Not if the job itself asked for no buffer."""
     try:
-        sys.__stdout__.reconfigure(write_through=False, line_buffering=True)  # type: ignore[union-attr]
-    except (AttributeError, ValueError):
+        with open("/proc/self/cmdline", "rb") as file:
+            has_asked = any(
+                word[:1] == b"-" != word[1:2] and b"u" in word for word in file.read().split(b"\0")
+            )
+        if os.environ.get("PYTHONUNBUFFERED") == "tidepool" and not has_asked:
+            sys.__stdout__.reconfigure(write_through=False, line_buffering=True)  # type: ignore[union-attr]
+    except (AttributeError, OSError, ValueError):
         return
 
 

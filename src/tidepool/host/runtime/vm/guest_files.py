@@ -10,7 +10,7 @@ _MODULES = {
     "tidepool.model": "job_paths",
     "tidepool.host.runtime": "folders looks",
     "tidepool.host.runtime.freezer": "calls",
-    "tidepool.host.runtime.init": "allocations exits first_uses leavings logs seccomp",
+    "tidepool.host.runtime.init": "allocations exits first_uses inotify leavings logs seccomp",
     "tidepool.host.runtime.safe_points": (
         "emptied_logs filters heeding kept_logs lingering logs processes tee_records"
     ),
