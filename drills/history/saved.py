@@ -17,6 +17,7 @@ from drills.history.disruption import STALL_SECONDS
 from drills.history.evidence import Evidence, grouped, has_a_save, heads_of, holders_of, regressions
 from drills.history.testimony import Survey
 from drills.record import Status
+from drills.scenario import Action
 
 _CLOCKS_DIFFER_SECONDS = 0.5
 _MACHINES_DIFFER_SECONDS = 0.05  # the most that a drill on many machines allows
@@ -170,12 +171,23 @@ def unsaved_work_is_shown_at_risk(run: Evidence) -> Iterator[str]:
             if view["state"] == "running" and view["epoch"] in starts:
                 went_on = math.inf if job in guests else steps.get(heads_of(view)[0][0], math.inf)
                 saved = min(view["saved_at"] or 0, went_on + STALL_SECONDS)  # a failover may go uncounted
-                unsaved = min(status.sent, last_step) - max(saved, starts[view["epoch"]])
+                since, until = max(saved, starts[view["epoch"]]), min(status.sent, last_step)
+                unsaved = until - since - _seconds_paused(run, view["host"], since, until)
                 if view["at_risk_seconds"] < unsaved - _CLOCKS_DIFFER_SECONDS:
                     yield (
                         f"job {job} had run unsaved for {unsaved:.1f} s or more at {run.when(status.sent)}, "
                         f"and showed {view['at_risk_seconds']:.1f} s at risk"
                     )
+
+
+def _seconds_paused(run: Evidence, host: str, since: float, until: float) -> float:
+    """In which its jobs did no work."""
+    pauses = (each for each in run.outages_of(host) if each.action is Action.PAUSE)
+    seconds = 0.0
+    for pause in sorted(pauses, key=lambda each: each.begins):
+        seconds += max(min(pause.ends, until) - max(pause.begins, since), 0.0)
+        since = max(since, pause.ends)
+    return seconds
 
 
 def _number(status: Status) -> int:

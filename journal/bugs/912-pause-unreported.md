@@ -8,6 +8,9 @@ State: fixed.
 
 **Fix.** The controller asks for one. Until it comes, no time since the silence is counted.
 
+**The checker.** `promises-mayhem` (seed 923103) then failed its check of the work at risk. A host was paused for 8 s just after a capture, and woke under another controller, which showed the 1.5 s that the job had really run.
+The checker counted the pause as running, and now leaves out the time for which the drill paused that host.
+
 **Cost.** One message for each instance of a host that was silent.
 
 **Test.** The last two of `tests/site/test_site_evidence.py`.

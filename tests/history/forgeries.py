@@ -92,6 +92,8 @@ FORGERIES = {
     saved.a_number_names_one_checkpoint: [{"other": status(8, 2, output=((9, "other"), (0, "")))}],
     saved.unsaved_work_is_shown_at_risk: [
         {"reset by a draft": status(15, 2, saved_at=5.5, at_risk_seconds=1)},
+        {"reset by a draft": status(15, 2, saved_at=5.5, at_risk_seconds=1)}
+        | {"pause": fault(8, Action.PAUSE, "a1"), "wake": fault(10, Action.PAUSE, "a1", begins=False)},
         {"counted from a late save": status(19, 1, saved_at=18.9)},
     ],
     saved.every_copy_verifies: [

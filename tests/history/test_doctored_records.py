@@ -73,6 +73,8 @@ INNOCENT = {
     "a drain, a backup and a renewal": UPKEEP,
     "a draft that is saved and then resumed from": called("promises-rescues") | rescue(saved_at=20.2),
     "a restore on a holder": called("promises-large-copies") | copy_on("d1"),
+    "no work at risk from a pause of the runner": {"late": status(15, 2, saved_at=5.5, at_risk_seconds=1.5)}
+    | {"pause": fault(6, Action.PAUSE, "a1"), "wake": fault(14, Action.PAUSE, "a1", begins=False)},
     "nothing more at risk after the last step": {"late": status(29, 3, 2, saved_at=22.5, at_risk_seconds=0)},
     "a former runner that becomes a holder": {"later": RUNNER_AS_HOLDER},
     "a segment whose other copy has rotted": shelved("broker2") | rotted("broker3"),
