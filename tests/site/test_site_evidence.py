@@ -207,9 +207,10 @@ def test_the_wait_to_hand_in_an_end_is_no_running_time():
     assert pool.leader.reports.history("ada", job).instances[0].ran_seconds < 30
 
 
-def paused_for_a_minute():
+def paused_for_a_minute(after=0):
     pool = Pool((*grid("north", 1, 1), *STORES))
     job = pool.saved_job(checkpoint_every=30.0)
+    pool.run(after)
     (runner := pool.runner(job)).pause(clock_too=True)
     pool.run(60)
     runner.resume()
@@ -229,5 +230,12 @@ def test_a_pause_is_no_running_time_although_its_host_is_lost_soon_after(seconds
 
 def test_nor_is_it_work_at_risk_after_the_next_save():
     pool, job, _ = paused_for_a_minute()
+    pool.until_saved(job)
+    assert pool.status(job).at_risk_seconds < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 912: it passes for a late report")
+def test_nor_after_a_save_that_comes_as_the_host_wakes():
+    pool, job, _ = paused_for_a_minute(after=29.5)
     pool.until_saved(job)
     assert pool.status(job).at_risk_seconds < 5
