@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** There is no look at the drive while they are made.
 
-**Cost.** None.
+Independent testing of that fix found the same at a guest's end, where the copies, the files and their parcel together passed the sandbox's own limit. The copies are now removed first.
+
+**Cost.** One more sync at a guest's end.
 
 **Test.** `tests/vm/test_guest_drive.py`.

@@ -55,3 +55,11 @@ async def test_so_does_one_whose_processes_free_nothing_when_they_are_killed(pre
     assert (await asyncio.wait_for(finish(launch), 240)).cause is Cause.EXITED
     async with RUNTIME.job_files(launch) as files:
         assert (files / "summary").read_text() == "done\n"
+
+
+async def test_the_pools_copies_of_its_logs_leave_room_for_a_guests_results(prepare):
+    write = (
+        "for n in $(seq 6); do sh -c 'yes | head -c 30M; exit 85' >log$n & done; wait; touch made; exit 85"
+    )
+    launch = await prepare(f"[ -e made ] || {{ {write}; }}", memory=256 * MIB, disk=200 * MIB)
+    assert await finish(launch) == Outcome(Cause.EXITED, 0)

@@ -33,6 +33,7 @@ NAMES_IN_A_REFUSAL = 5
 
 TURN_SECONDS = 0.2
 _LOCK = struct.Struct("hhqqi4x")
+_GET_LOCK, _SET_LOCK = 36, 37  # F_OFD_*, which a Python that was built for an old C library lacks
 
 
 def unpack(bundle: Bundle, source: BlobSource, directory: Path, *, overwrite: bool = False) -> list[Entry]:
@@ -238,14 +239,14 @@ def taking_turns(directory: Path) -> Iterator[None]:
         return int(_LOCK.unpack(fcntl.fcntl(descriptor, command, _LOCK.pack(kind, os.SEEK_SET, 0, 0, 0)))[0])
 
     def is_alone() -> bool:
-        ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
-        return ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_UNLCK
+        ask(_SET_LOCK, fcntl.F_RDLCK)
+        return ask(_GET_LOCK, fcntl.F_WRLCK) == fcntl.F_UNLCK
 
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         with suppress(OSError):
             while not is_alone():
-                ask(fcntl.F_OFD_SETLK, fcntl.F_UNLCK)
+                ask(_SET_LOCK, fcntl.F_UNLCK)
                 time.sleep(random.uniform(0, TURN_SECONDS))
         yield
     finally:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from tidepool import process_tree
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import looks
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.init import logs as exit_notes
@@ -64,6 +65,8 @@ def live(
         report(["recovered"])
         ending = ["out_of_memory"]
     drive.look(is_last=True)
+    remove_tree(Path(MOUNT, logs.COPIES))  # the parcel needs their room, which a sync gives back to the host
+    os.sync()
     for pipe, carrier in ((stdout, first), (stderr, second)):
         os.close(pipe)
         if carrier.wait() and ending != ["out_of_memory"]:
