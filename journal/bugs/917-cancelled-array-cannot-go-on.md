@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** Only a single job is refused for that. An array is still refused if saved work is lost.
 
-**Cost.** None.
+**Wrong turn,** found by independent testing of this fix. Having no checkpoints no longer shows that a rerun was plain, so `--resume` was answered with an earlier plain rerun of the same key.
+
+**Cost.** A submission has one more optional field.
 
 **Test.** The last of `tests/broker_core/test_core_exports.py`.

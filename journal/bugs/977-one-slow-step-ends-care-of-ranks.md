@@ -6,8 +6,10 @@ State: fixed.
 
 **Cause.** A rank that was sent on and was not back within ten mean steps was taken to need a held rank, and from then on ranks were saved at any offers.
 
-**Fix.** That takes three such misses in a row, and the wait is at least twice the rank's longest step. Until then the safe point is declined.
+**Fix.** That conclusion now needs a fact, twice in a row: the rank was back within three steps of the others' being let go. Until then the safe point is declined.
 
-**Cost.** Ranks that count differently lose their first safe point, and three waits instead of one.
+**Wrong turn,** found by independent testing of this fix. Waiting for twice a rank's longest step doubled each time, as that step included the host's own last hold. Ranks that count differently stalled for 25, 51 and 105 s.
+
+**Cost.** Ranks that count differently lose their first safe point, and two waits instead of one.
 
 **Test.** The last of `tests/runtime/test_ranks.py`.

@@ -10,6 +10,6 @@ State: fixed.
 
 **Weighed.** Asking that of every shell would decline the first safe point of each `| while read`, which the manual says is taken.
 
-**Cost.** A sound loop in such a script loses its first safe point.
+**Cost.** A sound loop in such a script is not saved until it has printed again.
 
 **Test.** `tests/runtime/test_guest_side_effects.py`.

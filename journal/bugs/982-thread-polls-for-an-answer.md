@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** So do `poll` and `recv_bytes`.
 
-**Cost.** None.
+**Cost.** A job with a thread that only listens in `poll` needs `despite_threads=True`, as one in `recv` does.
 
 **Test.** `tests/runtime/test_background_saves.py`.

@@ -223,3 +223,6 @@ def test_an_array_that_saved_nothing_goes_on_from_its_inputs(pool):
     request = RerunRequest("again", resume=True)
     first, second = (pool.core.admission.rerun("ada", array, request) for _ in range(2))
     assert (first.jobs, second.id, second.repeated) == (3, first.id, True)
+    assert "belongs to" in refused(
+        Code.CONFLICT, pool.core.admission.rerun, "ada", array, RerunRequest("again")
+    )

@@ -158,6 +158,7 @@ class Admission:
         new = Submission(
             old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender, origins=origins
         )
+        new = replace(new, resumes_nothing=not origins)
         if len(msgspec.msgpack.encode(new)) > MAX_SUBMISSION_BYTES:
             raise TidepoolError(
                 Code.TOO_LARGE,
@@ -293,8 +294,8 @@ def _key_is_taken(family: Family) -> TidepoolError:
 
 def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
     has_its_limits = first.spec == _with_limits(first.spec, request)
-    may_have_resumed = first.origins or (request.resume and first.spec.array and "." not in job)
-    return first.rerun_of == job and bool(may_have_resumed) == request.resume and has_its_limits
+    has_resumed = bool(first.origins) or first.resumes_nothing
+    return first.rerun_of == job and has_resumed == request.resume and has_its_limits
 
 
 def _is_repeated_by(first: Submission, again: Submission) -> bool:

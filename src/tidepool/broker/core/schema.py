@@ -207,6 +207,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     lender: UserName | None = None  # who uploaded its software, if that was the pool's default image
     origins: dict[int, Origin] = {}  # by task, the checkpoints of `rerun_of` that they resume
     may_lack_ends: bool = False  # its cancelled jobs may have committed output that the ledger has lost
+    resumes_nothing: bool = False  # it was asked to resume, and none of its jobs had saved
 
     def spec_of(self, task: int) -> JobSpec:
         return replace(self.spec, resume=self.origins[task]) if task in self.origins else self.spec

@@ -5,7 +5,6 @@ A rank that has made fewer offers than another may have yet to receive what that
 
 import time
 from contextlib import suppress
-from math import inf
 
 from tidepool import process_tree
 from tidepool.host.runtime.safe_points import processes
@@ -13,7 +12,8 @@ from tidepool.host.runtime.safe_points.filters import LAUNCHERS
 
 PATIENT_STEPS = 10  # of its own, for a rank that has been sent on
 LONGEST_SECONDS = 300.0  # of catching up
-MAX_MISSES = 3  # in a row, since one may be only a slow step
+SOON_STEPS, SOON_SECONDS = 3, 0.5
+MAX_MISSES = 2  # in a row, since a slow step may end just then by chance
 
 
 class Ranks:
@@ -25,14 +25,15 @@ class Ranks:
         self._began_at: float | None = None
         self._offer_in_step = True
         self._misses = 0
-        self._offered_at: dict[int, float] = {}
-        self._longest_steps: dict[int, float] = {}
+        self._missed: dict[int, tuple[float, float]] = {}  # with when, and how long a few of its steps take
 
     def note(self, pid: int) -> None:
-        if rank := rank_of(pid):
-            before, now = self._offered_at.get(rank, inf), time.monotonic()
-            self._longest_steps[rank] = max(self._longest_steps.get(rank, 0.0), now - before)
-            self._offered_at[rank] = now
+        """One that was missed, and is back soon after the others were let go, had been waiting for them."""
+        if missed := self._missed.pop(rank_of(pid), None):
+            (at, usual), now = missed, time.monotonic()
+            if now - at <= usual:
+                self._misses += 1
+                self._offer_in_step &= self._misses < MAX_MISSES
 
     def behind(self, offerers: set[int]) -> set[int]:
         """Those of the held ones that are short of the foremost."""
@@ -54,9 +55,10 @@ class Ranks:
         return max(waits, default=0.0)
 
     def give_up(self) -> None:
-        """One that is never back needs a held rank in order to go on, so their counts differ for good."""
-        self._misses += bool(self._sent_on)
-        self._offer_in_step &= self._misses < MAX_MISSES
+        """One that is not back is in a slow step, or needs a held rank, if their counts differ for good."""
+        now = time.monotonic()
+        for rank, at in list(self._sent_on.items()):
+            self._missed[rank] = now, max(self._patience(rank, at) * SOON_STEPS / PATIENT_STEPS, SOON_SECONDS)
 
     def came_together(self) -> None:
         self._misses = 0
@@ -66,7 +68,7 @@ class Ranks:
 
     def _patience(self, rank: int, at: float) -> float:
         step = (at - self._first_at.get(rank, at)) / max(self._counts.get(rank, 0) - 1, 1)
-        return min(max(PATIENT_STEPS * step, 2 * self._longest_steps.get(rank, 0.0)), LONGEST_SECONDS)
+        return min(PATIENT_STEPS * step, LONGEST_SECONDS)
 
 
 def rank_of(pid: int) -> int:
