@@ -4,10 +4,14 @@ import random
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from tests.server.test_ledger_open_bugs import accepted
 from tidepool.broker.peers import read_roster
+from tidepool.broker.recovery import start_without
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
+from tidepool.node.checked_file import write_checked
 
 
 def files_of(pool, name):
@@ -72,3 +76,20 @@ def test_a_broker_that_has_joined_etcd_and_does_not_run_is_no_part_of_a_majority
     assert files_of(pool, "broker1") == files_of(pool, "broker2") != set()
     pool.pool.start("broker4")
     pool.eventually(lambda: not read_roster(pool.folder("broker1")).newcomers)
+
+
+@pytest.mark.parametrize("stopped", [["broker1", "broker2"], ["broker2"]], ids=["both", "one"])
+def test_a_broker_that_was_revoked_and_still_has_its_seat_can_be_given_up(brokers, stopped):
+    pool = brokers(3)
+    pool.submit(1)
+    pool.wait_until_ready()
+    pool.pool.kill("broker3", *stopped)
+    roster = read_roster(pool.folder("broker2"))
+    left = {name: address for name, address in roster.brokers.items() if name != "broker3"}
+    # As if the revocation had been announced just before the others stopped.
+    announced = replace(roster, version=roster.version + 1, brokers=left)
+    write_checked(pool.folder("broker2").path / "brokers.json", announced, 0o644)
+    pool.pool.start(*stopped)
+    pool.wait_until_it_says("broker1", "--without broker3")
+    pool.eventually(lambda: accepted(lambda: start_without(pool.folder("broker2"), ["broker3"])))
+    pool.check_nothing_is_lost("broker1", "broker2")

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.peers import read_roster
-from tidepool.broker.replication.storage import SQLITE
+from tidepool.broker.replication.storage import SQLITE, seated_in
 from tidepool.durable import make_directory, sync_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.node.folder import Folder
@@ -68,7 +68,7 @@ def start_without(folder: Folder, names: Iterable[str]) -> str:
     """Lets a cold start go on without those brokers' disks. Returns what to tell the administrator."""
     names = sorted(set(names))
     roster = read_roster(folder)
-    brokers = roster.brokers
+    brokers = roster.brokers.keys() | seated_in(folder.data)
     if not roster.replicated and not folder.brokers:
         raise TidepoolError(Code.INVALID, "This pool's ledger is on this broker, and waits for no other.")
     if not roster.replicated and not sound_records(folder.data / SQLITE):

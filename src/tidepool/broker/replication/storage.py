@@ -42,6 +42,7 @@ from tidepool.net.http import client_session
 from tidepool.net.tls import client_context
 
 SQLITE = "ledger/ledger.sqlite"
+_SALVAGED = "ledger/salvaged"
 READ_ATTEMPTS = 3
 READ_SECONDS = 300.0
 MEMBER_BYTES = 136 << 20  # etcd sets aside two logs of 64 MB
@@ -67,7 +68,7 @@ class Storage:
         self._generation = self.etcd / "generation"
         self._cluster = self.etcd / "cluster"
         self._spares = self.etcd / "spare"
-        self._salvaged = self.directory / "salvaged"
+        self._salvaged = data / _SALVAGED
         open_versioned_directory(self.directory, Format.LEDGER)
         data.chmod(0o700)  # SQLite makes its files readable by all, and they hold every job's variables
 
@@ -254,6 +255,13 @@ class Storage:
         if self._generation.exists() and self._generation.read_bytes() != b"%d" % view.disk.generation:
             raise LedgerDamaged("it is of another generation than it was made for")
         return Salvage(replace(view.disk, sequence=position(records)), records)
+
+
+def seated_in(data: Path) -> set[str]:
+    """The brokers that a cold start on this disk waits for. One that was just revoked may be among them."""
+    with suppress(FileNotFoundError, ValueError):
+        return set(msgspec.msgpack.decode((data / _SALVAGED).read_bytes(), type=Salvage).disk.seats.values())
+    return set()
 
 
 def _write(path: Path, salvage: Salvage) -> None:

@@ -23,6 +23,7 @@ class Watch:
         self._own = own
         self._peers = peers
         self._notes = notes
+        self._has_quorum = True
 
     async def run(self, members: list[Member]) -> NoReturn:
         """Raises `MemberStopped`. A learner cannot list the members, so it goes by those given."""
@@ -46,6 +47,8 @@ class Watch:
         if any(other.too_old_for == self._peers.standing.generation for other in others.values()):
             raise MemberStopped("a broker with an older etcd or a later ledger must found it again")
         given_up = {self._peers.brokers().get(name) for name in self._peers.given_up()} - {self._me}
+        if not self._has_quorum:  # a revoked voter has no name here, so only a cold start can give it up
+            given_up |= set(voters) - {self._me, *self._peers.brokers().values()}
         stopped = sum(not others[each].running if each in others else each in given_up for each in voters)
         if voters and 2 * (len(voters) - stopped) <= len(voters):
             raise MemberStopped("too many of the others have stopped for there to be a quorum again")
@@ -53,9 +56,9 @@ class Watch:
     async def _explain(self) -> None:
         """Says what the ledger waits for, and forgets an administrator's override once it has served."""
         try:
-            view = await self._own.view()
+            view, self._has_quorum = await self._own.view(), True
         except Unanswered:
-            view = None
+            view, self._has_quorum = None, False
         if view and view.disk.opened:
             self._peers.say("")
             self._notes.clear_without()
