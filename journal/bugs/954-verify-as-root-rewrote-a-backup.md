@@ -7,11 +7,14 @@ State: fixed.
 **Cause.** Reading a vault mends it. A rescued segment is stored, which rewrites the format markers with mode 0600, and a log is replayed into new packs. 769 closed only one of these ways.
 `restore` did the same to the backup, where it also leaves its note, and to each folder that it salvaged.
 
-**Fix.** When root has run `verify`, `restore` or `take` on a backup, whatever is root's in it is given to the owner of its `pool` file, even after an error. Salvaged vaults are treated likewise.
+**Fix.** When root has run `verify`, `restore` or `take` on a backup, whatever is root's in the backup's own entries is given to the owner of its `pool` file, even after an error. Salvaged vaults are treated likewise.
 The owner of the folder is not used, since that would hand the pool's keys to anyone in whose folder root had taken a backup.
 
 **Weighed.** Reading as the owner fails where only root can reach the backup. A reader that writes nothing would lose 307's rescue. Having `write_file` copy the folder's owner would miss packs and logs, and reach jobs' folders.
 
+**Wrong turn.** `take` first did this before it had checked that the folder was a backup, and for everything in the folder. A refused `take` into a folder with a user's entry named `pool`
+gave that user all of root's files there, across mounts. Independent testing of this fix found it. Now `pool` must read as a backup's, and other entries, other mounts and files with a second name are left alone.
+
 **Limit.** If root's command is killed, its files stay root's until it is run again.
 
-**Test.** `test_root_leaves_nothing_of_its_own_in_another_users_backup` in `tests/server/test_backup_losses.py`.
+**Tests.** `test_root_leaves_nothing_of_its_own_in_another_users_backup` and the two after it in `tests/server/test_backup_losses.py`.

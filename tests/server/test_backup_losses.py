@@ -5,6 +5,7 @@ import errno
 import os
 import random
 import subprocess
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -21,6 +22,7 @@ from tidepool.broker.core.schema import Table
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.pack import Pack
+from tidepool.cli import backup as commands
 from tidepool.files import blobs, segments
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Gap, Head, Output, Stream
@@ -65,6 +67,30 @@ def test_root_leaves_nothing_of_its_own_in_another_users_backup(broker, tmp_path
         verify_backup(backup) if command == "verify" else restore_backup(backup, tmp_path / "new", [old])
     )
     assert [path for path in old.parent.rglob("*") if path.stat().st_uid != 4321] == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+@pytest.mark.parametrize("make", [Path.mkdir, Path.touch])
+def test_a_refused_backup_gives_nothing_away(broker, tmp_path, make):
+    (place := tmp_path / "srv").mkdir()
+    make(place / "pool")
+    os.chown(place / "pool", 4321, 4321)
+    (place / "vault").touch()
+    with pytest.raises(TidepoolError, match="not a backup"):
+        commands.take.callback(broker.path, place)
+    assert (place / "vault").stat().st_uid == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_root_keeps_what_is_in_a_backups_folder_and_no_part_of_it(broker, tmp_path):
+    backup = back_up(Pool(), broker, tmp_path / "backup")
+    backup.vault.mkdir(exist_ok=True)
+    os.chown(backup.path / "pool", 4321, 4321)
+    for path in (notes := backup.path / "notes", key := tmp_path / "key"):
+        path.touch()
+    (backup.vault / "link").hardlink_to(key)
+    asyncio.run(verify_backup(backup))
+    assert [path.stat().st_uid for path in (notes, key, backup.vault)] == [0, 0, 4321]
 
 
 def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replayed(

@@ -38,11 +38,10 @@ def take(directory: Path, place: Path) -> None:
     from tidepool.node.running import locked
 
     broker, target = Folder.load(directory, Role.BROKER), BackupFolder(place)
-    with target.left_to_its_owner():
-        with writing_in(place):
-            target.prepare()
-        with locked(place, "Another backup"):
-            click.echo(f"Backed up {_described(summary := _run(take_backup(broker, target)))}.")
+    with writing_in(place):
+        target.prepare()
+    with locked(place, "Another backup"), target.left_to_its_owner():
+        click.echo(f"Backed up {_described(summary := _run(take_backup(broker, target)))}.")
     _fail_if_lacking(summary)
 
 

@@ -7,7 +7,8 @@ restored   the ledger's sequence after the last restore, so that no node's stamp
 """
 
 import os
-from collections.abc import Iterator
+import stat
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from tidepool.node.create import has_files
 from tidepool.node.folder import PoolKeys
 
 _HASH_BYTES = 32
+_ENTRIES = ("format", "format.again", "node.lock", "pool", "restored", "vault")
 
 
 class Backup(msgspec.Struct, frozen=True):
@@ -40,18 +42,33 @@ class Backup(msgspec.Struct, frozen=True):
 
 
 @contextmanager
-def given_back(folder: Path, like: Path) -> Iterator[None]:
-    """Even reading a vault mends it. What root writes there goes to the user who owns the file `like`."""
+def given_back(folder: Path, names: Iterable[str], like: Path) -> Iterator[None]:
+    """Even reading a vault mends it. What root writes under those names goes to the owner of `like`."""
     owner = like.stat() if os.geteuid() == 0 and like.exists() else None
     try:
         yield
     finally:
         if owner and owner.st_uid:
-            for _, folders, files, parent in os.fwalk(folder.resolve()):
-                for name in (*folders, *files):
-                    with suppress(OSError):  # it may be read-only
-                        if os.stat(name, dir_fd=parent, follow_symlinks=False).st_uid == 0:
-                            os.chown(name, owner.st_uid, owner.st_gid, dir_fd=parent, follow_symlinks=False)
+            for path in (folder.resolve() / name for name in names):
+                _give(owner, path)
+                with suppress(OSError):  # only a folder can be walked
+                    _give_contents(owner, path)
+
+
+def _give_contents(owner: os.stat_result, top: Path) -> None:
+    device = top.lstat().st_dev
+    for _, folders, files, parent in os.fwalk(top):
+        folders[:] = (name for name in folders if os.lstat(name, dir_fd=parent).st_dev == device)
+        for name in (*folders, *files):
+            _give(owner, name, parent)
+
+
+def _give(owner: os.stat_result, name: Path | str, parent: int | None = None) -> None:
+    """Not a file with a second name, which may be anywhere."""
+    with suppress(OSError):  # it may be missing or read-only
+        found = os.lstat(name, dir_fd=parent)
+        if found.st_uid == 0 and (found.st_nlink == 1 or stat.S_ISDIR(found.st_mode)):
+            os.chown(name, owner.st_uid, owner.st_gid, dir_fd=parent, follow_symlinks=False)
 
 
 class BackupFolder:
@@ -74,7 +91,10 @@ class BackupFolder:
 
     def left_to_its_owner(self) -> AbstractContextManager[None]:
         """Who can read the pool's keys already, unlike one who owns only the folder."""
-        return given_back(self.path, self._pool)
+        is_backup = False
+        with suppress(TidepoolError, OSError):  # the command reports it, when it reads
+            is_backup = os.geteuid() == 0 and bool(self.read())
+        return given_back(self.path, _ENTRIES if is_backup else (), self._pool)
 
     @property
     def is_complete(self) -> bool:

@@ -85,7 +85,7 @@ async def _restore(
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
     for old in salvage:
         old_vault = Layout(old).data / "vault"
-        with given_back(old_vault, old_vault / "users"):
+        with given_back(old_vault.resolve().parent, [old_vault.resolve().name], old_vault / "users"):
             missed = await asyncio.to_thread(_salvage, Disk(old_vault), vault, inventory)
         summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
     create(Storage(layout.data).sqlite, with_checksum(records))
