@@ -1,15 +1,21 @@
 """A review tells a lost withdrawal from a number that was skipped, and waits for every controller."""
 
-import pytest
+from typing import Literal
 
-from tests.broker_core.harness import refused
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import SIGNER, refused
 from tests.broker_core.test_core_access import is_admin, restore, revoke_unheard_and_restore
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
+from tidepool.broker.core.schema import LEAST_SKIP, Table
 from tidepool.model.errors import Code
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import JoinGrant, Role
-from tidepool.model.withdrawals import KEPT_WITHDRAWALS
+from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 
 def test_a_later_cancellation_does_not_hide_the_revocation_that_the_administrators_client_knows_of():
@@ -99,3 +105,79 @@ def test_a_review_waits_for_a_controller_that_joined_since_the_backup(way_out):
         pool.core.members.revoke("east-site")
     pool.wait(1)
     assert not pool.core.trust.explain()
+
+
+class ReleasedWithdrawal(msgspec.Struct, array_like=True):
+    """All that a controller of f0639de can read and keep."""
+
+    number: int
+    kind: Literal["job", "member", "join", "tokens", "admin"]
+    name: str
+    seal: str
+
+
+def revoke_as_released(pool, number, user):
+    """Logs it as a broker of f0639de did, and leaves the token alone."""
+    seal = SIGNER._mac("withdrawal", number, "tokens", user)
+    stored = msgspec.msgpack.encode(ReleasedWithdrawal(number, "tokens", user, seal))
+    pool.ledger[Table.WITHDRAWAL.key(str(number))] = stored
+    set_counter(pool, number)
+    for kept in pool.kept.values():
+        kept.append(msgspec.msgpack.decode(stored, type=Withdrawal))
+
+
+def set_counter(pool, number):
+    pool.ledger[Table.COUNTER.key(WITHDRAWAL_COUNTER)] = msgspec.msgpack.encode(number)
+
+
+@pytest.mark.parametrize("skip", ["none", "before the last", "after the last"])
+@pytest.mark.parametrize("has_gap", [False, True])
+def test_withdrawals_from_before_an_upgrade_are_repeated_and_their_gaps_show(skip, has_gap):
+    pool = Witnessed()
+    pool.flush()
+    last = pool.core.trust.last_withdrawal + 1 + LEAST_SKIP * (skip == "before the last")
+    revoke_as_released(pool, last, "nobody")
+    set_counter(pool, last := last + LEAST_SKIP * (skip == "after the last"))
+    backup = list(pool.ledger.items())
+    revoke_as_released(pool, last + 1 + has_gap, "bob")
+    pool.restart()
+    pool.connect("north", "south")
+    pool.core.accounts.revoke("ada")
+    restore(pool, backup)
+    if has_gap:
+        assert "No controller knows of them all" in pool.core.trust.explain()
+    else:
+        for user in ("ada", "bob"):
+            refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, f"{user}-token")
+
+
+@pytest.mark.parametrize("joins", [False, True])
+def test_a_controller_that_is_not_yet_upgraded_keeps_all_that_a_review_needs(joins):
+    pool = Witnessed()
+    backup = list(pool.ledger.items())
+    for user in ("ada", "bob"):
+        pool.core.accounts.revoke(user)
+    if joins:
+        pool.core.members.add_join_token(JoinGrant(Role.SITE, "east"), "token")
+        pool.core.members.enrol("token", "east-site", "key", "east:1")
+    pool.flush()
+    released = msgspec.convert(msgspec.to_builtins(pool.kept), dict[str, list[ReleasedWithdrawal]])
+    pool.kept = msgspec.convert(msgspec.to_builtins(released), dict[str, list[Withdrawal]])
+    restore(pool, backup)
+    if joins:
+        assert "waits for east-site" in pool.core.trust.explain()
+        pool.core.members.revoke("east-site")
+        pool.wait(1)
+    refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "bob-token")
+
+
+@pytest.mark.parametrize("change", [{"kind": Withdrawn.ADMIN_ROLE}, {"mac": "x/y"}])
+def test_a_controller_that_shows_a_withdrawal_that_does_not_verify_covers_no_review(change):
+    pool = Witnessed()
+    backup = list(pool.ledger.items())
+    pool.core.accounts.revoke("bob")
+    pool.flush()
+    for kept in pool.kept.values():
+        kept[-1] = replace(kept[-1], **change)
+    restore(pool, backup)
+    assert "No controller knows of them all" in pool.core.trust.explain()

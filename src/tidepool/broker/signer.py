@@ -43,7 +43,7 @@ class Signer:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))
 
     def withdrawal(self, number: int, kind: Withdrawn, name: str, after: int) -> Withdrawal:
-        return Withdrawal(number, kind, name, self._mac("withdrawal", number, kind, name, after), after)
+        return Withdrawal(number, kind, name, self._withdrawal_mac(number, kind, name, str(after)))
 
     def rescue_token(self, number: int) -> str:
         return self._mac("administrator", number)
@@ -52,7 +52,9 @@ class Signer:
         return self._mac("ping", host)
 
     def made_withdrawal(self, shown: Withdrawal) -> bool:
-        return _same(shown.mac, self.withdrawal(shown.number, shown.kind, shown.name, shown.after).mac)
+        return _same(
+            shown.mac, self._withdrawal_mac(shown.number, shown.kind, shown.name, shown.named_before)
+        )
 
     def made_segment(self, job: JobId, receipt: SegmentReceipt) -> bool:
         return _same(receipt.mac, self.segment(job, receipt.stream, receipt.before, receipt.after).mac)
@@ -62,6 +64,10 @@ class Signer:
 
     def made_stamp(self, stamp: Stamp) -> bool:
         return _same(stamp.mac, self.stamp(stamp.sequence, stamp.term).mac)
+
+    def _withdrawal_mac(self, number: int, kind: Withdrawn, name: str, after: str) -> str:
+        facts = ("withdrawal", number, kind, name)
+        return f"{after}/{self._mac(*facts, after)}" if after else self._mac(*facts)
 
     def _mac(self, *facts: object) -> str:
         return blake3(msgspec.msgpack.encode(facts), key=self._secret).hexdigest(16)

@@ -8,12 +8,13 @@ KEPT_WITHDRAWALS = 4_000
 
 
 class Withdrawn(StrEnum):
+    """Add no kind: a controller that is not yet upgraded would drop its link."""
+
     JOB = "job"  # named USER/ID, and then as in `broker/core/cancellations.py`
     MEMBER = "member"
-    JOIN_TOKEN = "join"  # by its hash
+    JOIN_TOKEN = "join"  # by its hash, or by the CAMPUS/NAME of the controller that has used it up
     USER_TOKENS = "tokens"
     ADMIN_ROLE = "admin"
-    CONTROLLER_JOINED = "joined"  # named CAMPUS/NAME. It withdraws nothing, but a review must wait for it.
 
 
 class Withdrawal(Struct, frozen=True, array_like=True):
@@ -22,5 +23,14 @@ class Withdrawal(Struct, frozen=True, array_like=True):
     number: int
     kind: Withdrawn
     name: str
-    mac: str = field(name="seal")
-    after: int = 0
+    mac: str = field(name="seal")  # AFTER/MAC, since an older controller would not keep another field
+
+    @property
+    def named_before(self) -> str:
+        """Empty in those of earlier releases."""
+        return self.mac.rpartition("/")[0]
+
+    @property
+    def after(self) -> int:
+        """Only for one that has been verified."""
+        return int(self.named_before or self.number - 1)

@@ -134,8 +134,8 @@ class Members:
         member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address))
         if grant.role is not Role.HOST and is_new:  # a ledger that loses this write revokes the token
             self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
-        if grant.role is Role.SITE and is_new:
-            self._outbox.withdraw(Withdrawn.CONTROLLER_JOINED, f"{grant.campus}/{name}")
+        if grant.role is Role.SITE and is_new:  # and its review waits for this controller
+            self._outbox.withdraw(Withdrawn.JOIN_TOKEN, f"{grant.campus}/{name}")
         self._use_up(digest)
         return member
 

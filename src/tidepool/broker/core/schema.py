@@ -82,6 +82,7 @@ class Review(Struct, frozen=True):
     is_covered: bool = False  # one of them had every later withdrawal
     wants_admin: bool = False  # all such have been away since, so the ledger may have gone on without them
     shown_by_admin: int | None = None  # the last withdrawal that an administrator's client knows of
+    skipped: tuple[int, ...] = ()  # numbers that the ledger knew to be nobody's, though one may follow them
 
 
 class Attendance(Struct, frozen=True):

@@ -74,8 +74,18 @@ def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str,
     if halt := snapshot.row(Table.HALT, ONLY, Halt):  # its own last writes may be ones that nobody saw
         sequence = min(sequence, halt.shown_sequence)
     earlier = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
-    review = earlier.review or Review(last_withdrawal_in(snapshot), sequence if is_logged else None)
+    review = earlier.review or Review(
+        last_withdrawal_in(snapshot), sequence if is_logged else None, skipped=_skipped_in(snapshot)
+    )
     return {_KEY: msgspec.msgpack.encode(Doubt(review=review))}
+
+
+def _skipped_in(snapshot: Snapshot) -> tuple[int, ...]:
+    """A withdrawal of an earlier release follows the counter, even where that had skipped."""
+    logged = [each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)]
+    followed = {each.after for each in logged if not each.named_before}
+    followed.add(snapshot.row(Table.COUNTER, WITHDRAWAL_COUNTER, int) or 0)
+    return tuple(sorted(followed.difference(each.number for each in logged)))
 
 
 @dataclass
@@ -183,7 +193,7 @@ class LedgerTrust:
         has_all = False
         if hello.withdrawals is not None and self._outbox.has_recovered:
             genuine = sorted(filter(self._signer.made_withdrawal, hello.withdrawals), key=lambda w: w.number)
-            has_all = self._has_no_gap(genuine)
+            has_all = len(genuine) == len(hello.withdrawals) and self._has_no_gap(genuine)
             self._repeat_lost(genuine)
         doubt = self._outbox.doubt
         if doubt.unwitnessed and hello.is_new:
@@ -278,7 +288,7 @@ class LedgerTrust:
         review = self._outbox.doubt.review
         if not review or (len(shown) >= KEPT_WITHDRAWALS and shown[0].number > review.last_withdrawal):
             return False
-        before = {each.after for each in shown}.difference(each.number for each in shown)
+        before = {each.after for each in shown}.difference((each.number for each in shown), review.skipped)
         return not any(
             each > review.last_withdrawal or self._outbox.lacks_withdrawal(each) for each in before
         )
@@ -299,16 +309,16 @@ class LedgerTrust:
                 self._control.cancel_again(name)
             case Withdrawn.MEMBER:
                 self._members.revoke(name)
+            case Withdrawn.JOIN_TOKEN if "/" in name:
+                campus, _, name = name.partition("/")
+                if self._members.get(name) is None:
+                    self._members.add(Member(name, Role.SITE, campus))
             case Withdrawn.JOIN_TOKEN:
                 self._members.revoke_join_digest(name)
             case Withdrawn.USER_TOKENS:
                 self._accounts.revoke(name)
             case Withdrawn.ADMIN_ROLE:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
-            case Withdrawn.CONTROLLER_JOINED:
-                campus, _, name = name.partition("/")
-                if self._members.get(name) is None:
-                    self._members.add(Member(name, Role.SITE, campus))
 
 
 def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, was_away: bool) -> Review:
