@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** A submission has one more optional field.
 
-**Test.** The last of `tests/broker_core/test_core_exports.py`.
+**Test.** `test_an_array_that_saved_nothing_goes_on_from_its_inputs` in `tests/broker_core/test_core_exports.py`.

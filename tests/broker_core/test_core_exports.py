@@ -1,5 +1,7 @@
 """Checkpoints that are kept in the vault, and the jobs that resume them."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,7 +9,7 @@ from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import Cause, JobState, Outcome
-from tidepool.model.spec import FEATURES, Bundle, JobSpec, Origin
+from tidepool.model.spec import FEATURES, VM, Bundle, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest, RerunRequest, SubmitRequest, UserRequest
 
 DAY_SECONDS = 86_400
@@ -226,3 +228,9 @@ def test_an_array_that_saved_nothing_goes_on_from_its_inputs(pool):
     assert "belongs to" in refused(
         Code.CONFLICT, pool.core.admission.rerun, "ada", array, RerunRequest("again")
     )
+
+
+def test_a_release_gives_a_vm_no_more_memory(pool):
+    family = SimpleNamespace(submission=SimpleNamespace(spec=JobSpec(("true",), runtime=VM, memory=1 << 29)))
+    check, request = pool.core.control._check_limits, ReleaseRequest(memory=1 << 30)
+    assert "keeps its memory" in refused(Code.INVALID, check, family, None, request)

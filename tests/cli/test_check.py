@@ -47,6 +47,11 @@ JOBS = {
     "random": (counting("cat /proc/sys/kernel/random/uuid"), 4, "not deterministic"),
     "quiet": (counting(":", end="echo $n > result"), 0, "0 lines of stdout and 2 results match"),
     "never reads its state": (counting(":", start="n=0"), 4, "may have started over"),
+    "starts over after a stage that prints": (
+        counting("sleep 0.05", start="[ -e mesh ] || { echo meshed; touch mesh; }; n=0", until=60),
+        4,
+        "may have started over",
+    ),
     "starts over": (counting(":", start="n=0", save=":", end="echo $n"), 4, "can only have started over"),
 }
 
@@ -178,3 +183,9 @@ def test_a_long_job_whose_later_stage_cannot_resume_does_not_pass(check):
         "echo $n; sleep 0.02", until=10**5, end="m=0; while :; do echo $((m=m+1)); " + OFFER + "; done"
     )
     assert check(first, "--within=4s")[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 988: no restore in a job's second half")
+def test_a_short_job_whose_last_stage_cannot_resume_does_not_pass(check):
+    step = "sleep 0.1; echo $n; [ $n -lt 46 ] || s=$((s+n))"
+    assert check(counting(step, until=60, end="echo $s"))[0] != 0

@@ -122,6 +122,7 @@ def test_a_repeated_join_changes_only_the_settings_that_it_names(deployment, tid
     deployment.join("host", "desk1", token, "--hours=Sat", "--daily-writes=5GB", "--vms=off", "--disk=10GB")
     first = Folder.load(folder).settings
     tidepool("host", "join", folder, token, "--name", "desk1")
+    tidepool("host", "join", folder, token)
     assert Folder.load(folder).settings == first
     tidepool("host", "join", folder, token, "--name", "desk1", "--always", "--disk=20GB")
     assert Folder.load(folder).host == replace(first.host, always=True, hours=(), disk=20 << 30)

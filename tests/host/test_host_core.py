@@ -446,3 +446,11 @@ def test_the_greeting_of_a_host_with_very_many_copies_is_not_too_large():
     copies = [(f"1000000.{task}", events.Copy(FIRST, 1, 0)) for task in range(100_000)]
     core = HostCore("me", "run", Script().core.offer, 0.0, copies)
     assert len(msgspec.msgpack.encode(core.hello(1, 1, None, 0.0))) <= SMALL_FRAME_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 989: inputs lie packed and unpacked")
+def test_a_host_takes_no_job_whose_inputs_and_disk_pass_what_it_lends():
+    spec = JobSpec(("true",), disk=GIB, inputs=Bundle("a" * 64, GIB * 4 // 5))
+    host = Script(disk=GIB, spec=spec, needs=spec.needs)
+    host.prepare()
+    assert host.core.instance_bytes <= GIB

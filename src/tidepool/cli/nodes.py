@@ -57,7 +57,8 @@ def join_node(
         )
     with making(role, directory, service):
         if Layout(directory).identity.exists() and Layout(directory).settings.exists():
-            settings = _amended(Folder.load(directory).settings, settings)
+            earlier = Folder.load(directory)
+            name, settings = name or earlier.name, _amended(earlier.settings, settings)
         folder = join_pool(directory, given, name or default_name(role), settings)
         joined = folder.identity
         click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))

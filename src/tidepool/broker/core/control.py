@@ -24,6 +24,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
+from tidepool.model.spec import VM
 from tidepool.model.views import Affected, ReleaseRequest
 from tidepool.model.withdrawals import Withdrawn
 
@@ -164,6 +165,8 @@ class Control:
                     Code.INVALID,
                     f"A release can only raise a limit, and that would lower {what}. Leave it out.",
                 )
+        if spec.runtime == VM and (needs.memory, needs.cores) != (now[0].memory, now[0].cores):
+            raise TidepoolError(Code.INVALID, "A VM keeps its memory and cores. Submit it again with more.")
         limits.check_needs(needs, time_limit)
         require_offered(family.demand(needs), self._directory)
 

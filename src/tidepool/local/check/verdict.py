@@ -18,6 +18,7 @@ from tidepool.model.units import counted, format_duration
 CHANCE_LINES = 20  # so many lines of random output do not agree by chance
 STDERR_TAIL_BYTES = 600
 TIMED_SECONDS = 5.0  # the times of a shorter job say little
+COUNTED_OFFERS = 6  # with fewer, the one that a sound job repeats at each restore counts too much
 QUICKER = 0.7  # a run from halfway takes at most this share of a whole one
 NAMED_RESULTS = 5
 _LOCK = re.compile(rb"(^|[/._-])(lock|lck|pid)(file|dir)?$", re.IGNORECASE)
@@ -177,6 +178,14 @@ def _doubt(plain: Run, resumed: Run, found: Comparison) -> str:
         return (
             "It did not end in time, and no output from after a restore was compared. Give a longer --within."
         )
+    if (
+        found.both_ended
+        and printed[0]
+        and len(set(printed)) == 1  # so an earlier stage may have printed all of that
+        and last.saved.offers >= COUNTED_OFFERS
+        and not _skipped_saved_work(plain, resumed)
+    ):
+        return "It printed nothing between its checkpoints, and may have started over. Print its progress."
     if any(size and (found.both_ended or size < found.stdout.size) for size in printed):
         return ""  # starting over would have repeated its output
     if not last.state:
