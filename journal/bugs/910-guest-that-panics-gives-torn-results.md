@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** 4 MB of each guest's memory. A job whose guest panics is tried on a second host, as after any kill.
 
-**Test.** The last of `tests/vm/test_vm_full_guests.py`, which failed only by chance before. The deadline's test in `test_vm_faults.py` now expects a kill.
+**Test.** The last of `tests/vm/test_vm_full_guests.py`, which failed only by chance before. The deadline's test in `test_vm_faults.py` and that of a broken image now expect a kill.

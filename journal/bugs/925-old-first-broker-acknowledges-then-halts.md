@@ -10,6 +10,8 @@ State: fixed.
 
 **Rejected.** Carrying the dropped term's record over: the pool would not halt, and the revocation would be lost in silence.
 
+**Wrong turn.** At first a broker that this very ledger had just enrolled counted as unheard, so `local up --brokers 3` of a stopped pool could not enrol the third. The tests caught it.
+
 **Cost.** After a power cut that a controller and the second broker both fail to come back from, the broker must be revoked first.
 
 **Test.** `test_a_ledger_that_may_give_way_to_its_mirror_acknowledges_no_change` in `tests/server/test_two_disks.py`.

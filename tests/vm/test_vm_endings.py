@@ -160,7 +160,7 @@ async def test_passing_the_disk_limit_is_named(prepare):
 
 @pytest.mark.parametrize(
     ("damaged", "cause", "words"),
-    [(ROOT, Cause.EXITED, "the guest panicked: "), (KERNEL, Cause.CANNOT_START, "QEMU failed: ")],
+    [(ROOT, Cause.KILLED, "the guest panicked: "), (KERNEL, Cause.CANNOT_START, "QEMU failed: ")],
 )
 async def test_a_broken_image_ends_the_job_with_the_reason(prepare, tmp_path, damaged, cause, words):
     image = shutil.copytree(IMAGE, tmp_path / "image")

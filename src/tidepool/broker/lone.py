@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.schema import ONLY, Doubt, Snapshot, Table
+from tidepool.broker.departures import brokers_in
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger import spare
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
@@ -44,6 +45,7 @@ class LoneLeader:
         self._peers = peers
         self._leadership = leadership
         self._is_new_start = True  # until the doubt that this raises is in the ledger
+        self._first_brokers: set[str] = set()  # in the ledger as it was read
 
     async def run(self) -> NoReturn:
         if self._storage.sqlite.exists():
@@ -87,6 +89,7 @@ class LoneLeader:
             )
 
             def prepare(core: BrokerCore) -> None:
+                self._first_brokers = set(brokers_in(core))
                 core.trust.witness(last.read())
                 if self._is_new_start:
                     core.trust.begin(copied=self._origin.is_copy())
@@ -101,7 +104,8 @@ class LoneLeader:
             return set()
         keep_none = {address for address, report in self._peers.reports.items() if report.filled is None}
         others = {name for name, address in self._peers.brokers().items() if address not in keep_none}
-        return others - {self._name, *(self.mirrors.heard if self.mirrors else ())}
+        enrolled_since = self._leadership.commit_loop().apply(brokers_in).keys() - self._first_brokers
+        return others - enrolled_since - {self._name, *(self.mirrors.heard if self.mirrors else ())}
 
     def _may_send(self) -> bool:
         return self._leadership.leading and self._leadership.commit_loop().is_trusted
