@@ -11,6 +11,9 @@ After any other failure the files stay, so that the next run need not copy them 
 
 **Weighed.** Clearing up at the start of every run would make a large first backup start over after each interruption.
 
+**Wrong turn.** The first fix missed small segments, which are appended to a job's pack. Trimming a pack wrote a second copy of what is kept, which a full disk refuses, and the test's disk was not really full.
+Independent testing of the fix found it. With no room for that copy, the pack is now cut after the last record that is kept.
+
 **Limit.** What a killed run left can cost one more failure.
 
 **Tests.** The two about a full disk in `tests/server/test_backup_losses.py`.

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tests.broker_core.harness import Pool
 from tests.server import test_restore
 from tests.server.test_restore import back_up
+from tidepool import durable
 from tidepool.broker.backup import take
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import restore_backup, verify_backup
@@ -167,19 +168,24 @@ def test_a_backup_that_filled_its_disk_can_be_taken_once_the_pool_is_smaller(bro
     assert asyncio.run(take_backup(pool.folder("broker1"), backup)).vault_bytes > 1_100_000
 
 
+@pytest.mark.parametrize("size", [100_000, 1000], ids=["in a file", "in the pack"])
 def test_a_run_that_fills_the_disk_keeps_only_the_output_that_the_earlier_backup_has(
-    broker, tmp_path, monkeypatch
+    broker, tmp_path, monkeypatch, size
 ):
     pool, (head, blob) = Pool(), segments.extend(Head(), b"early")
-    later, later_blob = segments.extend(head, random.Random(0).randbytes(100_000))
+    later, later_blob = segments.extend(head, random.Random(0).randbytes(size))
     job = pool.running()
     pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(replace(pool.record(job), output=Output(head)))
     backup, namespace = back_up(pool, broker, tmp_path / "backup"), Namespace.of_job("ada", job)
     Disk(backup.vault).put(namespace, head.digest, blob)
 
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
     async def fill(*_):
         Disk(backup.vault).put(namespace, later.digest, later_blob)
-        raise OSError(errno.ENOSPC, "No space left on device")
+        monkeypatch.setattr(durable, "write_file", no_room)
+        no_room()
 
     monkeypatch.setattr(take, "_read_ledger", fill)
     with pytest.raises(OSError, match="No space"):

@@ -122,7 +122,19 @@ class Pack:
             places = [place for digest, place in self._places.items() if digest in digests]
             if file and sum(records.FRAME_BYTES + place.length for place in places) < self._scanned:
                 self._forget()
-                durable.write_file(self._path, (_whole_record(file, place) for place in places))
+                try:
+                    durable.write_file(self._path, (_whole_record(file, place) for place in places))
+                except OSError as error:
+                    if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._cut_after(places, file):
+                        raise
+
+    def _cut_after(self, places: list[_Place], file: BinaryIO) -> bool:
+        """Needs no room. Returns whether only those are left. Not if the file has another name, or none."""
+        if os.fstat(file.fileno()).st_nlink != 1:
+            return False
+        end = max((place.offset + records.FRAME_BYTES + place.length for place in places), default=0)
+        os.truncate(self._path, end)
+        return end == sum(records.FRAME_BYTES + place.length for place in places)
 
     def damaged_bytes(self) -> int:
         """Checks every record afresh. Damage stays where it is, in case the disk's trouble passes."""
