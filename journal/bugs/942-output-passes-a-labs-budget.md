@@ -1,6 +1,6 @@
 # 942: output left a lab at the line's speed
 
-State: fixed.
+State: partly fixed.
 
 **Found by** independent testing of the core. A job that printed 200 MB took 325% of its lab's budget for 10 s.
 
@@ -8,6 +8,9 @@ State: fixed.
 
 **Fix.** Output and results share one mechanism. A host reports each upload of over 32 KiB, with its size, and the controller books it at once: as a save while the job runs, and as a restore once it has ended.
 The worst 10 s now take 91%. Where the campus has a broker, the uplink is left out of the booking, or a thin one would slow output that never crosses it. The vault paces what does.
+
+**Wrong turn,** found by independent testing of this fix. A job that printed much between safe points, or saved only when asked, was now held for `disk`, since nothing made it wait. So output
+of over three eighths of a job's `disk` goes unpaced, and **can still pass the budget.** Blocking the job's pipe instead would also stop it during a broker's outage.
 
 **Cost.** A job that prints faster than its lab's budget waits at its safe points. An upload that no controller has answered goes at 1 MiB/s, and one keeps its last rate through a controller's outage.
 An older host's output is not paced. Under an older controller, a running job's output goes at 1 MiB/s.

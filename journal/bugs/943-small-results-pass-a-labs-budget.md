@@ -10,6 +10,8 @@ State: fixed.
 
 **Weighed.** Paying for every blob in advance would halve the speed of output on a fast link, and four parts in flight would leave in one burst.
 
+**Wrong turn,** found by independent testing of this fix. The advance was by the unpacked size, so 40 jobs that printed repetitive text took 106 s for 8.
+
 **Cost.** A job with over 32 KiB of results ends at least 0.03 s later, and mostly 0.1 s.
 
 **Test.** `tests/host/test_upload_rates.py`.

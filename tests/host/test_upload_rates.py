@@ -1,6 +1,7 @@
 """Large output and results go to the vault at the rate that the controller grants."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -38,3 +39,34 @@ async def test_a_large_upload_waits_for_its_rate(pool, monkeypatch, script):  # 
     assert not sent.is_set()
     host.channel.send(SetResultRate("7", ANY_RATE))
     await asyncio.wait_for(sent.wait(), 30)
+
+
+async def is_sent_without_a_grant(pool, monkeypatch, script, **needs):  # noqa: F811
+    sent = asyncio.Event()
+
+    async def request(self, method, path, body=None):
+        sent.set()
+        await asyncio.sleep(600)
+
+    monkeypatch.setattr(VaultLine, "request", request)
+    monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1)
+    host = await pool.start("a", await pool.controller())
+    script += "; cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600"
+    record = replace(QUEUED, needs=replace(QUEUED.needs, **needs))
+    await host.run(record, replace(SPEC, command=("sh", "-c", script), **needs))
+    with suppress(TimeoutError):
+        await asyncio.wait_for(sent.wait(), 30)
+    return sent.is_set()
+
+
+async def test_output_is_paced_by_what_it_packs_into(pool, monkeypatch):  # noqa: F811
+    assert await is_sent_without_a_grant(pool, monkeypatch, "yes | head -c 1M")
+
+
+async def test_output_that_nears_the_jobs_disk_goes_at_once(pool, monkeypatch):  # noqa: F811
+    assert await is_sent_without_a_grant(pool, monkeypatch, "head -c 10M /dev/urandom", disk=20 << 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 942: nothing else would hold the job back")
+async def test_and_yet_keeps_to_its_rate(pool, monkeypatch):  # noqa: F811
+    assert not await is_sent_without_a_grant(pool, monkeypatch, "head -c 10M /dev/urandom", disk=20 << 20)

@@ -3,11 +3,22 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from tidepool.files.blobs import PART_BYTES
 from tidepool.model.host_messages import UNGRANTED_RATE
 from tidepool.net.pacer import Pacer
 
 UNBOOKED_BYTES = 32 << 10  # so little goes at once, in the tenth of a link that is never granted
+
+
+class _Paced(Pacer):
+    def __init__(self, is_urgent: Callable[[], bool]) -> None:
+        super().__init__(UNGRANTED_RATE)
+        self._is_urgent, self._has_paid = is_urgent, False
+
+    def try_admit(self, size: int) -> float:
+        if size > UNBOOKED_BYTES and not self._has_paid:
+            self._has_paid = True
+            self.charge(size)  # or the first blob, which may be all, would go before any grant
+        return 0.0 if self._is_urgent() else super().try_admit(size)
 
 
 class Uploads:
@@ -16,6 +27,7 @@ class Uploads:
     def __init__(self, announce: Callable[[int], None] = lambda _: None) -> None:
         self._announce = announce
         self._pacer: Pacer | None = None
+        self.is_urgent = False  # so much output waits that the job might be held for its disk
 
     def set_rate(self, rate: int) -> None:
         if self._pacer:
@@ -26,8 +38,7 @@ class Uploads:
         if size <= UNBOOKED_BYTES:
             yield None
             return
-        self._pacer = pacer = Pacer(UNGRANTED_RATE)
-        pacer.charge(min(size, PART_BYTES))  # or the first blob, which may be all, would go before any grant
+        self._pacer = pacer = _Paced(lambda: self.is_urgent)
         self._announce(size)
         try:
             yield pacer

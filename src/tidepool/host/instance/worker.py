@@ -36,6 +36,7 @@ _TOO_LONG = "a name or a link's target is too long for this host's file system (
 FREQUENT_SECONDS = 0.25  # between offers
 PASSING_SECONDS = 2.0
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
+URGENT_SHARE = 3 / 8  # of its disk, which is past where a job waits at its safe points
 MAX_PILE_BYTES = 2**30
 PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
 
@@ -226,6 +227,7 @@ class Worker:
         while not self._killing:
             await asyncio.sleep(gap)
             before, waiting = waiting, self.place.spool.waiting_bytes()
+            self.place.uploads.is_urgent = waiting > URGENT_SHARE * self.place.order.record.needs.disk
             is_quiet = abs(waiting - before) < self._pile_bytes / 100 and waiting < self._pile_bytes
             gap = min(gap * 1.2, most) if is_quiet else least
             if self._passing:
@@ -234,6 +236,7 @@ class Worker:
                     self._want_offers()
             if not self.place.spool.turn.locked() and waiting >= self._pile_bytes:
                 self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
+        self.place.uploads.is_urgent = False
 
     async def _upload_output(self, order: effects.UploadOutput) -> None:
         assert self._sandbox is not None
