@@ -115,6 +115,9 @@ class Oracle:
         checkpoint = self._saved.get((job, origin.number))
         is_right = checkpoint and self._captures[job, checkpoint][1].bundle == origin.bundle
         self._require(is_right, "P2", f"the vault has files for {job} that are no saved checkpoint's")
+        if checkpoint and origin.is_end:
+            has_ended = self._captures[job, checkpoint][1].fate == Outcome(Cause.EXITED, 0)
+            self._require(has_ended, "rule 12", f"the vault takes a checkpoint of {job} for its end")
 
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from drills.chaos.verdict import require
 from drills.simulator.clock import Clock
-from tidepool.model.host_messages import Holding, TransferFailed, TurnAway
+from tidepool.model.host_messages import Hello, Holding, TransferFailed, TurnAway
 from tidepool.model.site_messages import Change, Claim, End, Heard, JobNews, Note, Tell
 
 WINDOW_SECONDS = 10.0
@@ -33,6 +33,8 @@ class Traffic:
         job = inner.record.id if isinstance(inner, JobNews) else getattr(inner, "job", None)
         whom = f" to {receiver}" if isinstance(item, TurnAway) else ""  # there may be hundreds of clones
         self.count(f"job {job}" if job else f"{sender}'s {type(item).__name__}{whom}")
+        if isinstance(item, Hello) and item.stamp:  # each of which its controller passes on, once
+            self._counts[f"{receiver}'s Witness"] -= 1
         if rarity := _rarity(item):
             self._note(rarity)
 

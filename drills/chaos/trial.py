@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from random import Random
 
+from msgspec.structs import force_setattr
+
 from drills.chaos import audit, rollback
 from drills.chaos.crowd import WATCHED_SECONDS, Crowd, demanding_spec, with_late_closings
 from drills.chaos.damage import Damage, with_a_large_lab
@@ -18,6 +20,7 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import Broken, require
 from drills.chaos.watchdog import watchdog
 from drills.chaos.world import World
+from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import RESYNC_SECONDS
 
 FAULT_SECONDS = 90.0
@@ -101,6 +104,8 @@ def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -
             faults.end_revived_drains()
     else:
         expect_none("repair", lambda: audit.unrepaired(world, users), REPAIR_SECONDS)
+        # Saves were put off to get more drafts. Whether they come in time is asked of the product's own pace.
+        force_setattr(world.layout.tuning, "earliest_save", Tuning().earliest_save)
         lines = {ticket: len(run.lines) for ticket, run in world.oracle.runs.items()}
         expect_none("saving", lambda: audit.unsaved(world, users, lines), SAVE_SECONDS)
     if isinstance(faults, Crowd):

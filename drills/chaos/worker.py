@@ -111,6 +111,8 @@ class Worker:
             run.fate = state.fate
         elif files := self._order.spec.first_files:
             await self._ask_vault(ReadInputs(agent.machine.desktop.name, run.job, files.digest).put_to)
+            if self._order.spec.resume_end:  # which the oracle checked when the vault took it
+                run.fate = Outcome(Cause.EXITED, 0)
         self._is_prepared = True
         return agent.tell(events.Prepared(*self._names))
 

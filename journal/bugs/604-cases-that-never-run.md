@@ -15,3 +15,11 @@ it did for bullseye's kernel. Where `/tmp` is a tmpfs, the tests use `/var/tmp`.
 **Test.** `tests/test_reach_of_checks.py`.
 
 **Still open.** The `promises-*` scenarios have not all been run on this version.
+
+## Three faults of the simulation
+
+Of 10,000 fresh seeds at 42ceddc, with `--streams --upkeep` and half of them with `--damage`, seven failed. None was the product's fault.
+
+- Five: "succeeded without finishing". A user resumed a job from its saved end, so the new job only sent its results, and the imitated host recorded no exit. It now does, and the oracle checks that what the vault calls an end had exited with 0.
+- 2006339: "runs, and is not saved". The simulation triples the time between saves to get more drafts, which passed the check's 600 s. The first guess was that drafts starved the save. That setting now goes back to the product's before the check.
+- 2009267: "a loop spins". Over a thousand clones were calling, and a controller passes on the stamp of each hello. Only stamps beyond one for each hello now count.

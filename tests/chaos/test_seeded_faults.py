@@ -91,3 +91,9 @@ def test_nor_in_a_crowded_pool(seed):
 def test_a_job_whose_next_capture_is_always_waiting_still_leaves_a_closing_lab():
     result = run_seed(2881, crowd=True)
     assert not result.promise, result.how
+
+
+@pytest.mark.parametrize("seed", [2005630, 2006339, 2009267])
+def test_nor_with_a_resumed_end_a_long_run_of_drafts_or_a_thousand_clones(seed):
+    result = run_seed(seed, upkeep=True, damage=True, streams=True)
+    assert not result.promise, result.how
