@@ -14,8 +14,12 @@ Ending the watch as soon as the file had grown meant reading it while the job ra
 
 **Not covered.** A file that no process has open at the save. Emptying it in the next start looks like any later step.
 
-**Wrong turns, found by independent testing of this fix.** It failed every exit-85 job that ran `sort -o` or `sed -i` on its log at the end, since only a file's first use was watched. A change that follows a read is now the script's own affair. And `echo heading | tee log; P | tee -a log` was not watched at all: that `tee` now continues the file. A script that reads the log after exit 85, as with `tail`, is still taken to have dealt with it.
+**Wrong turns, found by independent testing of this fix.** It failed every exit-85 job that ran `sort -o` or `sed -i` on its log at the end, since only a file's first use was watched. A change that follows a read is now the script's own affair. And `echo heading | tee log; P | tee -a log` was not watched at all. A script that reads the log after exit 85, as with `tail`, is still taken to have dealt with it.
+
+**Two more, from testing those repairs.** Having that `tee` continue the file was the joining that had been rejected above, and it failed in the same way: the next case's `tee log` took the mark, and a sum came to 40 for 20. It now fails the job, as `>` does.
+And any read excused the emptying before it, so `echo heading >log; prog >>log; wc log >>log` lost lines again. inotify cannot tell an append from an emptying. A rework is now believed only if a look found the file grown and unread, or all its saved lines are still there.
+Noting only that a look had found it shrunk was tried first, and missed a run that ended before any look. A script that thins its log in place within a second or so of a restart now fails. One that empties it, outgrows the saved size before the first look, and later reads and changes it is still believed.
 
 **Cost.** Such a job now fails at its first restore, also if it would later have thrown that log away. Each start copies these logs, up to 32 MB each.
 
-**Test.** The last three of `tests/runtime/test_logs.py`.
+**Test.** `test_a_script_that_begins_anew_the_log_to_which_it_appends_fails` and those after it, in `tests/runtime/test_logs.py`.

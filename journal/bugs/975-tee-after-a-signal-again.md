@@ -12,6 +12,9 @@ State: partly fixed.
 
 **Wrong turns, found by independent testing of this fix.** Any empty file that changed within 2 s passed for a stop file, so a heartbeat doubled a log. And the signs were sought only after the exit, so a wrapper that removed its stop file lost 113 lines of 120. Stop files now go by name, and are seen as they are made. A folder that has changed since the signal counts as a changed file.
 
+Testing those repairs found that watching only the top folders missed `out/STOP`, and kept 9 lines of 100, so a walk at the exit was added again. A stop file in a subfolder that is removed before the exit is still missed.
+It also found that the rule about folders doubles the log of a script that renames its own state after a round (170 for 120). That stays open, since dropping the rule brings back the loss of 113 lines.
+
 **Cost.** A walk of `/work` and `/tmp` at such an exit, and two more calls in each `tee`.
 
 **Test.** `test_a_tee_is_cut_short_only_if_its_program_can_have_been_told` in `tests/runtime/test_logs.py`, and an expected failure.

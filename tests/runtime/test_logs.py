@@ -319,6 +319,8 @@ async def after_a_restore(start, tmp_path, script, is_saved_again):
     [
         f"echo head >log; {STEP} >>log",
         f": >log; {STEP} | tee -a log",
+        f"echo head | tee log; {STEP} | tee -a log",
+        f"echo head | tee log >/dev/null; {STEP} >>log",
         f"rm -f log; {STEP} >>log",
         f"echo head >log; exec >>log; {STEP}",
     ],
@@ -330,10 +332,23 @@ async def test_a_script_that_begins_anew_the_log_to_which_it_appends_fails(
     assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
 
 
+@pytest.mark.parametrize("rest", ["sleep 3", "seq 200 400"])
+async def test_even_if_it_then_reads_that_log_and_adds_to_it(start, tmp_path, rest):
+    script = f"echo head >log; ({FIRST} && seq 99 && {OFFER} || {rest}) >>log; wc log >>log"
+    _, outcome = await after_a_restore(start, tmp_path, script, False)
+    assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
+
+
 @pytest.mark.parametrize("rework", ["sort -r -o log log", "tac log >new; mv new log"])
 async def test_but_not_one_that_reworks_that_log_afterwards(start, rework):
     job = await start(bash(f"{ROUND}(echo $n; {AGAIN}) >>log || exit; {rework}; wc log"))
     assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "3\n2\n1\n")
+
+
+async def test_nor_one_that_thins_it_out_after_more_work(start, tmp_path):
+    work = f"({FIRST} && seq 5 && {OFFER} >/dev/null || (echo 6; sleep 3)) >>log"
+    job, outcome = await after_a_restore(start, tmp_path, f"{work}; tail -n 2 log >t; cat t >log", False)
+    assert (outcome, (job.work / "log").read_text()) == (SUCCESS, "5\n6\n")
 
 
 async def test_one_that_begins_it_anew_after_exit_85_fails_too(start):
@@ -349,7 +364,8 @@ async def test_one_that_begins_it_anew_after_exit_85_fails_too(start):
         (f"cat log >old; : >log; {STEP} >>log", {"old": "step 0\n", "log": "step 1\n"}),
         (f"{STEP} >>log; echo done >log", {"log": "done\n"}),
         (f"{STEP} >>log; rm log", {}),
-        (f"echo head | tee log; {STEP} | tee -a log", {"log": "head\nstep 0\nhead\nstep 1\n"}),
+        (f"[ -e log ] || echo head | tee log; {STEP} | tee -a log", {"log": "head\nstep 0\nstep 1\n"}),
+        (f"[ -e log ] || echo head | tee log; {STEP} >>log; echo next | tee log", {"log": "next\n"}),
         (f"exec 200>>lock; echo $TIDEPOOL_CHECKPOINT >lock; {STEP}", {"lock": "1\n"}),
     ],
 )
@@ -376,6 +392,18 @@ ROUNDS = {
 is_first = not os.path.exists("halt")
 signal.signal(signal.SIGTERM, lambda *_: open("halt", "w"))
 subprocess.run("(echo $(ls | grep -c halt); until [ -e halt ]; do sleep 0.01; done) | tee log", shell=True)
+exit(85 * is_first)""",
+        ],
+        "0\n1\n",
+    ),
+    "behind Python, with a stop file in a new folder": (
+        [
+            "python3",
+            "-c",
+            """import os, signal, subprocess
+is_first = not os.path.exists("out")
+signal.signal(signal.SIGTERM, lambda *_: (os.mkdir("out"), open("out/STOP", "w")))
+subprocess.run("(ls | grep -c out; until [ -e out/STOP ]; do sleep 0.01; done) | tee log", shell=True)
 exit(85 * is_first)""",
         ],
         "0\n1\n",

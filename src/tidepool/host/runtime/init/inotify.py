@@ -24,13 +24,18 @@ class Inotify:
         return int(_libc.inotify_add_watch(self._descriptor, os.fsencode(path), ctypes.c_uint32(mask)))
 
     def finish(self) -> "list[tuple[int, int, bytes]]":
-        """Each event's watch, kind and name, in order."""
-        descriptor, self._descriptor, data, events, at = self._descriptor, -1, b"", [], 0
+        events = self.events()
+        descriptor, self._descriptor = self._descriptor, -1
         if descriptor >= 0:
-            with suppress(BlockingIOError):
-                while True:
-                    data += os.read(descriptor, 1 << 16)
             os.close(descriptor)
+        return events
+
+    def events(self) -> "list[tuple[int, int, bytes]]":
+        """Each new event's watch, kind and name, in order."""
+        data, events, at = b"", [], 0
+        with suppress(BlockingIOError):
+            while self._descriptor >= 0:
+                data += os.read(self._descriptor, 1 << 16)
         while at < len(data):
             watch, kind, size = _EVENT.unpack_from(data, at)
             at += _EVENT.size + size

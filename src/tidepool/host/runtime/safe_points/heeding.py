@@ -3,12 +3,14 @@
 A program may leave on its wrapper's word and end its `tee`, or may simply have finished its round.
 """
 
+import os
 import re
 import signal
 import stat
 import time
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 from tidepool import process_tree
@@ -40,12 +42,19 @@ class Heeding:
 
     def cut_pipes(self, logs: Container[str], ended_at: float) -> set[str]:
         """`ended_at` is when the last `tee` did."""
-        is_told = any(_STOP_FILE.fullmatch(name) for _, _, name in self._made.finish())
+        made = chain((name for _, _, name in self._made.finish()), () if self._is_shell else self._changed())
+        is_told = any(map(_STOP_FILE.fullmatch, made))
         is_cut = self._has_handler or is_told or (self._is_shell and self._may_have_state(logs, ended_at))
         return self._pipes if is_cut else set()
 
     def close(self) -> None:
         self._made.finish()
+
+    def _changed(self) -> Iterator[bytes]:
+        """The names of files at any depth, and so in folders that are not watched."""
+        for path, file in chain.from_iterable(map(walk, self._folders)):
+            if stat.S_ISREG(file.st_mode) and file.st_ctime >= self._at:
+                yield os.fsencode(os.path.basename(path))
 
     def _may_have_state(self, logs: Container[str], ended_at: float) -> bool:
         """A program that has changed no file has nothing to resume. A script may have moved one since."""

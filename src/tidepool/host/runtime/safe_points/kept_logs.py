@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+from collections import Counter
 from collections.abc import Container, Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -57,6 +59,14 @@ class KeptLogs:
         """Whether the job has removed that file unread, and made another without its lines."""
         is_removed = log in self._kept and not os.fstat(old.fileno()).st_nlink
         return bool(is_removed and self.status_of(log) and not self._begins_as_kept(log))
+
+    def has_its_lines(self, log: str, old: IO[bytes]) -> bool:
+        """In any order, in the file that had that name at the start."""
+        lacking = Counter(self._kept[log][0].read_bytes().split(b"\n")[:-1])
+        for line in iter(partial(old.readline, MAX_LOG_BYTES), b""):
+            if lacking[line := line.removesuffix(b"\n")]:
+                lacking[line] -= 1
+        return not lacking.total()
 
     def forget_read(self) -> None:
         for log in self._uses.read_first():

@@ -8,7 +8,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -57,6 +57,8 @@ class Logs:
         self._own: set[str] = set()
         self._appended: dict[str, IO[bytes]] = {}  # until this start's first checkpoint
         self._uses = FirstUses()  # of those
+        self._sizes: dict[str, int] = {}  # as they were saved
+        self._has_grown: dict[str, bool] = {}  # at the first look that found one changed and unread
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -95,10 +97,12 @@ class Logs:
         self._kept.keep(
             [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen), *appended]
         )
-        self._let_go()
-        self._appended = {log: self._kept.open(log) for log in appended[:MAX_APPENDED]}
-        for log, file in self._appended.items():
-            self._uses.follow(log, f"/proc/self/fd/{file.fileno()}")
+        with self._lock:
+            self._let_go()
+            self._appended = {log: self._kept.open(log) for log in appended[:MAX_APPENDED]}
+            self._sizes, self._has_grown = self._appended_sizes(), {}
+            for log, file in self._appended.items():
+                self._uses.follow(log, f"/proc/self/fd/{file.fileno()}")
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""
@@ -107,6 +111,10 @@ class Logs:
             for log in logs_of(pid, with_empty=True):  # its writer may flush only as it leaves
                 found.setdefault(f"{WORK}/{log}", set()).add(pid)
         with self._lock:
+            sizes = self._appended_sizes()
+            for log in self._uses.unread():
+                if sizes[log] != self._sizes[log]:
+                    self._has_grown.setdefault(log, sizes[log] > self._sizes[log])
             for log, writers in found.items() if len(self._writers) < MAX_SEEN else ():
                 if writers.isdisjoint(self._writers.get(log, writers)):
                     self._replaced.add(log)
@@ -130,7 +138,8 @@ class Logs:
             reworked = self._uses.changed_after_a_read()  # as by `sort -o`
             emptied = self._kept.mend(meant)
             replaced = {log for log, old in self._appended.items() if self._kept.is_replaced(log, old)}
-            begun_anew = (replaced | emptied & self._appended.keys()) - reworked
+            changed = replaced | emptied & self._appended.keys()
+            begun_anew = {log for log in changed if not (log in reworked and self._was_whole_when_read(log))}
             self._let_go()
             for log in sorted(emptied & self._own - self._interrupted):
                 self._set_aside(log)
@@ -148,13 +157,12 @@ class Logs:
             self._on_trial, self._while_asked = set(), set()
             self._heed(None)
             appended = {log for pid in pids[1:] for log in appended_by(pid)}
-            records = tee_records.carried(
-                tee_records.read(self._tmp), processes.identities(pids), appended, False
-            )
+            running = processes.identities(pids)
+            records = tee_records.carried(tee_records.read(self._tmp), running, False)
             entries = [(each.state, each.cut_at, each.path) for each in records]
             own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
             own = {log for log in own - self._writers.keys() if self._kept.is_text(log)}
-            entries += self._still_appended(appended)
+            entries += self._still_appended(appended, running)
             self._list(entries + [(OWN, 1, log) for log in sorted(own)], self._interrupted)
 
     def noted_at_exit(self, wanted: str) -> set[str]:
@@ -179,9 +187,10 @@ class Logs:
             files = {f"{self._directory}{each.path.removeprefix(WORK)}" for each in records}
             ended_at = tee_records.last_end(self._tmp)
             running |= self._heeding.cut_pipes(files, ended_at)
-        carried = tee_records.carried(records, running, appended := self.noted_at_exit("appended"), True)
+        carried = tee_records.carried(records, running, True)
         entries = [(each.state, each.cut_at, each.path) for each in carried]
-        self._list(entries + self._still_appended(appended, is_unread=True), unread)
+        entries += self._still_appended(self.noted_at_exit("appended"), running, is_unread=True)
+        self._list(entries, unread)
         return min(filled, default="")
 
     def unlist(self) -> None:
@@ -203,11 +212,22 @@ class Logs:
             self._heeding.close()
         self._heeding = heeding
 
-    def _still_appended(self, logs: set[str], is_unread: bool = False) -> list[tuple[str, int, str]]:
-        """The job's `tee` also appends to the files that it has been told to replace."""
-        logs = logs - {record.path for record in tee_records.read(self._tmp)}
+    def _still_appended(
+        self, logs: set[str], running: Container[str], is_unread: bool = False
+    ) -> list[tuple[str, int, str]]:
+        """The job's `tee`, while it runs, also appends to the files that it has been told to replace."""
+        logs = logs - {each.path for each in tee_records.read(self._tmp) if each.input in running}
         found = ((log, self._kept.status_of(log)) for log in sorted(logs))
         return [(APPENDED, 1, log) for log, file in found if file and not (is_unread and file.st_atime_ns)]
+
+    def _was_whole_when_read(self, log: str) -> bool:
+        """If no look came in time to tell, its saved lines must still be there."""
+        if log in self._has_grown:
+            return self._has_grown[log]
+        return self._kept.has_its_lines(log, self._appended[log])
+
+    def _appended_sizes(self) -> dict[str, int]:
+        return {log: os.fstat(file.fileno()).st_size for log, file in self._appended.items()}
 
     def _let_go(self) -> None:
         self._uses.changed_after_a_read()

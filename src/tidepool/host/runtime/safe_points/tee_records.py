@@ -44,14 +44,11 @@ def last_end(tmp: Path) -> float:
     return inf
 
 
-def carried(
-    records: Iterable[Record], running: Container[str], appended: Container[str], has_exited: bool
-) -> Iterator[Record]:
-    """`running` has the inputs of those that the save interrupts. A later stage goes on with `appended`."""
+def carried(records: Iterable[Record], running: Container[str], has_exited: bool) -> Iterator[Record]:
+    """`running` has the inputs of those that the save interrupts."""
     for record in records:
         is_answering = has_exited and record.state == "asked"
-        is_in_use = record.input in running or record.path in appended
-        if is_answering or (record.state in ("first", "again") and is_in_use):
+        if is_answering or (record.state in ("first", "again") and record.input in running):
             yield record._replace(state="cut", cut_at=record.times)
         elif record.state == "first" or (record.state, record.times) == ("asked", 1):
             yield record._replace(state="finished")
