@@ -13,7 +13,7 @@ The owner of the folder is not used, since that would hand the pool's keys to an
 **Weighed.** Reading as the owner fails where only root can reach the backup. A reader that writes nothing would lose 307's rescue. Having `write_file` copy the folder's owner would miss packs and logs, and reach jobs' folders.
 
 **Wrong turn.** `take` first did this before it had checked that the folder was a backup, and for everything in the folder. A refused `take` into a folder with a user's entry named `pool`
-gave that user all of root's files there, across mounts. Independent testing of this fix found it. Now `pool` must read as a backup's, and other entries, other mounts and files with a second name are left alone.
+gave that user all of root's files there, across mounts. Independent testing of this fix found it. Now `pool` must read as a backup's, and other entries, other mounts and files with a name elsewhere are left alone. Leaving all that had a second name was wrong too, as the vault links equal parts: their names inside the backup are now counted.
 
 **Limit.** If root's command is killed, its files stay root's until it is run again.
 

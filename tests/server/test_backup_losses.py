@@ -90,8 +90,10 @@ def test_root_keeps_what_is_in_a_backups_folder_and_no_part_of_it(broker, tmp_pa
     for path in (notes := backup.path / "notes", key := tmp_path / "key"):
         path.touch()
     (backup.vault / "link").hardlink_to(key)
+    (shared := backup.vault / "shared").touch()
+    (backup.vault / "twin").hardlink_to(shared)
     asyncio.run(verify_backup(backup))
-    assert [path.stat().st_uid for path in (notes, key, backup.vault)] == [0, 0, 4321]
+    assert [path.stat().st_uid for path in (notes, key, backup.vault, shared)] == [0, 0, 4321, 4321]
 
 
 def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replayed(

@@ -8,6 +8,7 @@ restored   the ledger's sequence after the last restore, so that no node's stamp
 
 import os
 import stat
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
@@ -49,26 +50,25 @@ def given_back(folder: Path, names: Iterable[str], like: Path) -> Iterator[None]
         yield
     finally:
         if owner and owner.st_uid:
-            for path in (folder.resolve() / name for name in names):
-                _give(owner, path)
-                with suppress(OSError):  # only a folder can be walked
-                    _give_contents(owner, path)
+            tops = [folder.resolve() / name for name in names]
+            links = Counter((found.st_dev, found.st_ino) for found, _, _ in _entries(tops))
+            for found, name, parent in _entries(tops):
+                # A file that has a name elsewhere may be anything.
+                is_inside = stat.S_ISDIR(found.st_mode) or links[found.st_dev, found.st_ino] == found.st_nlink
+                if found.st_uid == 0 and is_inside:
+                    with suppress(OSError):  # it may be read-only
+                        os.chown(name, owner.st_uid, owner.st_gid, dir_fd=parent, follow_symlinks=False)
 
 
-def _give_contents(owner: os.stat_result, top: Path) -> None:
-    device = top.lstat().st_dev
-    for _, folders, files, parent in os.fwalk(top):
-        folders[:] = (name for name in folders if os.lstat(name, dir_fd=parent).st_dev == device)
-        for name in (*folders, *files):
-            _give(owner, name, parent)
-
-
-def _give(owner: os.stat_result, name: Path | str, parent: int | None = None) -> None:
-    """Not a file with a second name, which may be anywhere."""
-    with suppress(OSError):  # it may be missing or read-only
-        found = os.lstat(name, dir_fd=parent)
-        if found.st_uid == 0 and (found.st_nlink == 1 or stat.S_ISDIR(found.st_mode)):
-            os.chown(name, owner.st_uid, owner.st_gid, dir_fd=parent, follow_symlinks=False)
+def _entries(tops: list[Path]) -> Iterator[tuple[os.stat_result, Path | str, int | None]]:
+    """Those that exist, and all under them on the same mount, each with its name and its open folder."""
+    for top in tops:
+        with suppress(OSError):  # only a folder can be walked
+            yield (status := top.lstat()), top, None
+            for _, folders, files, parent in os.fwalk(top):
+                found = {name: os.lstat(name, dir_fd=parent) for name in (*folders, *files)}
+                folders[:] = (name for name in folders if found[name].st_dev == status.st_dev)
+                yield from ((found[name], name, parent) for name in (*folders, *files))
 
 
 class BackupFolder:
