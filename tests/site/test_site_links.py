@@ -2,7 +2,7 @@
 
 from dataclasses import replace as replace_desktop
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
@@ -185,3 +185,19 @@ def test_the_output_of_running_jobs_is_booked_on_their_labs_link():
     agent.tell(events.Uploading(job, ticket, 0))
     pool.run(0.1)
     assert link.granted == 0
+
+
+def test_a_save_that_waits_for_its_output_names_the_link():
+    pool = thin_pool(3, 1)
+    job = pool.saved_job(checkpoint_every=5.0)
+    agent, ticket = pool.runner(job).agent, pool.starts(job)[0].ticket
+    force_setattr(pool.starts(job)[0].program, "safe_every", 0)  # so no capture is proposed meanwhile
+    pool.run(2)
+    agent.tell(events.Uploading(job, ticket, 200 * MIB))
+    pool.run(5)
+    assert pool.oracle.records[job].reason == ""
+    pool.run(15)
+    assert f"the link of {pool.runner(job).desktop.lab} is at its budget" in pool.oracle.records[job].reason
+    agent.tell(events.Uploading(job, ticket, 0))
+    pool.run(1)
+    assert pool.oracle.records[job].reason == ""

@@ -66,3 +66,16 @@ def test_a_job_whose_move_from_a_closing_lab_stalls_is_still_saved(monkeypatch):
     pool.run(2999 - pool.clock.now)
     assert pool.status(jobs[0]).lab == "north-a"
     assert pool.status(jobs[0]).at_risk_seconds < 60
+
+
+def test_a_job_that_prints_much_in_a_closing_lab_lets_little_output_pile_up(monkeypatch):
+    for module in ("program", "vault", "worker"):
+        monkeypatch.setattr(f"drills.chaos.{module}.LINE_BYTES", 1 << 20)
+    plans = (CampusPlan("north", labs=(LabPlan("north-a", 8 << 20, closes_at=1500),)),)
+    pool = Pool(grid("north", 3, 1), plans, save_cost_seconds=100.0, evacuate_seconds=900.0)
+    array = pool.submit(array=3, checkpoint_every=None)
+    pool.run(1300 - pool.clock.now)
+    [job] = [each for task in range(3) if pool.status(each := f"{array}.{task}").lab == "north-a"]
+    for _ in range(19):
+        pool.run(10)
+        assert pool.status(job).at_risk_seconds < 45

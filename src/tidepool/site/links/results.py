@@ -9,6 +9,7 @@ from functools import partial
 
 from tidepool.model.host_messages import Phase, SetResultRate
 from tidepool.policy.bandwidth import Flow, Priority
+from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -35,6 +36,16 @@ class Results:
             self._pace(job, runner, Priority.SAVE, instance.uploading)
         else:
             self.forget(job)
+
+    def held_up_by(self, job: Job) -> Link | None:
+        """The link that keeps an overdue save waiting for its output, once that is worth saying."""
+        upload, state = self._uploads.get(job), self._state
+        if not (upload and upload.flow and upload.flow.priority is Priority.SAVE and upload.flow.links):
+            return None
+        waits_since = max(upload.flow.since, job.save.safe_at + job.pace.interval)
+        if not state.clock.reached(waits_since + state.tuning.recheck_seconds):
+            return None
+        return upload.flow.bottleneck or min(upload.flow.links, key=lambda link: link.budget)
 
     def forget(self, job: Job) -> None:
         if (upload := self._uploads.pop(job, None)) and upload.flow:

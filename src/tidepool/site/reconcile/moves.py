@@ -58,7 +58,7 @@ def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:
     """A job that cannot leave a closing lab loses only the work after that time."""
     if not state.clock.reached(leave_at(job, runner, state)):
         return None
-    at = _last_save_at(job, runner, state)
+    at = min(_last_save_at(job, runner, state), _output_piles_up_at(job, runner, state))
     return at if job.save.safe_at < at and state.clock.reached(at) else None
 
 
@@ -91,3 +91,12 @@ def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
     crowd = min((lab.slots - lab.free_slots) * delta / lab.link.outward.budget, state.tuning.evacuate_seconds)
     alone = 3 * delta / runner.links[0].outward.budget + state.tuning.stay_seconds / 2
     return lab.closes - alone - crowd * (0.3 + 0.7 * job.turn)
+
+
+def _output_piles_up_at(job: Job, runner: Host, state: CampusState) -> float:
+    """A save first sends what the job has printed. That must stay too little to delay the last."""
+    saved, output = job.record.saved, job.record.output
+    if not (saved and saved.ran_seconds and (printed := output.stdout.length + output.stderr.length)):
+        return inf
+    allowed = state.tuning.recheck_seconds * min(link.outward.budget for link in runner.links[:2])
+    return job.save.safe_at + max(state.tuning.recheck_seconds, allowed * saved.ran_seconds / printed)

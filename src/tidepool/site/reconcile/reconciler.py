@@ -40,7 +40,9 @@ class Reconciler:
         self._candidates = Candidates(state, placement, transfers, inputs)
         self._restoring = Restoring(state, self._candidates, self.queue)
         saving = Saving(state, placement, pacer, self._copies)
-        self._running = Running(state, saving, self._candidates, self._restoring, self.replicas)
+        self._running = Running(
+            state, saving, self._candidates, self._restoring, self.replicas, self._results
+        )
 
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""

@@ -5,6 +5,7 @@ from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
 from tidepool.model.site_messages import End, Note
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
+from tidepool.site.links.results import Results
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.moves import (
@@ -30,12 +31,14 @@ class Running:
         candidates: Candidates,
         restoring: Restoring,
         replicas: Replicas,
+        results: Results,
     ) -> None:
         self._state = state
         self._saving = saving
         self._candidates = candidates
         self._restoring = restoring
         self._replicas = replicas
+        self._results = results
 
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
         instance = job.instance_of(placement, runner)
@@ -100,7 +103,8 @@ class Running:
             return
         elif is_at_work:
             self._move_or_order_save(job, placement, runner, move)
-        trouble, link = "" if has_ended else instance.trouble, self._saving.held_up_by(job)
+        trouble = "" if has_ended else instance.trouble
+        link = self._saving.held_up_by(job) or self._results.held_up_by(job)
         state.note(job, shown, *reasons.why_unsaved(job, runner, trouble, link, state))
 
     def _prove(self, job: Job, runner: Host, instance: InstanceReport) -> None:
