@@ -99,8 +99,10 @@ class Duties:
     ) -> Iterator[str]:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
-        keepers = self._keepers(record)
-        for host in idle:
+        keepers, records = self._keepers(record), self._world.oracle.records
+        # A campus takes new jobs no faster than it can send their first copies.
+        sending = {records[each].campus for each in audit.crossing(self._world) if not records[each].saved}
+        for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
             is_better = run is None or not self._is_closing(host.node)
             if (

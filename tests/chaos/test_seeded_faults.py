@@ -88,6 +88,11 @@ def test_nor_in_a_crowded_pool(seed):
     assert not result.promise, result.how
 
 
+def test_a_new_job_may_wait_while_its_campus_sends_first_copies():
+    result = run_seed(941030, crowd=True)
+    assert not result.promise, result.how
+
+
 def test_a_job_whose_next_capture_is_always_waiting_still_leaves_a_closing_lab():
     result = run_seed(2881, crowd=True)
     assert not result.promise, result.how
