@@ -1,6 +1,6 @@
 # 921: putting the newest disk back erased its ledger
 
-State: fixed.
+State: partly fixed.
 
 **Found by** independent testing of the fix of 313. After `recover --without`, the pool halted and asked for the newest ledger. Its broker was started, joined the halted generation and deleted its own ledger unread.
 
@@ -18,6 +18,10 @@ State: fixed.
 - Giving the returning disk a higher generation on disk: if its broker were then off for a week, it would beat a pool that had been recovered meanwhile.
 - Halting whenever a returning disk has a write that the pool lacks: a given-up voter may well have one that was never acknowledged.
 - Taking back any ledger with an unknown write: the one that gave way has such writes too, so the two would swap for ever.
+
+**Wrong turn,** found by independent testing of this fix. A ledger in doubt takes no jobs, but it does take revocations, and giving way undid them. They now pass to the ledger that is taken back, in the table `owed`, and its first leader repeats them before it serves.
+
+**Still open.** If the controllers knew nothing of the lost jobs, they confirm the older ledger, and only a client halts it. That ledger was believed, so it may have taken saves and ends of running jobs, and it does not give way. The newest ledger stays in its `set-aside-*` file, which no command reads. The manual first said "halted before it took a job", which was more than the code does. Giving way there too needs proof that no believed write was shown to anyone.
 
 **Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it.
 If a controller or client was given a stamp by the generation that gave way, the pool halts again, now with every job, and needs `recover`.

@@ -9,6 +9,8 @@ verified records, and goes when a second broker votes, since a stale one would p
 
 **Fix, of the wipe.** The only broker, with no member on its disk, founds an empty ledger on `recover`, and writes `admin.toml`. A witness then halts it, as it would a wiped SQLite broker, and a second `recover` goes on.
 
+**Wrong turn,** found by independent testing of this fix. A joining broker could lead through the only voter's member, after a restart or pause of that broker. It then counted itself as a voter, so the spare was deleted and uploads needed both. A broker that has never voted no longer leads.
+
 **Cost.** Two more syncs in each commit of such a pool, and a new term when it shrinks to one.
 
 **Open: two brokers on etcd stop when either does.** Nothing is lost, and `recover --without` goes on. Two ways were worked through, and neither was built:

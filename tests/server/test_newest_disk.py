@@ -3,12 +3,14 @@
 import asyncio
 import os
 import signal
+import time
 from contextlib import suppress
 
 import pytest
 
 from tests.broker_core.harness import Pool
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
+from tests.server.test_ledger_open_bugs import accepted, open_bug
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.ledger.gateway import open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
@@ -18,6 +20,9 @@ from tidepool.broker.replication.process import client_endpoint
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
+from tidepool.client import Client
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import JobSpec
 from tidepool.net.tls import Credentials, client_context
 
 
@@ -115,3 +120,47 @@ def test_a_member_that_heard_of_its_own_removal_is_not_called_damaged(brokers):
     storage.on_damage = damage.append
     asyncio.run(storage.salvage({}))
     assert not damage
+
+
+def test_a_revocation_by_the_ledger_that_gives_way_still_holds(brokers):
+    pool = brokers(2)
+    with pool.client() as client:
+        client.admin.set_user("ann")
+        anns = client.admin.add_token("ann")
+    lose_the_newest_disk(pool, ["broker2"])
+    pool.pool.pause(*controllers(pool))
+    pool.pool.start("broker2")
+    pool.leader()
+    with Client(pool.config("broker2")) as client:
+        client.admin.revoke_user("ann")
+    pool.pool.resume(*controllers(pool))
+    pool.wait_until_it_says("broker2", "lost writes")
+    pool.pool.start("broker1")
+    pool.submit(1)
+    pool.check_nothing_is_lost()
+    with Client(anns) as client, pytest.raises(TidepoolError) as refusal:
+        list(client.jobs())
+    assert refusal.value.code is Code.UNAUTHENTICATED
+
+
+@open_bug("bug 921: a ledger that its controller has confirmed does not give way")
+def test_the_newest_disk_is_put_back_after_only_a_client_knew_of_its_jobs(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.pool.kill(*controllers(pool))
+    old = {"broker2": pool.photograph("broker2")}
+    with pool.client(patience=20) as client:
+        job = client.submit(JobSpec(("true",)))
+        pool.pool.kill(*pool.names)
+        roll_back_whole_disks(pool, old)
+        start_without(pool.folder("broker2"), {"broker1"})
+        pool.pool.start("broker2", *controllers(pool))
+        pool.eventually(lambda: "has connected" in pool.log("broker2"))
+        time.sleep(8)  # for the roll call, as any request would show this client's stamp
+        if accepted(lambda: client.status(job)):
+            pytest.fail("the job was to be lost")
+        pool.wait_until_it_says("broker2", "lost writes")
+        pool.pool.start("broker1")
+        pool.eventually(lambda: set_aside(pool))
+        time.sleep(15)
+        assert accepted(lambda: client.status(job))

@@ -1,14 +1,21 @@
 """A pool that is down to one or two brokers keeps its ledger in etcd, and must fare as any of its size."""
 
+import os
 import shutil
+import signal
+import socket
+import time
 
 import pytest
 
 from tests.server.test_damaged_and_copied_folders import database_of, flip, warnings_of
 from tests.server.test_ledger_open_bugs import accepted, open_bug
+from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import recover
+from tidepool.broker.replication.process import client_endpoint
 from tidepool.client import Client, ClientConfig
 from tidepool.model.spec import JobSpec
+from tidepool.net.addresses import split_address
 
 
 def moved(brokers):
@@ -73,6 +80,23 @@ def test_a_spare_does_not_outlive_its_use(brokers):
     pool.eventually(lambda: not spares(pool))
     pool.submit(1)
     pool.check_nothing_is_lost()
+
+
+def test_a_broker_that_has_never_voted_does_not_take_the_lead_from_the_only_voter(brokers):
+    pool = moved(brokers)
+    pool.names.insert(0, "broker1")
+    pool.enrol(3)
+    pool.names.remove("broker1")
+    [first] = pool.pool.select(["broker2"])
+    with socket.create_server(split_address(client_endpoint(pool.folder("broker3").address))):
+        pool.pool.start("broker3")  # whose member cannot start, as its port is taken
+        pool.eventually(lambda: "broker3" in read_roster(pool.folder("broker3")).newcomers)
+        os.kill(pid := pool.pool.process(first).pid, signal.SIGSTOP)  # and not its etcd
+        time.sleep(10)
+        os.kill(pid, signal.SIGCONT)
+        pool.submit(1, "broker2")
+        assert "Leading in term" not in pool.log("broker3")
+        assert spares(pool)
 
 
 @open_bug("bug 922: two brokers on etcd stop when either does")

@@ -245,6 +245,12 @@ class BrokerPeers:
         voting = {self._folder.address, *(at for at, each in self.reports.items() if each.standing.voting)}
         return {name for name in self.roster.newcomers if self.roster.brokers.get(name) not in voting}
 
+    def is_still_joining(self) -> bool:
+        """Whether it has never voted, beside a broker that has."""
+        newcomers = set(self.roster.newcomers)
+        is_new = self._folder.name in newcomers and not self.standing.voting
+        return is_new and bool(self.roster.brokers.keys() - newcomers)
+
     def replicate(self) -> None:
         """Begins the ledger's move to etcd, from which there is no way back."""
         self._adopt(msgspec.structs.replace(self.roster, replicated=True))

@@ -402,6 +402,8 @@ class Broker:
         def may_lead() -> bool:
             if self._vault.disk_trouble and self._peers.others_can_serve():  # a leader reads all output
                 return False
+            if self._peers.is_still_joining():  # it would count itself in quorums, and keep no spare
+                return False
             return self._peers.enrolled and self._peers.is_at_its_address  # or no controller would find it
 
         while True:

@@ -119,6 +119,7 @@ class BrokerCore:
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
         if not self.halted:
             self.control.finish_sweeps()
+            trust.repeat_owed(snapshot)
 
     @property
     def halted(self) -> str | None:

@@ -31,6 +31,7 @@ class Table(StrEnum):
     HALT = "halt"  # Halt
     DOUBT = "doubt"  # Doubt
     WITHDRAWAL = "withdrawal"  # its number: Withdrawal, of the latest few thousand
+    OWED = "owed"  # likewise, made by a ledger that gave way to this one, and not yet repeated
     TAB = "tab"  # the usage that is not yet in its own table
     COUNTER = "counter"  # what is counted: the last number issued
     USER = "user"  # user: Account

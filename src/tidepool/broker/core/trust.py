@@ -165,6 +165,12 @@ class LedgerTrust:
         doubt, is_read = self._outbox.doubt, not self._outbox.began_empty
         self._settle(replace(doubt, unwitnessed=is_read, copied=copied or doubt.copied))
 
+    def repeat_owed(self, snapshot: Snapshot) -> None:
+        owed = sorted((each for _, each in snapshot.rows(Table.OWED, Withdrawal)), key=lambda w: w.number)
+        self._repeat_lost(owed)
+        for each in owed:
+            self._outbox.delete(Table.OWED.key(str(each.number)))
+
     def witness(self, stamp: Stamp | None) -> None:
         if stamp:
             self._outbox.witness(stamp)

@@ -209,7 +209,8 @@ class Keeper:
             newer = await asyncio.to_thread(self._newer_than, salvage.records)
             halted = lineage.halted_after(salvage.records)
             rest = replace(rest, disk=salvage.disk, halted_after=halted, newer=position(newer))
-            salvage = replace(salvage, records=newer or salvage.records)
+            if newer:
+                salvage = replace(salvage, records=lineage.give_way(salvage.records, newer))
         self._handover.salvage = salvage
         self._stand(Standing(rest=rest))
 

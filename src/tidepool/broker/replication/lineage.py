@@ -10,7 +10,7 @@ from typing import TypeAlias
 import msgspec
 
 from tidepool.broker.core.schema import ONLY, Doubt, Table
-from tidepool.broker.ledger.checksum import terms
+from tidepool.broker.ledger.checksum import terms, with_checksum
 from tidepool.broker.ledger.interface import Record
 
 HALT = Table.HALT.key(ONLY)
@@ -47,3 +47,12 @@ def halted_after(records: list[Record]) -> Write | None:
 def supersedes(newer: list[Record], records: list[Record]) -> bool:
     believed = halted_after(records)
     return believed is not None and has(newer, believed) and not has(records, last_believed(dict(newer)))
+
+
+def give_way(records: list[Record], newer: list[Record]) -> list[Record]:
+    """A ledger in doubt does take revocations, and those were acknowledged."""
+    taken, tables = dict(newer), (Table.WITHDRAWAL.key(""), Table.OWED.key(""))
+    for key, value in records:
+        if key.startswith(tables) and Table.WITHDRAWAL.key(number := key.partition("/")[2]) not in taken:
+            taken[Table.OWED.key(number)] = value
+    return with_checksum(taken.items())
