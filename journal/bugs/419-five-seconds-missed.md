@@ -18,6 +18,6 @@ In the fault simulation, every message was then made late at random, on six seed
 
 **Cause,** as far as that shows. About 2.5 s go to noticing the death. The election, the controllers' return and a whole save follow one another, and each hop waits for a core.
 
-**Why it is open.** Shorter timers would depose healthy leaders on those same machines. What is left is to make a save cheaper. The stalls of 10 to 17 s were not seen again, and `promises-frozen` was not run.
+**Why it is open.** Shorter timers would depose healthy leaders on those same machines. What is left is to make a save cheaper. The stalls of 10 to 17 s were not seen again, and `promises-frozen` passed unchanged at df33c24, on 32 cores with a load of 30.
 
 **Test.** An expected failure in `tests/site/test_site_open_bugs.py`, with late messages in place of busy cores.

@@ -10,6 +10,8 @@ State: fixed.
 
 **Wrong turns.** A cap of 10 minutes on the start left the fault that comes an hour after each. Never clearing at an instance's first save misses a program that offers once before it loads its data.
 
+Fresh seeds (2105309 and 2106527) then failed a job for two kills from outside with a save between them. Failed starts in a broken lab came after the first kill, and the time that they asked for kept the kill in mind too. A failed start that follows a kill now asks for none. Sorting the faults at the save was tried first, but their kinds cannot always be told from the record.
+
 **Cost.** A failure is remembered for longer, so a job that meets a second broken lab within that time is believed.
 
 **Test.** `test_nor_does_one_that_is_slow_to_start` in `tests/site/test_site_evidence.py`.

@@ -88,6 +88,18 @@ def test_nor_in_a_crowded_pool(seed):
     assert not result.promise, result.how
 
 
+@pytest.mark.parametrize("seed", [2105309, 2106527])
+def test_two_kills_with_a_save_between_them_do_not_fail_a_job_that_met_a_broken_lab(seed):
+    result = run_seed(seed, upkeep=True, damage=True, streams=True)
+    assert not result.promise, result.how
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 991: copies fill the only sound host")
+def test_jobs_run_on_the_only_sound_host_beside_a_broken_lab():
+    result = run_seed(2105548, upkeep=True, damage=True, streams=True)
+    assert not result.promise, result.how
+
+
 def test_a_new_job_may_wait_while_its_campus_sends_first_copies():
     result = run_seed(941030, crowd=True)
     assert not result.promise, result.how

@@ -235,7 +235,7 @@ class Changes:
         if verdict is Verdict.BLAME_HOST:
             starts = (*(record.failed_starts if record.faults else ()), *[host] * outcome.is_failed_start)
             faults = (*record.faults, host)
-            again = replace(again, faults_until=endings.seconds_to_get_past(end))
+            again = replace(again, faults_until=endings.seconds_to_get_past(end, record))
             return replace(again, faults=faults[-MAX_FAULTS_KEPT:], failed_starts=starts[-MAX_FAULTS_KEPT:])
         return again
 

@@ -51,9 +51,12 @@ def judge(
             return Verdict.RESTORE
 
 
-def seconds_to_get_past(end: End) -> float:
+def seconds_to_get_past(end: End, record: JobRecord) -> float:
     """For the next instance. An exit may follow a step, or a time since the start. A kill follows neither."""
-    return 0.0 if end.ending.outcome.cause is Cause.KILLED else 2 * end.ran_seconds + SLOW_START_SECONDS
+    outcome = end.ending.outcome
+    # A failed start must not keep in mind a kill that the next save would have cleared.
+    follows_kill = outcome.is_failed_start and bool(record.faults) and not record.faults_until
+    return 0.0 if outcome.cause is Cause.KILLED or follows_kill else 2 * end.ran_seconds + SLOW_START_SECONDS
 
 
 def describe(outcome: Outcome, record: JobRecord) -> str:

@@ -1,0 +1,13 @@
+# 991: beside a broken lab, the only sound host stands idle
+
+State: open. No fix has been tried.
+
+**Found by** the fault simulation: `python -m drills.chaos --seeds 2105548 --streams --upkeep --damage`. It has not been seen on a real pool.
+
+**What happens.** A pool has one lab of 20 that fails every start, and one other host. Six jobs wait, and are tried again in the broken lab ever more seldom. The sound host runs none of them. Nothing is lost.
+
+**Cause,** by the trace alone. That host holds three jobs' copies, which take the disk that a job needs. It is marked to be cleared, but each copy is its job's only one outside the broken lab, and a second lab matters more than a slot (rule 5).
+
+**To try.** Dropping one of those copies would let that job's neighbours finish, at the price of leaving it in one lab. At the least `status` should name the disk, and not only the failed starts.
+
+**Test.** An expected failure in `tests/chaos/test_seeded_faults.py`.
