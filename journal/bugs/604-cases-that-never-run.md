@@ -14,7 +14,9 @@ it did for bullseye's kernel. Where `/tmp` is a tmpfs, the tests use `/var/tmp`.
 
 **Test.** `tests/test_reach_of_checks.py`.
 
-**Still open.** The `promises-*` scenarios have not all been run on this version.
+**Still open.** 27 of the 40 `promises-*` scenarios were run at df33c24, on 32 cores with a load of 20 to 60, and `flips` before them. `mayhem` failed a check that counted a pause as work, which was mended. `relays` and `rescues` failed, and passed at 7196e6c.
+`power` failed both times: three healthy jobs were restarted within a second of each other, to move them into memory. `relays` had failed in the same way. The manual allows such a move, and the check does not. Other programs' syncs of the shared disk may have set it off, but that was not shown.
+Not run on this version: `bases`, `blackout`, `broken-lab`, `cold`, `crowd`, `cut-off`, `decay`, `delayed`, `deposed`, `drafts`, `files` and `vms`.
 
 ## Three faults of the simulation
 
