@@ -3,6 +3,7 @@
 What is possible is read from the machines themselves, and not from anything that a server believes.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 
 from drills.chaos import audit
@@ -100,8 +101,10 @@ class Duties:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
         keepers, records = self._keepers(record), self._world.oracle.records
-        # A campus takes new jobs no faster than it can send their first copies.
-        sending = {records[each].campus for each in audit.crossing(self._world) if not records[each].saved}
+        # A campus of fewer than three labs takes new jobs no faster than it can send their first copies.
+        labs = Counter(campus for campus, _ in {(each.desktop.campus, each.desktop.lab) for each in hosts})
+        unsaved = (records[each] for each in audit.crossing(self._world) if not records[each].saved)
+        sending = {each.campus for each in unsaved if labs[each.campus or ""] < 3}
         for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
             is_better = run is None or not self._is_closing(host.node)

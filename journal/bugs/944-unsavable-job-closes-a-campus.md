@@ -15,4 +15,4 @@ State: fixed.
 **A check that was wrong.** `python -m drills.chaos --seeds 941030 --crowd` failed, also at ef89e21: for 130 s a new job could have been started on a free slot.
 That campus has two labs and an uplink with a budget of 2 MB/s. It took two jobs in that time, and was sending first copies of 32 and 96 MiB at the whole budget.
 "It takes jobs no faster than it can send their first copies" (docs/scheduling.md) describes just that. `Duties._unplaced` excused saves that cross an uplink, but not this wait for them, and so demanded more than is promised.
-Independent testing agreed. The check now excuses a new job's wait, but only while a first copy from that campus is crossing.
+Independent testing agreed. The check now excuses a new job's wait, but only on a campus of fewer than three labs, while a first copy from there is crossing. It does not ask whether the uplink has budget to spare.
