@@ -145,3 +145,23 @@ def test_the_page_follows_a_job_through_the_death_of_any_broker(start_pool):
         goes_on()
         lines = output.text_content().splitlines()
         assert lines == [f"step {number + 1}" for number in range(len(lines))]
+
+
+def test_output_stays_shown_if_the_broker_goes_in_the_middle_of_a_refresh(start_pool):
+    pool, refused = start_pool(brokers=1), []
+
+    def die_at_the_tail(route):
+        url = route.request.url
+        if "/tail" in url or (refused and "/history" not in url):
+            refused.append(url)
+            route.abort()
+        else:
+            route.continue_()
+
+    with Client(pool.client_file) as client, opened() as page:
+        job = client.submit(JobSpec(("sh", "-c", TICKER), checkpoint_every=1.0))
+        sign_in(page, f"https://{client.config.brokers[0]}/#/jobs/{job}", client.config.token)
+        expect(output := page.get_by_role("region", name="stdout")).to_contain_text("step 1")
+        page.route("**/v1/**", die_at_the_tail)
+        expect(page.get_by_role("alert")).to_contain_text("does not answer")
+        assert output.count() == 1

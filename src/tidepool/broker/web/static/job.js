@@ -21,7 +21,10 @@ export async function jobView(visit) {
   }
   const [history, output] = await Promise.all([
     get(`${path}/history`),
-    outputCard(visit, path, job).catch((error) => card("Output", null, empty(error.message))),
+    outputCard(visit, path, job).catch(async (error) => {
+      await get(path); // if the broker has just gone, this throws, and the page keeps what it shows
+      return card("Output", null, empty(error.message));
+    }),
   ]);
   return [top, html("div", "stack", facts(job), timelineCard(job, history), output)];
 }
