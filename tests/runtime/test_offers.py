@@ -238,6 +238,23 @@ async def test_a_job_that_has_taken_answers_that_it_had_not_asked_for_is_not_sav
         await job.sandbox.freeze()
 
 
+async def test_such_a_job_is_answered_if_a_save_is_wanted_in_the_middle_of_its_offer(start):
+    source = STEPS.format(WAYS["descriptor"]) + (
+        "for _ in range(3): offer()\n"
+        "os.read(7, 30); os.write(7, b'x'); open('taken', 'w')\n"
+        "while not os.path.exists('wanted'): time.sleep(0.01)\n"
+        "os.read(7, 1); work('state', 0.01)"
+    )
+    job = await start(python(source))
+    await let_pass(job)
+    await until((job.work / "taken").exists)
+    job.sandbox.set_wanted(True)
+    (job.work / "wanted").touch()
+    await asyncio.wait_for(job.reach_safe_point(), 60)
+    with pytest.raises(Declined, match="had not asked for"):
+        await job.sandbox.freeze()
+
+
 async def test_a_worker_that_has_taken_anothers_answer_is_waited_for(start):
     """The descriptor is shared, so the quick one runs past its offer with the slow one's answer."""
     source = STEPS.format(WAYS["descriptor"]) + (

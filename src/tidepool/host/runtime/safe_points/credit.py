@@ -57,5 +57,6 @@ class Credit:
         self.is_given, self.is_overdrawn = False, self._ahead > 0
         with suppress(OSError):
             self._ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._usual_buffer)
-            self._ours.send(b"\n" * max(-self._ahead, 0))
+            # An overdrawn count cannot tell whether an offer still waits for its answer.
+            self._ours.send(BATCH if self.is_overdrawn else b"\n" * -self._ahead)
         self._ahead = 0
