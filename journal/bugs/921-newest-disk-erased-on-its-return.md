@@ -1,6 +1,6 @@
 # 921: putting the newest disk back erased its ledger
 
-State: partly fixed.
+State: fixed, unless both ledgers have taken work. Then the administrator has both, and chooses.
 
 **Found by** independent testing of the fix of 313. After `recover --without`, the pool halted and asked for the newest ledger. Its broker was started, joined the halted generation and deleted its own ledger unread.
 
@@ -21,9 +21,16 @@ State: partly fixed.
 
 **Wrong turn,** found by independent testing of this fix. A ledger in doubt takes no jobs, but it does take revocations, and giving way undid them. They now pass to the ledger that is taken back, in the table `owed`, and its first leader repeats them before it serves.
 
-**Still open.** If the controllers knew nothing of the lost jobs, they confirm the older ledger, and only a client halts it. That ledger was believed, so it may have taken saves and ends of running jobs, and it does not give way. The newest ledger stays in its `set-aside-*` file, which no command reads. The manual first said "halted before it took a job", which was more than the code does. Giving way there too needs proof that no believed write was shown to anyone.
+**A ledger that was believed.** If the controllers knew nothing of the lost jobs, they confirm the older ledger, and only a client halts it. At first that one never gave way.
+Each founding now notes a hash of the ledger's substance, which is all but what a leader writes by itself. A halted ledger whose hash still holds has taken nothing, and gives way too.
+Its terms and appointments pass to its successor, so the stamps that it gave out halt nothing. A flag that leaders clear was rejected, as older releases would not clear it.
 
-**Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it.
-If a controller or client was given a stamp by the generation that gave way, the pool halts again, now with every job, and needs `recover`.
+**Found by reading:** once believed, that ledger had the lost jobs' files deleted, since it called every number below its counter removed. The numbers that a founding skips are now in the table `skipped`, and are never collected.
 
-**Tests.** `tests/server/test_newest_disk.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.
+**Still open.** If the older ledger has taken a job, a save or any other change, giving way would lose that instead. `backup take --set-aside` makes a backup of the other, to restore in its place or beside it.
+Grafting the lost jobs on was weighed: their ids are free, but their users, keys, uploads, quotas and volumes may all clash.
+
+**Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it, and the files of its jobs stay for good.
+If the generation that gave way had changed anything while in doubt, its stamps halt the pool again, now with every job, which is right: that change is lost.
+
+**Tests.** `tests/server/test_newest_disk.py`, whose last is an expected failure for what is open. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import signal
-import time
 from contextlib import suppress
 
 import pytest
@@ -11,10 +10,15 @@ import pytest
 from tests.broker_core.harness import Pool
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
 from tests.server.test_ledger_open_bugs import accepted, open_bug
+from tidepool.broker.backup.folder import BackupFolder
+from tidepool.broker.backup.take import take_backup
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.schema import Table
+from tidepool.broker.core.trust import past_lost_numbers
 from tidepool.broker.ledger.gateway import open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.recovery import recover, start_without
+from tidepool.broker.replication import lineage
 from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.process import client_endpoint
 from tidepool.broker.replication.storage import Storage
@@ -23,6 +27,7 @@ from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.client import Client
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
+from tidepool.model.views import UserRequest
 from tidepool.net.tls import Credentials, client_context
 
 
@@ -143,24 +148,112 @@ def test_a_revocation_by_the_ledger_that_gives_way_still_holds(brokers):
     assert refusal.value.code is Code.UNAUTHENTICATED
 
 
-@open_bug("bug 921: a ledger that its controller has confirmed does not give way")
-def test_the_newest_disk_is_put_back_after_only_a_client_knew_of_its_jobs(brokers):
-    pool = brokers(2)
+def lose_a_job_that_only_its_client_knows_of(pool, client, inputs):
+    """Returns it once the controller has confirmed the second broker's ledger, which lacks it."""
     pool.wait_until_ready()
     pool.pool.kill(*controllers(pool))
     old = {"broker2": pool.photograph("broker2")}
+    inputs.write_text("irreplaceable")
+    job = client.submit(JobSpec(("true",), name="job-0"), inputs=[inputs])
+    pool.pool.kill(*pool.names)
+    roll_back_whole_disks(pool, old)
+    start_without(pool.folder("broker2"), {"broker1"})
+    pool.pool.start("broker2", *controllers(pool))
+    pool.wait_until_it_says("broker2", "leading")
+    return job
+
+
+def test_the_newest_disk_is_put_back_after_only_a_client_knew_of_its_jobs(brokers, tmp_path):
+    pool = brokers(2)
     with pool.client(patience=20) as client:
-        job = client.submit(JobSpec(("true",)))
-        pool.pool.kill(*pool.names)
-        roll_back_whole_disks(pool, old)
-        start_without(pool.folder("broker2"), {"broker1"})
-        pool.pool.start("broker2", *controllers(pool))
-        pool.eventually(lambda: "has connected" in pool.log("broker2"))
-        time.sleep(8)  # for the roll call, as any request would show this client's stamp
-        if accepted(lambda: client.status(job)):
-            pytest.fail("the job was to be lost")
-        pool.wait_until_it_says("broker2", "lost writes")
-        pool.pool.start("broker1")
-        pool.eventually(lambda: set_aside(pool))
-        time.sleep(15)
-        assert accepted(lambda: client.status(job))
+        pool.acknowledged["job-0"] = lose_a_job_that_only_its_client_knows_of(pool, client, tmp_path / "in")
+        [site] = controllers(pool)
+        pool.pool.kill(site, "broker2")  # a second cold start must not hide that it took nothing
+        pool.pool.start(site, "broker2")
+        pool.wait_until_it_says("broker2", "leading")
+        assert not accepted(lambda: client.status(pool.acknowledged["job-0"]))
+    pool.wait_until_it_says("broker2", "lost writes")
+    pool.pool.start("broker1")
+    pool.submit(1)  # so the controller's stamp of the ledger that gave way has not halted it
+    pool.check_nothing_is_lost()
+
+
+def test_a_ledger_that_took_a_job_stays_and_the_other_can_be_backed_up(brokers, tmp_path):
+    pool = brokers(2)
+    with pool.client() as client:
+        lost = lose_a_job_that_only_its_client_knows_of(pool, client, tmp_path / "in")
+    pool.submit(1, "broker2")
+    pool.pool.start("broker1")
+    [file] = pool.eventually(lambda: set_aside(pool))
+    backup = BackupFolder(tmp_path / "backup")
+    backup.prepare()
+    summary = asyncio.run(take_backup(pool.folder("broker1"), backup, file))
+    assert (summary.jobs, summary.lost, summary.vault_bytes > 0) == (1, [], True)
+    assert Table.SUBMISSION.key(lost) in dict(backup.read().records)
+    pool.check_nothing_is_lost()
+
+
+def founded_from(pool):
+    records = list(pool.ledger.items())
+    pool.ledger |= lineage.before_doubt(records, is_from_sqlite=False) | past_lost_numbers(records, 0)
+    pool.ledger |= lineage.note_substance(records, pool.ledger.items())
+    pool.restart()
+
+
+@pytest.mark.parametrize("takes", ["nothing", "a job", "a user"])
+def test_only_a_ledger_that_took_nothing_gives_way_and_only_once(takes):
+    pool = Pool()
+    old = pool.ledger.copy()
+    pool.submit()
+    newer, stamp, pool.ledger = list(pool.ledger.items()), pool.core.stamp(), old
+    founded_from(pool)
+    pool.connect("north")
+    pool.wait(60)
+    if takes == "a job":
+        pool.submit()
+    elif takes == "a user":
+        pool.core.accounts.set_user(UserRequest("zoe"))
+    pool.flush()
+    given = pool.core.stamp()
+    pool.core.sites.witness(stamp)
+    pool.flush()
+    halted = list(pool.ledger.items())
+    assert lineage.supersedes(newer, halted) == (takes == "nothing")
+    pool.ledger = dict(lineage.give_way(halted, newer))
+    founded_from(pool)
+    pool.core.sites.witness(given)
+    assert bool(pool.core.halted) == (takes != "nothing")
+    pool.core.trust.witness_mirror("another", 10**6)
+    pool.flush()
+    assert not lineage.supersedes(halted, list(pool.ledger.items()))
+
+
+def test_a_believed_ledger_has_no_file_deleted_that_a_given_up_broker_numbered():
+    pool = Pool()
+    removed = pool.submit()
+    pool.core.control.cancel("ada", removed)
+    pool.core.control.remove("ada", removed)
+    pool.flush()
+    founded_from(pool)
+    namespaces = (
+        *(Namespace.of_job("ada", job) for job in (removed, "2")),
+        Namespace.of_inputs("ada", "0" * 64, 1),
+    )
+    verdicts = AskVerdicts(namespaces).put_to(pool.core).verdicts
+    assert [each.gone for each in verdicts] == [True, False, False]
+
+
+@open_bug("bug 921: two ledgers that have each taken a job are not merged")
+def test_no_job_is_lost_when_both_ledgers_took_one():
+    pool = Pool()
+    old = pool.ledger.copy()
+    jobs = [pool.submit()]
+    newer, stamp, pool.ledger = list(pool.ledger.items()), pool.core.stamp(), old
+    founded_from(pool)
+    jobs.append(pool.submit())
+    pool.core.sites.witness(stamp)
+    pool.flush()
+    if lineage.supersedes(newer, halted := list(pool.ledger.items())):
+        pool.ledger = dict(lineage.give_way(halted, newer))
+        pool.restart()
+    assert all(map(pool.record, jobs))

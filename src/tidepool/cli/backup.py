@@ -28,7 +28,13 @@ def backup() -> None:
 @backup.command()
 @directory_argument
 @_backup
-def take(directory: Path, place: Path) -> None:
+@click.option(
+    "--set-aside",
+    metavar="FILE",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Back up a ledger that this broker has set aside, in place of the pool's.",
+)
+def take(directory: Path, place: Path, set_aside: Path | None = None) -> None:
     """Back up the pool of the running broker in DIR.
 
     BACKUP is a new folder, or an earlier backup to bring up to date. It holds the pool's keys.
@@ -41,7 +47,8 @@ def take(directory: Path, place: Path) -> None:
     with writing_in(place):
         target.prepare()
     with locked(place, "Another backup"), target.left_to_its_owner():
-        click.echo(f"Backed up {_described(summary := _run(take_backup(broker, target)))}.")
+        summary = _run(take_backup(broker, target, set_aside))
+        click.echo(f"Backed up {_described(summary)}.")
     _fail_if_lacking(summary)
 
 

@@ -34,6 +34,7 @@ class Table(StrEnum):
     OWED = "owed"  # likewise, made by a ledger that gave way to this one, and not yet repeated
     TAB = "tab"  # the usage that is not yet in its own table
     COUNTER = "counter"  # what is counted: the last number issued
+    SKIPPED = "skipped"  # counter/first: the last of some numbers that a given-up broker may have issued
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
     CALLER = "caller"  # user/caller: LastChange

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import Directory
-from tidepool.broker.core.jobs import Jobs, looked_after_by
+from tidepool.broker.core.jobs import SUBMISSION_COUNTER, Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Inputs, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Digest, HostName, JobId, UserName, task_of
+from tidepool.model.ids import Digest, HostName, JobId, UserName, submission_of, task_of
 from tidepool.model.job import JobRecord
 from tidepool.model.routes import INPUTS_ARE_GONE
 from tidepool.model.spec import Bundle
@@ -54,6 +54,10 @@ class Storage:
         self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
+        self._skipped: defaultdict[str, list[range]] = defaultdict(list)
+        for name, last in snapshot.rows(Table.SKIPPED, int):
+            counter, _, first = name.partition("/")
+            self._skipped[counter].append(range(int(first), last + 1))
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
@@ -74,7 +78,12 @@ class Storage:
         return found[1] if found else None
 
     def was_removed(self, job: JobId) -> bool:
-        return self._jobs.was_removed(job)
+        return self._jobs.was_removed(job) and self._is_own(SUBMISSION_COUNTER, int(submission_of(job)))
+
+    def _is_own(self, counter: str, number: int) -> bool:
+        """Files under a number that it skipped belong to a ledger which may yet come back."""
+        is_skipped = any(number in each for each in self._skipped[counter])
+        return number <= self._outbox.last_issued(counter) and not is_skipped
 
     def for_owner(self, user: UserName, job: JobId) -> JobRecord:
         return self._jobs.owned_job(user, job)[1]
@@ -166,9 +175,7 @@ class Storage:
 
     def inputs_dropped(self, user: UserName, digest: Digest, number: int) -> bool:
         """Once true it stays true, and that upload's files may be deleted."""
-        return number <= self._outbox.last_issued(UPLOAD_COUNTER) and number != self.inputs_number(
-            user, digest
-        )
+        return self._is_own(UPLOAD_COUNTER, number) and number != self.inputs_number(user, digest)
 
     def has_inputs(self, user: UserName, bundle: Bundle) -> bool:
         inputs = self._inputs.get((user, bundle.digest))

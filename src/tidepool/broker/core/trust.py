@@ -63,8 +63,12 @@ def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[
 def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str, bytes]:
     """Likewise, if brokers that were given up may have issued the next ones."""
     snapshot, skip = Snapshot(records), LEAST_SKIP + chance % LEAST_SKIP
-    last = {counter: snapshot.row(Table.COUNTER, counter, int) or 0 for counter in _COUNTERS}
-    return {Table.COUNTER.key(counter): msgspec.msgpack.encode(last[counter] + skip) for counter in last}
+    writes: dict[str, bytes] = {}
+    for counter in _COUNTERS:
+        last = snapshot.row(Table.COUNTER, counter, int) or 0
+        for key in (Table.COUNTER.key(counter), Table.SKIPPED.key(f"{counter}/{last + 1}")):
+            writes[key] = msgspec.msgpack.encode(last + skip)
+    return writes
 
 
 def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str, bytes]:

@@ -78,6 +78,10 @@ def without_files(records: Iterable[Record]) -> list[Record]:
     ]
 
 
+def files_in(records: list[Record]) -> set[str]:
+    return set(_named(records, _POINTER))
+
+
 async def whole(records: list[Record], read: Read) -> list[Record]:
     """As the ledger would be without cold files."""
     return _merged(records, await _read_files(records, read))

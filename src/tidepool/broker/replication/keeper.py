@@ -273,7 +273,9 @@ class Keeper:
         doubt |= lineage.before_doubt(records, is_from_sqlite=plan.generation == 1)
         if plan.may_lack_writes:
             doubt |= past_lost_numbers(without_files(records), secrets.randbits(64))
-        records = with_checksum((dict(records) | doubt).items())
+        founded = dict(records) | doubt
+        founded |= lineage.note_substance(records, founded.items())
+        records = with_checksum(founded.items())
         self._storage.require_room_for_a_member(sum(len(value) for _, value in records))
         whose = "this broker's disk" if plan.source == self._me else f"the disk at {plan.source}"
         log.info("Founding generation %d of the ledger from %s", plan.generation, whose)

@@ -1,7 +1,8 @@
 """Whether one ledger has another's writes, and when one that was set aside must be taken back. No I/O.
 
 A ledger in doubt takes no jobs. So one that halted in doubt may give way to any that went on from the last
-write at which it was believed. Each such change adds a believed write, so none is ever undone.
+write at which it was believed. So may one that was believed, if it has only kept its books since it was
+founded. Each such change adds a believed write, so none is ever undone.
 """
 
 from collections.abc import Iterable, Mapping
@@ -9,12 +10,17 @@ from typing import TypeAlias
 
 import msgspec
 
-from tidepool.broker.core.schema import ONLY, Doubt, Table
-from tidepool.broker.ledger.checksum import terms, with_checksum
+from tidepool.broker.core.schema import ONLY, Appointment, Doubt, Table
+from tidepool.broker.ledger.checksum import KEY, Checksum, terms, with_checksum
+from tidepool.broker.ledger.cold import files_in
 from tidepool.broker.ledger.interface import Record
 
 HALT = Table.HALT.key(ONLY)
 _BELIEVED = "believed"  # it means nothing once the ledger has been witnessed
+_FOUNDED = "founded"  # a write, and a hash of the ledger's substance as it was then
+# What a leader writes by itself, with no user and no job. Any other record is substance.
+_BOOKS = {KEY, _BELIEVED, _FOUNDED, Table.TERM, Table.HALT, Table.DOUBT, Table.POSTING, Table.ATTENDANCE}
+_BOOKS |= {Table.OFFER, Table.TAB, Table.USAGE}
 
 Write: TypeAlias = tuple[str, int]  # the key of its term, and its sequence
 
@@ -40,13 +46,24 @@ def before_doubt(records: list[Record], *, is_from_sqlite: bool) -> dict[str, by
     return {_BELIEVED: msgspec.msgpack.encode(believed)} if records else {}
 
 
+def note_substance(records: list[Record], founded: Iterable[Record]) -> dict[str, bytes]:
+    """Likewise, given that copy. One that has gained nothing since an earlier founding counts from that."""
+    return _substance_at(_idle_since(records) or last_write(records), founded) if records else {}
+
+
 def halted_after(records: list[Record]) -> Write | None:
-    return last_believed(held) if HALT in (held := dict(records)) else None
+    """The write that another ledger must have, to take its place."""
+    if HALT not in (held := dict(records)):
+        return None
+    return min(filter(None, (last_believed(held), _idle_since(records))), key=lambda write: write[1])
 
 
 def supersedes(newer: list[Record], records: list[Record]) -> bool:
-    believed = halted_after(records)
-    return believed is not None and has(newer, believed) and not has(records, last_believed(dict(newer)))
+    if (needed := halted_after(records)) is None or not has(newer, needed):
+        return False
+    # Once it was believed, it may have had cold files deleted that it knew nothing of.
+    has_files = has(newer, last_believed(dict(records))) or files_in(newer) <= files_in(records)
+    return has_files and not has(records, last_believed(dict(newer)))
 
 
 def give_way(records: list[Record], newer: list[Record]) -> list[Record]:
@@ -55,4 +72,35 @@ def give_way(records: list[Record], newer: list[Record]) -> list[Record]:
     for key, value in records:
         if key.startswith(tables) and Table.WITHDRAWAL.key(number := key.partition("/")[2]) not in taken:
             taken[Table.OWED.key(number)] = value
-    return with_checksum(taken.items())
+    if (idle_since := _idle_since(records)) and has(newer, idle_since):
+        taken |= _promises(records, taken)
+    return with_checksum((taken | _substance_at(last_write(newer), taken.items())).items())
+
+
+def _promises(idle: list[Record], taken: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Its stamps prove no loss, so they must not halt its successor. Hosts remember its appointments."""
+    ours = terms(taken.items())
+    kept = {key: msgspec.msgpack.encode(last) for key, last in terms(idle).items() if last > ours.get(key, 0)}
+    appointment = msgspec.msgpack.Decoder(Appointment).decode
+    for key, value in idle:
+        if key.startswith(Table.POSTING.key("")) and (
+            appointment(value).generation >= appointment(taken.get(key, value)).generation
+        ):
+            kept[key] = value
+    return kept
+
+
+def _idle_since(records: list[Record]) -> Write | None:
+    if noted := dict(records).get(_FOUNDED):
+        write, substance = msgspec.msgpack.decode(noted, type=tuple[Write, bytes])
+        if substance == _substance(records):
+            return write
+    return None
+
+
+def _substance_at(write: Write, records: Iterable[Record]) -> dict[str, bytes]:
+    return {_FOUNDED: msgspec.msgpack.encode((write, _substance(records)))}
+
+
+def _substance(records: Iterable[Record]) -> bytes:
+    return Checksum(each for each in records if each[0].partition("/")[0] not in _BOOKS).encode()

@@ -179,16 +179,12 @@ class Storage:
 
     def _kept(self, path: Path) -> Salvage | None:
         try:
-            kept = msgspec.msgpack.decode(path.read_bytes(), type=Salvage)
-            verify(kept.records)
-            if kept.checksum in (None, _checksum_of(kept.disk)):
-                return kept
+            return read_salvage(path)
         except FileNotFoundError:
             return None
-        except (ValueError, LedgerDamaged):
-            pass
-        self.on_damage(f"{path} was damaged, and counts as an empty disk")
-        return None
+        except LedgerDamaged:
+            self.on_damage(f"{path} was damaged, and counts as an empty disk")
+            return None
 
     def _keep(self, found: Salvage) -> None:
         kept = self._kept(self._salvaged)
@@ -255,6 +251,15 @@ class Storage:
         if self._generation.exists() and self._generation.read_bytes() != b"%d" % view.disk.generation:
             raise LedgerDamaged("it is of another generation than it was made for")
         return Salvage(replace(view.disk, sequence=position(records)), records)
+
+
+def read_salvage(path: Path) -> Salvage:
+    with suppress(ValueError):
+        kept = msgspec.msgpack.decode(path.read_bytes(), type=Salvage)
+        verify(kept.records)
+        if kept.checksum in (None, _checksum_of(kept.disk)):
+            return kept
+    raise LedgerDamaged("it does not match its checksum")
 
 
 def seated_in(data: Path) -> set[str]:
