@@ -119,6 +119,25 @@ def test_a_client_that_knows_no_more_than_the_controllers_ends_the_review():
     assert not pool.core.trust.explain()
 
 
+def test_a_review_hears_another_administrator_only_where_admin_was_retired():
+    for is_retired in (False, True):
+        pool = Witnessed()
+        if is_retired:
+            pool.core.accounts.revoke("admin")
+        pool.flush()
+        stamp, pool.ledger = pool.core.stamp(), dict(_recovered(list(pool.ledger.items()), [], 0))
+        pool.restart()
+        for campus in ("north", "south"):
+            pool.wait(1)
+            assert is_admin(pool, pool.core.accounts.rescue_token or "admin-token")
+            assert not pool.core.accounts.is_witness("bob-token")
+            hello = SiteHello(f"{campus}:1", stamp, withdrawals=tuple(pool.kept[campus]), was_away=True)
+            pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+        assert pool.core.trust.explain()
+        assert pool.core.accounts.is_witness("bob-token") == is_retired
+        assert not pool.core.accounts.is_witness("ada-token")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 706: a revocation with no witness is lost")
 def test_a_revocation_that_no_controller_or_client_knows_of_outlives_a_restore():
     pool, _ = revoke_unheard_and_restore(was_away=True)

@@ -25,9 +25,11 @@ from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.pack import Pack
 from tidepool.cli import backup as commands
 from tidepool.files import blobs, segments
+from tidepool.files.bundle import BundleManifest
 from tidepool.model.errors import TidepoolError
-from tidepool.model.job import Gap, Head, Output, Stream
-from tidepool.model.spec import JobSpec
+from tidepool.model.formats import Format
+from tidepool.model.job import Cause, Gap, Head, Output, Stream
+from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import Member, Role
 
 broker = test_restore.broker
@@ -118,6 +120,25 @@ def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replay
     asyncio.run(restore_backup(backup, tmp_path / "new", olds))
     for job in jobs:
         assert Disk(tmp_path / "new/data/vault").get_small(job, written) == written
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["of this release", "of an earlier one"])
+def test_the_files_of_a_silent_job_that_was_cut_short_are_wanted(broker, tmp_path, is_new):
+    pool, manifest = Pool(), BundleManifest(Format.BUNDLE.version, (), ())
+    digest, blob = blobs.encode(msgspec.msgpack.encode(manifest))
+    job = pool.running()
+    assert not pool.end(job, Cause.TIME_LIMIT, output=Output(), receipts=())
+    record = replace(pool.record(job), results=Bundle(digest, 0))
+    pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(record)
+    backup, namespace = back_up(pool, broker, tmp_path / "backup"), Namespace.of_job("ada", job)
+    if is_new:
+        backup.commit(replace(backup.read(), has_only_partial=True))
+        with pytest.raises(TidepoolError, match="missing or damaged"):
+            asyncio.run(verify_backup(backup))
+    else:
+        assert asyncio.run(verify_backup(backup)).lost == [str(namespace)]
+        Disk(tmp_path / "old/data/vault").put(namespace, digest, blob)
+        assert asyncio.run(restore_backup(backup, tmp_path / "new", [tmp_path / "old"])).lost == []
 
 
 def test_a_file_that_the_pool_has_lost_stops_no_backup_of_the_rest(brokers, tmp_path):

@@ -106,7 +106,7 @@ def _run(work: Coroutine[Any, Any, "Summary"]) -> "Summary":
             Code.UNFIT_MACHINE, f"Cannot use {error.filename or 'the disk'}: {error.strerror}."
         ) from None
     for names, what in (
-        (summary.lost, "No broker had a sound copy of part of"),
+        (summary.lost, "The backup has no sound copy of part of"),
         (summary.with_gaps, "Output has been lacking since an earlier restore in"),
         (summary.unsalvaged, "Could not read all of"),
     ):

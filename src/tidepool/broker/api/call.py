@@ -93,6 +93,6 @@ class Call:
             core.trust.refuse_other_recovery(self.stamp)
             core.sites.witness(self.stamp)
             core.require_running()
-        if core.trust.has_recovered and core.accounts.authenticate(self.token).admin:
+        if core.trust.has_recovered and core.accounts.is_witness(self.token):
             core.trust.hear_administrator(self.stamp, self.last_withdrawal)
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

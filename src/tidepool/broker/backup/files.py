@@ -48,11 +48,14 @@ class Inventory:
 
     def __init__(self, records: list[Record], keys: PoolKeys) -> None:
         self.core = BrokerCore(records, "backup", Signer(keys.secret), now=0.0, wall=0.0)
-        self.needs = [
-            Need(Namespace.of_job(job.user, job.id), job.output, _files_of(job), job.gaps)
-            for job in self._jobs()
-            if job.output != Output() or job.results
-        ]
+        self.needs: list[Need] = []
+        self.only_partial: set[Need] = set()  # of jobs that were cut short, and had printed nothing
+        for job in self._jobs():
+            if job.output != Output() or _files_of(job):
+                need = Need(Namespace.of_job(job.user, job.id), job.output, _files_of(job), job.gaps)
+                self.needs.append(need)
+                if job.output == Output() and not job.results:
+                    self.only_partial.add(need)
         for name, inputs in Snapshot(records).rows(Table.INPUTS, Inputs):
             if inputs.whole:
                 namespace = Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)

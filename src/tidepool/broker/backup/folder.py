@@ -40,6 +40,7 @@ class Backup(msgspec.Struct, frozen=True):
     pool_keys: PoolKeys
     # NAMESPACE/BLOB, of those that no broker had. Earlier releases kept no list.
     lacking: frozenset[str] | None = None
+    has_only_partial: bool = False  # earlier ones left out `Inventory.only_partial`
 
 
 @contextmanager

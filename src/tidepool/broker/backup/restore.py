@@ -86,8 +86,10 @@ async def _restore(
     for old in salvage:
         old_vault = Layout(old).data / "vault"
         with given_back(old_vault.resolve().parent, [old_vault.resolve().name], old_vault / "users"):
-            missed = await asyncio.to_thread(_salvage, Disk(old_vault), vault, inventory)
+            missed = await asyncio.to_thread(_salvage, Disk(old_vault), vault, inventory, summary.lost)
         summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
+    if salvage and summary.lost:
+        summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
@@ -104,7 +106,8 @@ async def _read_whole(
         for error in (await reader.read(inventory.needs, copy_to)).values():
             raise error
         for need in inventory.needs:
-            if not _is_as_taken(backup, need, reader):
+            was_wanted = backup.has_only_partial or need not in inventory.only_partial
+            if was_wanted and not _is_as_taken(backup, need, reader):
                 raise TidepoolError(
                     Code.INVALID,
                     f"Part of {need.namespace} is missing or damaged in {source.path}. Use another backup, "
@@ -121,12 +124,19 @@ def _is_as_taken(backup: Backup, need: Need, reader: Reader) -> bool:
     return not (lost or (in_gaps and (disk.damage_in_pack(namespace) or disk.set_aside(namespace))))
 
 
-def _salvage(old: Disk, new: Disk, inventory: Inventory) -> list[Namespace]:
-    """Copies the later output of unfinished jobs. Returns those of which some could not be read."""
+async def _still_lost(vault: Path, inventory: Inventory, lost: list[str]) -> list[str]:
+    needs = [need for need in inventory.needs if str(need.namespace) in lost]
+    async with aiohttp.ClientSession() as session, aclosing(Reader(vault, session, {}, {})) as reader:
+        failed = await reader.read(needs)
+    return sorted(str(need.namespace) for need in needs if need in failed or reader.found[need].lost)
+
+
+def _salvage(old: Disk, new: Disk, inventory: Inventory, lost: list[str]) -> list[Namespace]:
+    """Copies unfinished jobs' later output, and what is `lost`. Returns those it could not read whole."""
     logged, missed = old.packer.unreplayed(), []
     for namespace in sorted({*old.namespaces(), *logged}, key=str):
         record = inventory.core.storage.record(namespace.name) if namespace.section is Section.JOBS else None
-        if not record or record.state in FINAL_STATES:
+        if (not record or record.state in FINAL_STATES) and str(namespace) not in lost:
             continue
         in_log = {blobs.name_of(blob[: blobs.HEADER_BYTES]): blob for blob in logged.get(namespace, ())}
         digests, is_all = old.in_sight(namespace)

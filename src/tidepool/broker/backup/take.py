@@ -116,7 +116,9 @@ async def _take(broker: Folder, target: BackupFolder, set_aside: Path | None) ->
     settings, key, certificate = texts
     found = (reader.found[need] for need in inventory.needs)
     lacking = frozenset(name for each in found for name in each.lost | each.in_gaps)
-    backup = Backup(taken_at, records, broker.identity, settings, key, certificate, keys, lacking)
+    backup = Backup(
+        taken_at, records, broker.identity, settings, key, certificate, keys, lacking, has_only_partial=True
+    )
     target.commit(backup)
     reader.remove_others(inventory.needs)
     return summarise(backup, inventory, reader)

@@ -45,7 +45,7 @@ class Accounts:
 
     @property
     def rescue_token(self) -> str | None:
-        """ADMIN's, if it was given a new one by `_keep_an_admin`. Only a broker's operator can learn it."""
+        """ADMIN's, if it was given a new one by `keep_an_admin`. Only a broker's operator can learn it."""
         number = self._outbox.last_issued(RESCUE_COUNTER)
         token = self._signer.rescue_token(number)
         return token if number and hash_token(token) in self._bearers else None
@@ -60,6 +60,18 @@ class Accounts:
                 "This pool does not know your token, or it was revoked. Ask an administrator for a new one.",
             )
         return self._accounts[user]
+
+    def is_witness(self, token: str) -> bool:
+        """Whether its client's word on withdrawals counts. In a review, another's may have been revoked.
+
+        But if ADMIN has only a rescue token, the client file that was used last is another's.
+        """
+        user, doubt = self._bearers.get(hash_token(token)), self._outbox.doubt
+        if user is None or doubt.copied or not self._accounts[user].admin:
+            return False
+        if not doubt.review or user == ADMIN:
+            return True
+        return doubt.review.is_covered and not doubt.review.awaited and self.rescue_token is not None
 
     def acting_user(self, token: str, as_user: UserName | None, needs_admin: bool = False) -> UserName:
         """The token's user, or the one for whom an administrator acts."""
@@ -101,7 +113,7 @@ class Accounts:
         self._set_shares(account.name, account.shares)
         self._outbox.put(Table.USER.key(account.name), account)
         if old.admin and not account.admin:
-            self._keep_an_admin()
+            self.keep_an_admin()
         return account
 
     def add_token(self, user: UserName, token: str) -> None:
@@ -128,7 +140,7 @@ class Accounts:
         self._outbox.withdraw(Withdrawn.USER_TOKENS, user)
         self._drop_tokens(user)
         if self.get(user).admin:
-            self._keep_an_admin()
+            self.keep_an_admin()
 
     def _drop_tokens(self, user: UserName) -> None:
         for digest in self._tokens[user]:
@@ -136,9 +148,12 @@ class Accounts:
             self._outbox.delete(Table.TOKEN.key(digest))
         self._tokens[user] = []
 
-    def _keep_an_admin(self) -> None:
-        """A repeated withdrawal can leave none, as the ledger has lost the one who took over."""
-        if not self._admins():
+    def keep_an_admin(self) -> None:
+        """A repeated withdrawal can leave none, as the ledger has lost the one who took over.
+
+        A review serves only ADMIN, so no other will do then.
+        """
+        if ADMIN not in (admins := self._admins()) and (not admins or self._outbox.doubt.review):
             self._outbox.skip(RESCUE_COUNTER, self._outbox.next_position)
             self._tokens.setdefault(ADMIN, [])
             self._drop_tokens(ADMIN)

@@ -235,6 +235,9 @@ class LedgerTrust:
     def tick(self) -> None:
         if self._outbox.doubt.unwitnessed or self._outbox.doubt.review:
             self._settle(self._outbox.doubt)
+        if self._outbox.doubt.review:
+            self._outbox.boundary()
+            self._accounts.keep_an_admin()
         self._witnesses.record(self._outbox.routes)
 
     def accept(self) -> None:
