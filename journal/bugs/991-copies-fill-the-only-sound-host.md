@@ -1,6 +1,6 @@
 # 991: beside a broken lab, the only sound host stands idle
 
-State: open. No fix has been tried.
+State: open. `status` now names the cause.
 
 **Found by** the fault simulation: `python -m drills.chaos --seeds 2105548 --streams --upkeep --damage`. It has not been seen on a real pool.
 
@@ -8,6 +8,7 @@ State: open. No fix has been tried.
 
 **Cause,** by the trace alone. That host holds three jobs' copies, which take the disk that a job needs. It is marked to be cleared, but each copy is its job's only one outside the broken lab, and a second lab matters more than a slot (rule 5).
 
-**To try.** Dropping one of those copies would let that job's neighbours finish, at the price of leaving it in one lab. At the least `status` should name the disk, and not only the failed starts.
+**Why it stays.** The pool has two labs, so no copy can move. Any start there must either delete the second copy of a saved checkpoint, or pass the disk that the owner lends. Each breaks a promise to save time, so the jobs wait.
+Their reason now names the host and its disk, and not only the failed starts.
 
-**Test.** An expected failure in `tests/chaos/test_seeded_faults.py`.
+**Test.** An expected failure in `tests/chaos/test_seeded_faults.py`. The reason is the last test of `tests/site/test_site_misfits.py`.

@@ -1,5 +1,6 @@
 """Room is made for a job that fits no free slot, on whichever campus, and whatever is in its way."""
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
@@ -7,6 +8,8 @@ from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import start_on_north
 from tests.site.test_site_turns import STORES, large_hosts
+from tidepool.model.job import Cause
+from tidepool.model.views import SubmitRequest, UserRequest
 
 SMALL = Program(steps=100, safe_every=0)
 FAR_STORES = [Desktop(f"far{n}", "south", f"far{n}-lab", architecture="none") for n in (1, 2)]
@@ -74,3 +77,45 @@ def test_a_host_that_empties_at_once_goes_to_another_campuss_restore_before_the_
     [other] = [each for each in busy if pool.status(each).host != asked.name]
     pool.call(lambda core: core.control.cancel("ada", other))
     pool.until(lambda: pool.status(job).epoch == 2, 20)
+
+
+def contest(shares, **size):
+    """Nine hosts of four slots, which bob has filled. Returns how many jobs ada and bob come to run."""
+    pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 3}", 4) for n in range(9)))
+    pool.call(lambda core: core.accounts.set_user(UserRequest("ada", shares=shares)))
+    program = Program(steps=20, safe_every=0, size=MIB)
+    small = pool.call(lambda core: core.admission.submit("bob", SubmitRequest(program.spec(array=2000))).id)
+    pool.run(10)
+    large = pool.submit(program, array=500, **size)
+    pool.run(240)
+    return pool.status(large).counts["running"], pool.leader.reports.status("bob", small).counts.get(
+        "running", 0
+    )
+
+
+@pytest.mark.parametrize("size", [{"cores": 4}, {"memory": 600 * MIB}], ids=["cores", "memory"])
+def test_a_user_whose_jobs_are_large_gets_her_share(size):
+    ada, _ = contest(20, **size)
+    assert ada >= 7
+
+
+def test_a_user_whose_jobs_are_large_gets_no_more_than_her_share():
+    ada, bob = contest(1, cores=4)
+    assert min(ada, bob) >= 6
+
+
+def test_a_job_that_only_a_needed_copy_keeps_off_a_free_host_says_so():
+    sound = Desktop("sound", "north", "small", spare_disk=80 * MIB)
+    pool = Pool((*grid("north", 1, 3), sound))
+    pool.machines["sound"].lend(False)
+    pool.run(1)
+    held = pool.submit(replace(LONG, size=100 * MIB))
+    pool.until_state(held, "running")
+    pool.machines["sound"].lend(True)
+    pool.until_saved(held)
+    pool.call(lambda core: core.control.hold("ada", held))
+    for number in (1, 2, 3):
+        pool.machines[f"north-a{number}"].trouble = Cause.CANNOT_START
+    job = pool.submit()
+    pool.until(lambda: "sound has a free slot, but copies take its disk" in pool.status(job).reason, 200)
+    assert pool.machines["sound"] in pool.holders(held)

@@ -9,12 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
-from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tidepool.files import wire
 from tidepool.files.results import pack_results
 from tidepool.host.vault import VaultClient
-from tidepool.model.views import SubmitRequest, UserRequest
 from tidepool.net.pacer import Pacer
 
 
@@ -66,15 +64,3 @@ def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines(
         before = {(job, pool.oracle.records[job].checkpoint) for job in jobs}
         pool.until(lambda old=before: all(pool.oracle.records[job].checkpoint != was for job, was in old), 5)
         leader.start()
-
-
-@open_bug("bug 990: room is gathered for only one large job at a time")
-def test_a_user_whose_jobs_are_large_gets_her_share():
-    pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 3}", 4) for n in range(9)))
-    pool.call(lambda core: core.accounts.set_user(UserRequest("ada", shares=20)))
-    program = Program(steps=20, safe_every=0, size=MIB)
-    pool.call(lambda core: core.admission.submit("bob", SubmitRequest(program.spec(array=2000))))
-    pool.run(10)
-    large = pool.submit(program, array=500, cores=4)
-    pool.run(240)
-    assert pool.status(large).counts["running"] >= 7

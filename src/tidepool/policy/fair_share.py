@@ -48,6 +48,7 @@ class FairQueue(Generic[Kind]):
         self._lines: dict[UserName, dict[Kind, _Line]] = {}
         self._standings: dict[UserName, _Standing] = {}
         self._served = 0
+        self.passed_over: set[Kind] = set()  # of the users who have missed their turns in this round
 
     @property
     def users_waiting(self) -> int:
@@ -89,6 +90,7 @@ class FairQueue(Generic[Kind]):
         users = [self._rank(user) for user in self._lines]
         heapq.heapify(users)
         misfits: set[Kind] = set()
+        self.passed_over = set()
         while users:
             user = heapq.heappop(users)[-1]
             turn = self._oldest_that_fits(user, fits, misfits)
@@ -97,6 +99,8 @@ class FairQueue(Generic[Kind]):
                 self._standing(user).last_served = self._served
                 yield turn
                 heapq.heappush(users, self._rank(user))
+            else:
+                self.passed_over.update(self.kinds(user))
 
     def _oldest_that_fits(
         self, user: UserName, fits: Callable[[Kind], bool], misfits: set[Kind]

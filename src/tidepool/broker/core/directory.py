@@ -4,7 +4,7 @@ Only offers are durable, so that a job too large for the pool is refused even wh
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -60,6 +60,12 @@ class Demand(Struct, frozen=True, cache_hash=True):
         has_disk = self.needs.disk + self.data_disk <= offer.total.disk
         return has_disk and self.needs.within(offer.total) and self.suited_by(offer)
 
+    def displaced_by(self, other: "Demand") -> int:
+        """How many places for such jobs one of another kind takes, if that is larger."""
+        mine, its = self.needs, other.needs
+        times = max(-(-its.cores // mine.cores), -(-its.memory // mine.memory))
+        return times if times > 1 else 0
+
     def times_in(self, room: Room) -> int:
         """A released job's own copy may be what takes the disk, and its campus allows for that."""
         needs, free = self.needs, room.free
@@ -98,9 +104,23 @@ class CampusHosts:
                 self.misfits.clear()
             self.misfits.add(demand)
 
-    def could_make_room(self, demand: Demand) -> bool:
-        """Whether a free slot is on a host that would do if it had fewer jobs or copies."""
-        return any(map(demand.met_by, self.free))
+    def could_make_room(self, demand: Demand, ahead: Collection[Demand] = ()) -> bool:
+        """Whether a free slot is on a host that would do if it had fewer jobs or copies.
+
+        It must not be one that a larger job `ahead` of this one waits for.
+        """
+        larger = [each for each in ahead if demand.displaced_by(each) and not each.displaced_by(demand)]
+        offers = filter(demand.met_by, self.free)
+        return any(not any(each.met_by(offer) for each in larger) for offer in offers)
+
+    def has_part_of_a_place(self, demand: Demand) -> bool:
+        """Whether a host that would do has some cores and memory free, which smaller jobs would take."""
+        needs = demand.needs
+        rooms = (room for offer, each in self.free.items() if demand.met_by(offer) for room in each.values())
+        return any(
+            min(free.cores, free.memory) > 0 and (free.cores < needs.cores or free.memory < needs.memory)
+            for free in (room.free for room in rooms)
+        )
 
     def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
         tally(self.census, (line.offer, line.state, is_drained), change)

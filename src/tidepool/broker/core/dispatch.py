@@ -21,6 +21,7 @@ from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
+MOST_ALIKE = MOST_MISFITS // 2  # a campus keeps the other places for jobs that are the first of their kind
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
@@ -125,7 +126,7 @@ class Dispatcher:
             return
         self._sent_for = {job: demand for job, demand in self._sent_for.items() if self._lacks_slot(job)}
         unripe = set() if self._ripens_at is None else self._unripe | self._directory.freed
-        places = _Places(self._directory, self.intakes, self._sent_for.values(), unripe)
+        places = _Places(self._directory, self.intakes, self._sent_for.values(), unripe, self._queue)
         turns = self._queue.turns(lambda demand: self._best_campus(demand, places) is not None)
         for count, (demand, place) in enumerate(islice(turns, min(room, MAX_DISPATCHES_PER_ROUND)), start=1):
             campus = self._best_campus(demand, places, split_place(place)[0])
@@ -166,14 +167,19 @@ class Dispatcher:
         return next(chain(fitting, willing), None)
 
     def _would_make_room(self, campus: CampusName, demand: Demand) -> bool:
-        """For one job of each kind at a time."""
+        """For one job of each kind at a time, or for a few if other users would take what comes free."""
         intake, misfits = self.intakes[campus], self.intakes[campus].load.misfits
         if misfits is None or len(misfits) >= MOST_MISFITS:
             return False
-        if demand in (*intake.misfits, *intake.unseen, *self._sent_for.values()):
+        if demand in (*intake.unseen, *self._sent_for.values()):
             return False
         hosts = self._directory.campuses[campus]
-        return hosts.could_make_room(demand) and next(hosts.places_for(demand), None) is None
+        may_add = len(misfits) < MOST_ALIKE and self._queue.users_waiting > 1
+        if demand in intake.misfits and not (may_add and hosts.has_part_of_a_place(demand)):
+            return False
+        # A campus serves those that wait there in the order of their coming, whatever their shares.
+        ahead = [each for each in self._queue.passed_over if each.home in (None, campus)]
+        return hosts.could_make_room(demand, ahead) and next(hosts.places_for(demand), None) is None
 
     def _can_take_one(self, campus: CampusName) -> bool:
         return campus in self.intakes and len(self.intakes[campus].unseen) < MOST_UNSEEN
@@ -215,6 +221,7 @@ class _Places:
         intakes: dict[CampusName, Intake],
         sent_for: Iterable[Demand],
         unripe: set[HostName],
+        queue: FairQueue[Demand],
     ) -> None:
         self._directory = directory
         self._unripe = unripe
@@ -222,6 +229,8 @@ class _Places:
         self._owed.update(
             (campus, demand) for demand in sent_for for campus in intakes if campus != demand.home
         )
+        self._unseen = {campus: Counter(each.unseen) for campus, each in intakes.items()}
+        self._queue = queue
         self._found: Counter[tuple[CampusName, Demand]] = Counter()
         self._searches: dict[tuple[CampusName, Demand], Iterator[HostName]] = {}
 
@@ -230,7 +239,10 @@ class _Places:
         if key not in self._searches:
             hosts = self._directory.campuses[campus].places_for(demand)
             self._searches[key] = (host for host in hosts if host not in self._unripe)
-        while self._found[key] <= self._owed[key]:
+        # What a larger job that is on its way will take or gather is not for the users behind its owner.
+        ahead = (each for each in self._unseen[campus].items() if each[0] in self._queue.passed_over)
+        displaced = sum(count * demand.displaced_by(other) for other, count in ahead)
+        while self._found[key] <= self._owed[key] + displaced:
             if next(self._searches[key], None) is None:
                 return False
             self._found[key] += 1
@@ -238,6 +250,7 @@ class _Places:
 
     def take(self, campus: CampusName, demand: Demand) -> None:
         self._owed[campus, demand] += 1
+        self._unseen[campus][demand] += 1
 
 
 def _link_strain(campus: CampusName, load: Load) -> float:

@@ -95,7 +95,11 @@ class Earmarks:
         }
         shortfalls = {host: self._disk_short(host, wanted) for host, wanted in wants.items()}
         count = hosts_to_keep(waited, state)
-        best = heapq.nlargest(count, (host for host, short in shortfalls.items() if short <= 0), key=nearness)
+        best = heapq.nlargest(
+            count,
+            (host for host, short in shortfalls.items() if short <= 0),
+            key=lambda host: (job.is_restore or not self._is_full_of_its_like(host, job), nearness(host)),
+        )
         self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
         for host in self._hosts[job.id]:
             host.earmarks[job.id] = wants[host]
@@ -136,11 +140,22 @@ class Earmarks:
     def _all(self) -> dict[Host, None]:
         return {host: None for hosts in self._hosts.values() for host in hosts}
 
+    def _is_full_of_its_like(self, host: Host, job: Job) -> bool:
+        """Its owner has that host already, and the end of one of those leaves a whole place."""
+        assert host.offer is not None
+        needs, user = job.record.needs, job.record.user
+        alike = [
+            needs for each in self._running(host) if (each.record.needs, each.record.user) == (needs, user)
+        ]
+        return bool(alike) and not left_of(Room(host.offer.slots, host.offer.total), alike).fits(needs)
+
+    def _running(self, host: Host) -> Iterator[Job]:
+        jobs = self._state.jobs
+        return (jobs[each] for each, holding in host.holdings.items() if holding.instance and each in jobs)
+
     def _disk_short(self, host: Host, wanted: Resources) -> int:
         """Once its jobs have ended, beside those that it is kept for already. Its copies will stay."""
-        jobs = self._state.jobs
-        running = (jobs[each] for each, holding in host.holdings.items() if holding.instance and each in jobs)
-        freed = sum(each.record.needs.disk + each.spec.extra_disk for each in running) - sum(
+        freed = sum(each.record.needs.disk + each.spec.extra_disk for each in self._running(host)) - sum(
             each.disk for each in host.earmarks.values()
         )
         return wanted.disk - host.unbooked.free.disk - freed

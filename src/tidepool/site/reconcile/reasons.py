@@ -69,10 +69,8 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
             counted(len(health.failed_on(job)), "host"),
             last.outcome.detail[:200] or last.outcome.cause,
         )
-        return (
-            Reason.FAILED_ON_HOSTS,
-            f"It could not run on {tried} ({last.host.name}: {why}). Waiting to try again.",
-        )
+        why = f"It could not run on {tried} ({last.host.name}: {why}). Waiting to try again."
+        return Reason.FAILED_ON_HOSTS, why + _copies_in_the_way(job, state)
     if not job.is_restore:
         return Reason.NO_FREE_SLOT, "waiting for a free slot"
     lack = "a suitable host"
@@ -89,7 +87,7 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
                 why = f"Waiting for a free slot. On {fleet.campus} it goes before any new job."
                 if fleet.other_labs:
                     why += " It moves to another campus only if its copy would get there sooner."
-                return Reason.RESTORE_WAITS_FOR_SLOT, why
+                return Reason.RESTORE_WAITS_FOR_SLOT, why + _copies_in_the_way(job, state)
             lack = "a suitable host that is not drained"
     return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
 
@@ -133,6 +131,18 @@ def all_gone(checkpoint: Checkpoint) -> str:
 def fate_of(runner: Host) -> str:
     fates = {HostState.SILENT: "went silent", HostState.REVOKED: "was revoked"}
     return f"its host {fates.get(runner.state, 'was lost')}"
+
+
+def _copies_in_the_way(job: Job, state: CampusState) -> str:
+    cleared = (host for lab in state.fleet.home_labs for host in lab.free if host.cleared_for)
+    names = (
+        host.name
+        for host in cleared
+        if host.could_run(job.spec, job.record.needs) and host.unbooked.free.disk < job.room_on(host).disk
+    )
+    if name := min(names, default=None):
+        return f" {name} has a free slot, but copies take its disk until another lab can hold them."
+    return ""
 
 
 def _firewalled(unreachable: dict[Host, Host]) -> Why:
