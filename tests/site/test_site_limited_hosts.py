@@ -3,9 +3,11 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from drills.chaos.layout import MIB, Desktop, grid
-from tests.chaos.scripted import Pool
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_drafts import THIN
 from tidepool.model.spec import Bundle
 
 
@@ -34,3 +36,16 @@ def test_large_inputs_go_to_the_lab_whose_owners_allow_the_network(quick):
     job = pool.submit(inputs=inputs)
     pool.until_state(job, "running", seconds=60)
     assert pool.status(job).lab == f"north-{quick}"
+
+
+@pytest.mark.parametrize("limit", [None, 10**7 * MIB])
+def test_young_jobs_that_wait_for_a_link_get_drafts_unless_their_host_has_a_limit(limit):
+    runner = Desktop("north-a9", "north", "north-a", 3, labels=("w",), daily_writes=limit)
+    pool = Pool((runner, *grid("north", 3, 1)), THIN)
+    jobs = [pool.submit(structs.replace(LONG, size=100 * MIB), labels=("w",)) for _ in range(3)]
+    drafts = set()
+    while not all(pool.status(job).saved_checkpoint for job in jobs):
+        pool.run(0.5)
+        assert pool.clock.now < 600
+        drafts.update(job for job in jobs if pool.status(job).draft_age_seconds is not None)
+    assert bool(drafts) is (limit is None)

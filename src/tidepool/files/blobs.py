@@ -4,6 +4,7 @@ The header holds the content's hash, so a name does not depend on how the conten
 segment's header also holds the head before it, so a chain can be walked and verified by its headers alone.
 """
 
+import errno
 import os
 import re
 import struct
@@ -133,6 +134,10 @@ class BlobFolder:
         try:
             self.get(digest)
         except TidepoolError:
+            return False
+        except OSError as error:
+            if error.errno != errno.EIO:  # which is how btrfs and ZFS report rot
+                raise
             return False
         return True
 

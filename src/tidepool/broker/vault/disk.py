@@ -19,7 +19,7 @@ from tidepool.broker.vault.census import Census, Holding
 from tidepool.broker.vault.condition import Condition, Fullness
 from tidepool.broker.vault.namespace import Namespace, Section, Write
 from tidepool.broker.vault.packing import Packer
-from tidepool.broker.vault.rechecks import Rechecks
+from tidepool.broker.vault.rechecks import Rechecks, uncache
 from tidepool.broker.vault.remnants import Remnants, remains_in, set_aside_as
 from tidepool.broker.vault.sharing import Sharing
 from tidepool.broker.vault.space import RESERVE_SHARE, Space, disk_is_full
@@ -50,6 +50,10 @@ class _Folder(BlobFolder):
     def __init__(self, path: Path, on_damage: Callable[[Digest], None]) -> None:
         super().__init__(path)
         self._on_damage = on_damage
+
+    def holds_intact(self, digest: Digest) -> bool:
+        uncache(self._file(digest))
+        return super().holds_intact(digest)
 
     def get(self, digest: Digest) -> bytes:
         try:
@@ -237,7 +241,7 @@ class Disk:
         on_borrowed: Callable[[list[Digest]], object] = lambda digests: None,
     ) -> list[Digest]:
         """As `lacking`, but the others are sound and synced, even if a write of them is under way."""
-        self._rechecks.set_damage_aside(
+        unsound = self._rechecks.set_damage_aside(
             self._folder(namespace), set(self.unpacked(namespace)).intersection(digests)
         )
         lacking = self.lacking(namespace, digests)
@@ -245,6 +249,7 @@ class Disk:
             if borrowed := list(self._borrow(namespace, set(lacking))):
                 on_borrowed(borrowed)
             lacking = self.lacking(namespace, lacking)
+        lacking += unsound.difference(lacking)
         if len(lacking) < len(digests):
             self.packer.sync(namespace)
         return lacking
@@ -342,6 +347,7 @@ class Disk:
         folder = self._folder(namespace)
         try:
             if folder.has(digest):
+                uncache(folder.path / digest)
                 self._sharing.note(namespace.user, folder, digest, folder.get(digest))
             return False
         except (TidepoolError, OSError):

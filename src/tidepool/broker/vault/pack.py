@@ -15,6 +15,7 @@ from weakref import WeakValueDictionary
 from tidepool import durable
 from tidepool.broker.vault import records
 from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.rechecks import uncache
 from tidepool.files import blobs
 from tidepool.model.ids import Digest
 from tidepool.model.job import Head
@@ -52,7 +53,8 @@ class Pack:
             if not (end := file.tell()):
                 self._forget()
             try:
-                records.write_all(file, b"".join(map(records.framed, blobs)))
+                if records.append(file, b"".join(map(records.framed, blobs))):
+                    self._forget()
                 if sync:
                     os.fsync(file.fileno())
             except OSError:
@@ -138,6 +140,7 @@ class Pack:
 
     def damaged_bytes(self) -> int:
         """Checks every record afresh. Damage stays where it is, in case the disk's trouble passes."""
+        uncache(self._path)
         with self._reading(afresh=True):
             return self._damaged
 

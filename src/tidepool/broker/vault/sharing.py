@@ -10,6 +10,7 @@ import threading
 from contextlib import suppress
 
 from tidepool import durable
+from tidepool.broker.vault.rechecks import uncache
 from tidepool.files import blobs
 from tidepool.files.blobs import BlobFolder
 from tidepool.model.ids import Digest, UserName
@@ -55,6 +56,7 @@ def _link(source: str, folder: BlobFolder, digest: Digest, blob: bytes) -> bool:
         with suppress(OSError, blobs.DamagedBlob):
             durable.make_directory(folder.path)
             os.link(source, temporary)
+            uncache(temporary)
             if (stored := temporary.read_bytes()) != blob:
                 blobs.decode(digest, stored)
             os.replace(temporary, folder.path / digest)

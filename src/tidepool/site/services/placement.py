@@ -249,7 +249,7 @@ class Placement:
         def will_do(host: Host) -> bool:
             return host.lab is runner.lab and not host.is_limited and self._takes_copy(job, host, runner)
 
-        if self._state.clock.now < job.save.no_drafts_until:
+        if runner.is_limited or self._state.clock.now < job.save.no_drafts_until:
             return None
         if job.save.neighbour and will_do(job.save.neighbour):
             return job.save.neighbour

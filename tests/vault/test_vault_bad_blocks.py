@@ -1,0 +1,115 @@
+"""Rot that the page cache hides, and rot that the file system reports as a read error."""
+
+import errno
+import io
+import os
+import random
+from pathlib import Path
+
+import pytest
+
+from tidepool.broker.vault import pack, rechecks
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.files import blobs
+
+UPLOAD, NEXT_UPLOAD = (Namespace.of_inputs("ada", "0" * 64, number) for number in (1, 2))
+JOB = Namespace.of_job("ada", "1")
+DIGEST, BLOB = blobs.encode(random.Random(1).randbytes(100_000))
+
+
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(rechecks, "FRESH_SECONDS", 0.0)
+    (disk := Disk(tmp_path, reserve=0)).put(UPLOAD, DIGEST, BLOB)
+    return disk
+
+
+def rot_under_the_cache(monkeypatch, path):
+    """The flipped bit shows once the file has been dropped from the cache."""
+    rotten = [path.stat().st_ino]
+
+    def drop(descriptor, offset, length, advice):
+        if advice == os.POSIX_FADV_DONTNEED and os.fstat(descriptor).st_ino in rotten:
+            rotten.clear()
+            content = path.read_bytes()
+            path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+
+    monkeypatch.setattr(os, "posix_fadvise", drop)
+
+
+@pytest.mark.parametrize("upload", [UPLOAD, NEXT_UPLOAD], ids=["the same upload", "a later one"])
+def test_a_part_that_is_sound_only_in_the_cache_is_sent_again(disk, tmp_path, monkeypatch, upload):
+    rot_under_the_cache(monkeypatch, tmp_path / f"users/{UPLOAD}/{DIGEST}")
+    assert disk.vouch(upload, [DIGEST]) == [DIGEST]
+
+
+def test_a_part_that_arrives_is_not_linked_to_one_that_is_sound_only_in_the_cache(
+    disk, tmp_path, monkeypatch
+):
+    rot_under_the_cache(monkeypatch, tmp_path / f"users/{UPLOAD}/{DIGEST}")
+    disk.put(NEXT_UPLOAD, DIGEST, BLOB)
+    assert (tmp_path / f"users/{NEXT_UPLOAD}/{DIGEST}").stat().st_nlink == 1
+
+
+def test_a_scrub_reads_the_disk(disk, tmp_path, monkeypatch):
+    rot_under_the_cache(monkeypatch, tmp_path / f"users/{UPLOAD}/{DIGEST}")
+    assert disk.is_damaged(UPLOAD, DIGEST)
+    disk.put(JOB, *blobs.encode(b"a line"))
+    rot_under_the_cache(monkeypatch, tmp_path / f"users/{JOB}/pack")
+    assert disk.damage_in_pack(JOB)
+
+
+def test_a_part_that_cannot_be_read_is_asked_for_and_replaced(disk, tmp_path, monkeypatch):
+    stored, real = tmp_path / f"users/{UPLOAD}/{DIGEST}", Path.open
+    os.link(stored, bad := tmp_path / "bad")
+
+    def opening(path, *arguments, **options):
+        if path.exists() and path.samefile(bad):
+            raise OSError(errno.EIO, "Input/output error")
+        return real(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", opening)
+    assert disk.vouch(UPLOAD, [DIGEST]) == [DIGEST]
+    assert stored.exists()  # the trouble may pass
+    disk.put(UPLOAD, DIGEST, BLOB)
+    assert (disk.vouch(UPLOAD, [DIGEST]), disk.get(UPLOAD, DIGEST)) == ([], BLOB)
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+def test_a_pack_grows_past_a_last_block_that_has_gone_bad(disk, tmp_path, monkeypatch, is_readable):
+    lines = dict(blobs.encode(random.Random(number).randbytes(100)) for number in range(50))
+    for line in lines.items():
+        disk.put(JOB, *line)
+    size = (tmp_path / f"users/{JOB}/pack").stat().st_size
+    bad = [size - size % os.sysconf("SC_PAGE_SIZE")]
+
+    class BadTail(io.FileIO):
+        def write(self, content):
+            if bad:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().write(content)
+
+        def read(self, length):
+            if bad and not is_readable:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read(length)
+
+        def truncate(self, length):
+            bad[:] = [start for start in bad if start < length]
+            return super().truncate(length)
+
+    digest, blob = blobs.encode(b"the next line")
+    with monkeypatch.context() as patch:
+        patch.setattr(pack, "open", lambda path, mode, **_: BadTail(path, mode), raising=False)
+        if is_readable:
+            with pytest.raises(OSError, match="Input/output error"):
+                disk.put(JOB, digest, blob)
+        else:
+            disk.put(JOB, digest, blob)
+    found = disk.get_small(JOB, [*lines, digest])
+    if is_readable:
+        assert found == lines
+    else:
+        assert found.pop(digest) == blob and found.items() < lines.items()
+        assert disk.damage_in_pack(JOB)
