@@ -15,7 +15,7 @@ of over three eighths of a job's `disk` goes unpaced, and **can still pass the b
 Two more came from the same testing. A save waited 75 s for its output while `status` gave no reason: it now names the link. And the last save before a lab closed did not allow for waiting output, which left 62 to 78 s unsaved, against 29 s before the pacing.
 Once its time to leave has come, a job is saved whenever its past rate of printing would have piled up 10 s of its lab's budget. That left 23 s. The first try used the host's link for the lab's, and left 100 s.
 
-**Cost.** A job that prints faster than its lab's budget waits at its safe points. An upload that no controller has answered goes at 1 MiB/s, and one keeps its last rate through a controller's outage.
+**Cost.** A job that prints faster than its lab's budget waits at its safe points. An upload that no controller has answered goes at 1 MiB/s, and so does one whose controller has gone ([1024](1024-upload-trickles-without-a-controller.md)).
 An older host's output is not paced. Under an older controller, a running job's output goes at 1 MiB/s.
 
 **Left.** Uploads of up to 32 KiB are not booked. Each blob is still a burst ([420](420-links-pass-their-budgets.md)).

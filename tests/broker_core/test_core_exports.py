@@ -230,6 +230,16 @@ def test_an_array_that_saved_nothing_goes_on_from_its_inputs(pool):
     )
 
 
+@pytest.mark.parametrize("task", ["", ".1"], ids=["the array", "one of its jobs"])
+def test_an_array_that_saved_nothing_keeps_the_limits_that_it_was_released_with(pool, task):
+    control, array = pool.core.control, pool.submit(array=3, memory=1 << 28, time_limit=60.0)
+    control.hold("ada", array)
+    control.release("ada", array + task, ReleaseRequest(memory=1 << 29, time_limit=600.0))
+    control.cancel("ada", array)
+    record = pool.record(pool.core.admission.rerun("ada", array, RESUME).id + ".1")
+    assert (record.needs.memory, record.time_limit) == (1 << 29, 600.0)
+
+
 def test_a_release_gives_a_vm_no_more_memory(pool):
     family = SimpleNamespace(submission=SimpleNamespace(spec=JobSpec(("true",), runtime=VM, memory=1 << 29)))
     check, request = pool.core.control._check_limits, ReleaseRequest(memory=1 << 30)

@@ -15,6 +15,17 @@ def test_a_stranded_job_takes_none_of_its_owners_share():
     assert pool.core._jobs._queue.slots("ada") == 1
 
 
+def test_a_job_that_only_sends_its_results_takes_none_of_its_owners_share():
+    pool = Pool()
+    for job in [pool.running() for _ in range(2)]:
+        assert not pool.change(job, Note(JobState.FINISHING, ""))
+    pool.submit("bob")
+    pool.open("north", 1)
+    pool.submit("bob")
+    pool.submit("ada")
+    assert [pool.record(job).user for job in pool.open("north", 1)] == ["ada"]
+
+
 def test_a_released_job_waits_behind_a_user_with_fewer_slots():
     pool = Pool()
     job = pool.running()

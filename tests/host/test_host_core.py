@@ -448,9 +448,9 @@ def test_the_greeting_of_a_host_with_very_many_copies_is_not_too_large():
     assert len(msgspec.msgpack.encode(core.hello(1, 1, None, 0.0))) <= SMALL_FRAME_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 989: inputs lie packed and unpacked")
-def test_a_host_takes_no_job_whose_inputs_and_disk_pass_what_it_lends():
-    spec = JobSpec(("true",), disk=GIB, inputs=Bundle("a" * 64, GIB * 4 // 5))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 989: software comes on top of the offer")
+def test_a_host_takes_no_job_whose_software_and_disk_pass_what_it_lends():
+    spec = JobSpec(("true",), disk=GIB, software=Bundle("a" * 64, GIB // 4))
     host = Script(disk=GIB, spec=spec, needs=spec.needs)
     host.prepare()
     assert host.core.instance_bytes <= GIB

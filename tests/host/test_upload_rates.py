@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
+from tidepool.host import link
 from tidepool.host.instance import uploads
 from tidepool.host.vault_line import VaultLine
-from tidepool.model.host_messages import ANY_RATE, Holding, SetResultRate
+from tidepool.model.host_messages import ANY_RATE, Holding, SetResultRate, TurnAway
 
 pytestmark = pytest.mark.timeout(60)
 
@@ -39,6 +40,28 @@ async def test_a_large_upload_waits_for_its_rate(pool, monkeypatch, script):  # 
     assert not sent.is_set()
     host.channel.send(SetResultRate("7", ANY_RATE))
     await asyncio.wait_for(sent.wait(), 30)
+
+
+async def test_an_upload_that_was_making_way_goes_on_once_no_controller_is_left(pool, monkeypatch):  # noqa: F811
+    sent = asyncio.Event()
+
+    async def request(self, method, path, body=None):
+        sent.set()
+        await asyncio.sleep(600)
+
+    monkeypatch.setattr(VaultLine, "request", request)
+    monkeypatch.setattr(link, "SUMMONS_SECONDS", 0.2)
+    monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1)
+    host = await pool.start("a", site := await pool.controller())
+    await host.run(QUEUED, replace(SPEC, command=("sh", "-c", "head -c 100000 /dev/urandom")))
+    await host.says(Holding, lambda held: held.instance.uploading)
+    host.channel.send(SetResultRate("7", 2))
+    monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1 << 20)
+    await asyncio.sleep(0.5)
+    assert not sent.is_set()
+    site.first_message = TurnAway("It serves no campus.")
+    host.channel.close("it is going down")
+    await asyncio.wait_for(sent.wait(), 20)
 
 
 async def is_sent_without_a_grant(pool, monkeypatch, script, **needs):  # noqa: F811

@@ -47,6 +47,17 @@ def test_a_starved_guest_that_never_recovers_is_ended(machine, tmp_path, monkeyp
     )
 
 
+def test_a_starved_guest_is_not_saved(machine, tmp_path, monkeypatch):
+    offers = []
+    monkeypatch.setattr(monitor, "RECOVERY_SECONDS", 0.3)
+    monkeypatch.setattr(monitor.guest, "due", lambda: True)
+    monkeypatch.setattr(monitor, "offer_safe_point", lambda *_: offers.append("offer"))
+    (tmp_path / "memory").write_bytes(bytes(1 << 20))
+    (tmp_path / "status").write_text('["started"]\n["starved"]\n')
+    machine.ask("cont")
+    assert (monitor.watch(machine, [], disk_limit=None)[0], offers) == ("killed", [])
+
+
 def test_init_notices_a_dead_carrier_while_the_job_runs():
     script = f"""if True:
         import subprocess

@@ -87,10 +87,21 @@ class Agent:
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._vault_line = vault.line
-        self._inputs = Inputs(work / "inputs", http, vault, self.spawn, throttle, on_damage)
+        self._inputs = Inputs(
+            work / "inputs", http, vault, self.spawn, throttle, on_damage, core.offer.total.disk
+        )
         self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle, connections)
         self._services = Services(
-            work, runtime, self.adapter, self._inputs, vault, self.spawn, self.tell, on_damage, mishaps
+            work,
+            runtime,
+            self.adapter,
+            self._inputs,
+            vault,
+            self.spawn,
+            self.tell,
+            on_damage,
+            mishaps,
+            self.link.is_alone,
         )
         self._exports = Exports(
             work / "exports", self.adapter, vault, self.spawn, self.link.send, core.would_write

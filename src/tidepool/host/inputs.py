@@ -3,11 +3,12 @@
 import asyncio
 import errno
 import time
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import count
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +18,7 @@ from aiohttp import web
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
-from tidepool.files.bundle import Entry, read_index
+from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.retry import with_retries
@@ -78,7 +79,9 @@ class Inputs:
         spawn: Spawn,
         throttle: Throttle | None = None,
         on_damage: Callable[[str], None] = lambda _: None,
+        lent_disk: float = inf,
     ) -> None:
+        self._lent_disk = lent_disk
         self._on_damage = on_damage
         self._throttle = throttle or Throttle()
         self._folders = (folder / str(number) for number in count())  # never one that is being deleted
@@ -95,7 +98,12 @@ class Inputs:
                 if not order.spec.resume:  # which has fitted before, and may be an end that never starts
                     taken = await in_thread(disk_for, bundle, cached.blobs.get)
                     _require_room(order, taken - bundle.size, "inputs")
-                await in_thread(unpack, bundle, cached.blobs.get, directory)
+                # Only a job that has the whole offer is let in without the room to have them twice.
+                if 2 * bundle.size + order.spec.extra_disk > self._lent_disk and cached.users == 1:
+                    async with cached.filling:
+                        await in_thread(_unpack_and_drop, bundle, cached.blobs, directory)
+                else:
+                    await in_thread(unpack, bundle, cached.blobs.get, directory)
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
@@ -260,6 +268,22 @@ def data_in(folder: Path) -> Path:
     if path.is_symlink() or not (path.is_file() or path.is_dir()):
         raise TidepoolError(Code.INVALID, "A bundle in `data` is not one that `upload_data` made.")
     return path
+
+
+def _unpack_and_drop(bundle: Bundle, blobs: BlobFolder, directory: Path) -> None:
+    """Deletes each part of the data as it is read for the last time."""
+    manifest = read_manifest(bundle, blobs.get)
+    reads_left = Counter(part.digest for part in (*manifest.index, *manifest.data))
+    reads_left.update(part.digest for part in manifest.index)  # which is wanted again at the job's end
+
+    def take(digest: Digest) -> bytes:
+        blob = blobs.get(digest)
+        reads_left[digest] -= 1
+        if not reads_left[digest]:
+            (blobs.path / digest).unlink()
+        return blob
+
+    unpack(bundle, take, directory)
 
 
 def _require_room(order: Prepare, needed: int, what: str) -> None:

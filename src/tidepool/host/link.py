@@ -90,6 +90,10 @@ class ControllerLink:
     def is_connected(self) -> bool:
         return self._serving is not None and not self._greeted[self._serving].is_silent
 
+    def is_alone(self) -> bool:
+        """For longer than a controller's failover takes."""
+        return not self.is_connected and self._alone_for() > SUMMONS_SECONDS
+
     def set_present(self, present: bool) -> None:
         """An absent host keeps no connection, so the pool counts its copies as out of reach."""
         self._present = present

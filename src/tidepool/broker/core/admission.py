@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection
+from itertools import filterfalse, islice
 
 import msgspec
 from msgspec.structs import replace
@@ -146,8 +147,10 @@ class Admission:
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
         origins = self._exports.origins(job, request.key, family, tasks)
-        records = filter(None, (self._jobs.record(family, task) for task in origins))
-        spec = _with_limits(_as_released(old.spec, list(records)) if origins else old.spec, request)
+        untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
+        known = (*filter(family.records.__contains__, tasks), *untouched)
+        records = filter(None, (self._jobs.record(family, task) for task in known))
+        spec = _with_limits(_as_released(old.spec, list(records)), request)
         limits.check_spec(spec)
         if spec.runtime == VM and spec.memory != old.spec.memory:
             raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")

@@ -340,7 +340,7 @@ class Jobs:
                 del self.on_campus[campus][record.id]
             if record.awaits_turn:
                 self._line_up(family, replace(family.demand(record.needs), home=campus), task, change)
-            elif record.state not in (JobState.HELD, JobState.STRANDED, *FINAL_STATES):
+            elif record.state not in (JobState.HELD, JobState.STRANDED, JobState.FINISHING, *FINAL_STATES):
                 self._queue.count_slots(record.user, change)
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change)

@@ -10,22 +10,27 @@ UNBOOKED_BYTES = 32 << 10  # so little goes at once, in the tenth of a link that
 
 
 class _Paced(Pacer):
-    def __init__(self, is_urgent: Callable[[], bool]) -> None:
+    def __init__(self, is_urgent: Callable[[], bool], is_alone: Callable[[], bool]) -> None:
         super().__init__(UNGRANTED_RATE)
-        self._is_urgent, self._has_paid = is_urgent, False
+        self._is_urgent, self._is_alone, self._has_paid = is_urgent, is_alone, False
 
     def try_admit(self, size: int) -> float:
         if size > UNBOOKED_BYTES and not self._has_paid:
             self._has_paid = True
             self.charge(size)  # or the first blob, which may be all, would go before any grant
+        if self._is_alone():  # nobody is left to say that its turn has come
+            self.rate = max(self.rate, UNGRANTED_RATE)
         return 0.0 if self._is_urgent() else super().try_admit(size)
 
 
 class Uploads:
     """They come one at a time."""
 
-    def __init__(self, announce: Callable[[int], None] = lambda _: None) -> None:
+    def __init__(
+        self, announce: Callable[[int], None] = lambda _: None, is_alone: Callable[[], bool] = lambda: False
+    ) -> None:
         self._announce = announce
+        self._is_alone = is_alone
         self._pacer: Pacer | None = None
         self.is_urgent = False  # so much output waits that the job might be held for its disk
 
@@ -38,7 +43,7 @@ class Uploads:
         if size <= UNBOOKED_BYTES:
             yield None
             return
-        self._pacer = pacer = _Paced(lambda: self.is_urgent)
+        self._pacer = pacer = _Paced(lambda: self.is_urgent, self._is_alone)
         self._announce(size)
         try:
             yield pacer

@@ -34,6 +34,7 @@ class Services:
     tell: Tell
     on_damage: Callable[[str], None]
     mishaps: Mishaps
+    is_alone: Callable[[], bool] = lambda: False  # no controller has served the host for some time
 
 
 class Workplace:
@@ -49,7 +50,9 @@ class Workplace:
         self.use = Use()
         self.looks = LookFolder()
         self.scratch = self.folder / "scratch"
-        self.uploads = Uploads(lambda size: services.tell(events.Uploading(order.job, ticket, size)))
+        self.uploads = Uploads(
+            lambda size: services.tell(events.Uploading(order.job, ticket, size)), services.is_alone
+        )
         self.spool = Spool(
             order.job, self.folder, order.record.output, services.vault, services.on_damage, self.uploads
         )

@@ -273,10 +273,11 @@ def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: "int | None") -> "End
             take_results()
             return ending
         qemu.require("running")
-        starved_looks += "starved" in news and "recovered" not in news
+        starved_looks += (is_starved := "starved" in news and "recovered" not in news)
         if starved_looks * LOOK_SECONDS > RECOVERY_SECONDS:
             return out_of_memory()  # its files will be salvaged
-        if time.monotonic() >= rested_at and guest.due():
+        # A save of a starved guest would pass for progress, and clear the job's record of kills.
+        if not is_starved and time.monotonic() >= rested_at and guest.due():
             offer_safe_point(qemu, streams)
             rested_at = time.monotonic() + REST_SECONDS
         time.sleep(LOOK_SECONDS)
