@@ -1,5 +1,7 @@
 """Room is made for a job that fits no free slot, on whichever campus, and whatever is in its way."""
 
+from statistics import median
+
 import pytest
 from msgspec.structs import replace
 
@@ -87,10 +89,13 @@ def contest(shares, **size):
     small = pool.call(lambda core: core.admission.submit("bob", SubmitRequest(program.spec(array=2000))).id)
     pool.run(10)
     large = pool.submit(program, array=500, **size)
-    pool.run(240)
-    return pool.status(large).counts["running"], pool.leader.reports.status("bob", small).counts.get(
-        "running", 0
-    )
+    pool.run(200)
+    seen = []
+    for _ in range(15):  # jobs end in waves, so one look may fall between two
+        pool.run(3)
+        views = (pool.status(large), pool.leader.reports.status("bob", small))
+        seen.append([view.counts.get("running", 0) for view in views])
+    return map(median, zip(*seen, strict=True))
 
 
 @pytest.mark.parametrize("size", [{"cores": 4}, {"memory": 600 * MIB}], ids=["cores", "memory"])
