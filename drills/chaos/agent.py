@@ -57,6 +57,7 @@ class Agent(Shell):
             self.tell(order)
 
     def tell(self, event: events.Event) -> None:
+        self.core.paused_seconds = self.process.slept_seconds
         for effect in self.core.handle(event, self.process.now):
             self._do(effect)
         if isinstance(event, events.Lending) and not event.lending and self.in_memory:

@@ -141,6 +141,7 @@ class Visit:
         self._is_idling = False
         self._deadline: float | None = None
         end.on_message, end.on_close = self._hear, lambda: link.part_with(self, TurnAway(""))
+        agent.core.paused_seconds = self._process.slept_seconds
         hello = agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now)
         end.send(replace(hello, streams=agent.streams))
         self._expect(WELCOME_SECONDS)

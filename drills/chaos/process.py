@@ -61,6 +61,7 @@ class Process:
         self.node = node
         self.alive = True
         self.paused = False
+        self.slept_seconds = 0.0  # with its clock stopped
         self.on_kill: dict[object, Callable[[], None]] = {}  # the kernel resets its sockets
         self._clock = clock
         self._uptime = uptime  # no two monotonic clocks agree
@@ -99,6 +100,7 @@ class Process:
             return
         if self._asleep_since is not None:
             self._uptime -= self._clock.now - self._asleep_since
+            self.slept_seconds += self._clock.now - self._asleep_since
         self.paused = False
         backlog, self._backlog = self._backlog, []
         for action, arguments in backlog:

@@ -19,5 +19,11 @@ The same drill then showed a running broker's vault end on a certificate that wa
 
 **Test.** `tests/host/test_spare_keys.py`. The test that a node refuses a damaged certificate now removes the second copy first.
 
-`promises-flips` then passed. **Still open:** SIGBUS ends the agent like any crash, and the service starts it again. Avoiding it needs tables that are not mapped. One job's
-copy takes 184 bytes of a report, so 8 MiB needs copies of about 45,000 jobs on one host. The first was not reproduced. The second, which is also what is left of [867](867-unsaved-jobs-pile-up-receipts.md), has an expected failure in `tests/host/test_host_core.py`.
+`promises-flips` then passed.
+
+**The report.** One job's copy takes 184 bytes, so 8 MiB held those of about 45,000 jobs. A controller now takes 32 MiB, and a host refuses copies of a 50,001st job as a full disk would.
+Receipts ([867](867-unsaved-jobs-pile-up-receipts.md)) would need about 200 unsaved jobs on one host, or 140 beside that many copies. A greeting in parts was weighed, but the controller must hold all of it before it may believe that anything is absent, so that bounds nothing more.
+The cost is that a host can make its controller hold four times as much. The tests are near the end of `tests/host/test_host_core.py`.
+
+**Still open:** SIGBUS ends the agent like any crash, and the service starts it again. Python cannot catch it, and tables that are not mapped would make an agent's memory grow with its jobs' states, past what its owner lends.
+The expected failure is `tests/checkpoint/test_copy_unreadable_tables.py`.

@@ -1,6 +1,6 @@
 # 422: a copy keeps a job off its only suitable host
 
-State: fixed for copies. The two cases of clones were never reproduced.
+State: fixed for copies. Open for one case of clones.
 
 **Found by** [the journal](../fault-simulation.md). A held job's copy takes the disk of the one host with a label, and a job that needs that label waits, though
 another host could hold the copy.
@@ -14,6 +14,10 @@ other labs, and both are heard to have it, the host gets that very record with `
 sends the order, or a late order could delete a copy that had been named again.
 
 **Not changed.** A VM whose flavour no host has can run nowhere, and `status` says that it waits for a suitable host.
+
+**Clones.** One without the copy gets a job held, as a wiped host would, and the job goes on by itself when the twin returns (`test_a_clone_excuses_giving_up_a_job_only_until_its_twin_is_back`).
+The other case is now reproduced, and **still open:** a clone that reaches a new controller before its twin looks like that host after a restart, so the twin's job goes back to its checkpoint. Only waiting for a twin could tell them apart,
+which would delay every restore after a power cut, for the sake of a mistake that the clone's log already names. It is an expected failure in `tests/site/test_site_open_bugs.py`.
 
 **Cost.** A whole copy is sent for each that makes way. `News` and `HostInfo` have new fields. An older host keeps its copy.
 

@@ -20,5 +20,6 @@ State: six of seven fixed.
 
 **Test.** `tests/site/test_site_endless_waits.py`, `tests/site/test_site_second_tries.py` and `tests/server/test_deserted_leader.py`.
 
-**Not reproduced.** 256 KB of results that waited 200 s on a full uplink. No record of that run was found. By reading, results have a restore's rank at the
-controller, but a vault on another campus may be down to a twentieth of the budget, which is a bound and no endless wait.
+**Still open.** 256 KB of results waited 200 s on a full uplink. No record of that run was found, but the simulation shows a cause. Results have a restore's rank at the controller, yet on a campus with a broker they cross the uplink between vaults,
+which get only a twentieth of the budget while saves fill it. That is a bound, and no endless wait. Booking the uplink for results was [given up](942-output-passes-a-labs-budget.md), as it slows those that never cross it.
+The vaults would have to ask the controllers for a rate. It is an expected failure in `tests/site/test_site_open_bugs.py`.

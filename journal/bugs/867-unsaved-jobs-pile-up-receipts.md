@@ -1,12 +1,12 @@
 # 867: jobs that could not be saved locked their host out
 
-State: fixed for hosts of up to about 50 jobs.
+State: fixed for hosts of up to about 200 jobs.
 
 **Found by** independent testing of the core, once. After 18 minutes of quick captures with no holders, a host's greeting was refused as too large, and its 24 jobs went back.
 
 **Cause.** A proposal lists a receipt for each upload since the last save, and since the fix of [402](402-one-large-capture-ends-saving.md) an unsaved job is captured again and again.
 
-**Fix.** Beyond 200 receipts a capture waits for a sixteenth of the time that is unsaved, so 30 hours add under 200 more. A greeting of 8 MiB holds those of about 50 such jobs; the rest is [117](117-damage-that-stops-a-node.md).
+**Fix.** Beyond 200 receipts a capture waits for a sixteenth of the time that is unsaved, so 30 hours add under 200 more. A greeting of 8 MiB held those of about 50 such jobs, and may now be four times as large: see [117](117-damage-that-stops-a-node.md).
 
 **Weighed.** One receipt for a whole range would end the growth, but a draft that is saved late moves the committed head into the middle of that range.
 

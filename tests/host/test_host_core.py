@@ -441,11 +441,24 @@ def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monke
     assert 200 < len(receipts) < 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: a greeting is one message")
 def test_the_greeting_of_a_host_with_very_many_copies_is_not_too_large():
     copies = [(f"1000000.{task}", events.Copy(FIRST, 1, 0)) for task in range(100_000)]
     core = HostCore("me", "run", Script().core.offer, 0.0, copies)
     assert len(msgspec.msgpack.encode(core.hello(1, 1, None, 0.0))) <= SMALL_FRAME_BYTES
+
+
+def test_a_host_takes_copies_of_no_more_jobs_than_a_greeting_holds(monkeypatch):
+    monkeypatch.setattr("tidepool.host.core.host.MOST_JOBS", 2)
+    host = holder()
+    assert [host.tell(transfer(FIRST, job=job)) for job in "89"] == ["ReceiveCopy", "TransferFailed"]
+    assert host.tell(transfer(SECOND)) == "ReceiveCopy"
+
+
+def test_a_host_reports_for_how_long_its_clock_has_stood_still():
+    host = Script().run()
+    host.core.paused_seconds = 60.0
+    host.tell(Ask("7"))
+    assert host.instance.paused_seconds == 60.0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 989: software comes on top of the offer")

@@ -234,7 +234,6 @@ def test_nor_is_it_work_at_risk_after_the_next_save():
     assert pool.status(job).at_risk_seconds < 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 912: it passes for a late report")
 def test_nor_after_a_save_that_comes_as_the_host_wakes():
     pool, job, _ = paused_for_a_minute(after=29.5)
     pool.until_saved(job)

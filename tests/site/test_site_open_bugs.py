@@ -9,11 +9,16 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
+from drills.chaos.machine import Machine
+from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tidepool.broker.core.uplinks import Way
 from tidepool.files import wire
 from tidepool.files.results import pack_results
 from tidepool.host.vault import VaultClient
+from tidepool.model.fleet import CampusPlan
 from tidepool.net.pacer import Pacer
+from tidepool.policy.links import left_for_vaults
 
 
 def open_bug(reason):
@@ -64,3 +69,42 @@ def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines(
         before = {(job, pool.oracle.records[job].checkpoint) for job in jobs}
         pool.until(lambda old=before: all(pool.oracle.records[job].checkpoint != was for job, was in old), 5)
         leader.start()
+
+
+@open_bug("bug 422: a new controller cannot tell a clone from a host that has restarted")
+def test_a_clone_that_reaches_a_new_controller_first_costs_its_twin_no_job():
+    pool = Pool()
+    twin = pool.runner(job := pool.saved_job())
+    pool.machines["clone"] = clone = Machine(pool, twin.desktop, "clone")
+    clone.disk = twin.disk.image()
+    clone.start()
+    [controller] = pool.controllers.values()
+    pool.cut([twin.node], pool.controllers)
+    controller.process.kill()
+    controller.start()
+    pool.run(5)
+    pool.heal()
+    pool.run(60)
+    assert [run.machine for run in pool.starts(job)] == [twin]
+
+
+@open_bug("bug 423: between brokers, results get only what saves leave of an uplink")
+def test_saves_that_fill_an_uplink_make_way_for_results():
+    plans = (CampusPlan("north", uplink=2 * MIB), CampusPlan("south"))
+    pool = Pool((*grid("north", 1, 2), *grid("south", 2, 1)), plans, brokers=3)
+    for name in ("south-a1", "south-b1"):
+        pool.machines[name].lend(False)
+    pool.run(1)
+    jobs = [
+        pool.submit(program)
+        for program in (replace(LONG, size=100 * MIB), Program(30, safe_every=0, results_seconds=200))
+    ]
+    pool.until_state(jobs[0], "running")
+    pool.until_state(jobs[1], "running")
+    for name in ("south-a1", "south-b1"):
+        pool.machines[name].lend(True)
+    pool.until_state(jobs[1], "finishing")
+    pool.run(10)
+    way = Way("north", inward=False)
+    rate = dict(pool.leader.uplinks.share("broker1", (way,)).rates)[way]
+    assert rate > left_for_vaults(plans[0], 0) / 4

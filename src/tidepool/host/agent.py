@@ -142,7 +142,7 @@ class Agent:
     def hello(self) -> Hello:
         self._vault_line.doubt()
         known = self._memory.known
-        hello = self._core.hello(self.port, known.generation, known.stamp, self._clock.now())
+        hello = self._core.hello(self.port, known.generation, known.stamp, self._now())
         return replace(
             hello,
             offer=replace(hello.offer, features=offered_features()),
@@ -183,7 +183,7 @@ class Agent:
         if self._over:
             return
         try:
-            for effect in self._core.handle(event, self._clock.now()):
+            for effect in self._core.handle(event, self._now()):
                 self._do(effect)
         except Exception as error:
             raise CoreFailed(f"It could not handle {type(event).__name__}") from error
@@ -212,6 +212,11 @@ class Agent:
             await self.link.close()
         for task in self._tasks:
             task.cancel()
+
+    def _now(self) -> float:
+        now = self._clock.now()
+        self._core.paused_seconds = self._clock.paused_seconds
+        return now
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:

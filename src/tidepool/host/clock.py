@@ -13,14 +13,14 @@ LEAST_PAUSE_SECONDS = 2.0  # a busy machine may keep the agent waiting for less
 class WakingClock:
     def __init__(self) -> None:
         self._read_at = time.monotonic()
-        self._paused_seconds = 0.0
+        self.paused_seconds = 0.0
         self._is_ticking = False
 
     def now(self) -> float:
         before, self._read_at = self._read_at, time.monotonic()
         if self._is_ticking and self._read_at - before > TICK_SECONDS + LEAST_PAUSE_SECONDS:
-            self._paused_seconds += self._read_at - before - TICK_SECONDS
-        return self._read_at - self._paused_seconds
+            self.paused_seconds += self._read_at - before - TICK_SECONDS
+        return self._read_at - self.paused_seconds
 
     async def keep_ticking(self) -> None:
         while True:

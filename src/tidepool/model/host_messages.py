@@ -55,6 +55,7 @@ class InstanceReport(Struct, frozen=True):
     trouble: str = ""  # why its latest capture failed, until one succeeds
     draft: Proposal | None = None  # the one so given up, which a new controller may yet have to save
     uploading: int = 0  # bytes of output or results that want a `SetResultRate`; older hosts do not say
+    paused_seconds: float = 0.0  # of its agent's whole run, which `ran_seconds` leaves out; likewise
 
 
 class Holding(Message, frozen=True):

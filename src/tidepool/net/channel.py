@@ -25,7 +25,7 @@ from tidepool.model.ids import Address
 from tidepool.net.http import CONNECT_SECONDS
 from tidepool.net.identity import Identity, identity_in
 
-SMALL_FRAME_BYTES = 8 << 20  # the most that is taken from a host
+SMALL_FRAME_BYTES = 32 << 20  # the most that is taken from a host
 LARGE_FRAME_BYTES = 256 << 20  # from a controller
 ANY_FRAME_BYTES = 0  # from a broker: an `Assign` holds the whole directory, and all of a campus's jobs
 WIRE_HEADER = "Tidepool-Wire"

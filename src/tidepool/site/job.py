@@ -89,11 +89,12 @@ class Run:
         self.freshness = Freshness()  # of the save that it would leave this runner from
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
+        self._paused_seconds = inf  # as the runner's host last told
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
-        self._may_have_paused, self.freshness = False, Freshness()
+        self._may_have_paused, self._paused_seconds, self.freshness = False, inf, Freshness()
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
 
     def note_runner(self, host: Host, is_listed: bool, now: float) -> None:
@@ -110,6 +111,12 @@ class Run:
         if now >= self._burst_at + BURST_SECONDS:
             self._started_before, self._burst_at = self.started_at, now
         self.started_at, self._may_have_paused = now - ran_seconds, False
+
+    def note_pauses(self, seconds: float) -> None:
+        """One that the host tells of is no late report."""
+        if self._started_before is not None:
+            self._started_before += max(0.0, seconds - self._paused_seconds)
+        self._paused_seconds = seconds
 
     def capture_of(self, proposal: Proposal) -> Capture:
         """A late report looks like a pause of the host, so it takes two to move a capture's time."""

@@ -84,6 +84,8 @@ class Records:
                 job.save.safe_at = state.clock.now if saved_since else job.run.started_at
             elif instance.epoch:
                 job.run.follow_clock(instance.ran_seconds, state.clock.now)
+            if instance.epoch:
+                job.run.note_pauses(instance.paused_seconds)
         elif instance:
             on_trial = record.trial is not None and instance.ticket == record.trial.ticket
             behind |= not instance.epoch if on_trial else bool(instance.epoch)

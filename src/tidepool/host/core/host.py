@@ -42,6 +42,8 @@ from tidepool.model.job import Cause, Checkpoint, CommittedSave, JobRecord, Outc
 
 RECLAIMED = "its owner has reclaimed the host"
 
+MOST_JOBS = 50_000  # that it keeps copies of, since its greeting must list them all in one message
+
 OLD_CONTROLLER = "its controller is too old to save this host's jobs, and must be upgraded"
 
 
@@ -68,6 +70,7 @@ class HostCore:
         self.name = name
         self.run = run
         self.offer = offer
+        self.paused_seconds = 0.0  # for which its clock has stood still. Whoever drives it keeps this up.
         self._shared_memory = shared_memory
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
@@ -366,6 +369,8 @@ class HostCore:
             return TransferFault.BROKEN
         if sending:
             return None if share.copies.can_send(order.checkpoint) else TransferFault.BAD_SOURCE
+        if len(self._shares) > MOST_JOBS and not share.copies.kept:
+            return TransferFault.FULL
         if order.in_memory:
             return TransferFault.FULL if self._not_lending or order.size > self.draft_bytes else None
         # Beside another copy it may need far less than `size`. The store knows, and refuses before the bytes.
@@ -480,6 +485,8 @@ class HostCore:
     def _holding(self, share: Share, now: float) -> Holding:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
+        if report and self.paused_seconds:
+            report = replace(report, paused_seconds=self.paused_seconds)
         on_disk, in_memory = (share.copies.listed(in_memory=each) for each in (False, True))
         disk = share.copies.disk().kept
         return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save, disk)
