@@ -1,5 +1,6 @@
 """The one way to write a small file so that a power cut leaves the old one or the new one."""
 
+import errno
 import logging
 import os
 import re
@@ -43,6 +44,16 @@ def write_file(path: Path, content: bytes | Iterator[memoryview], mode: int = 0o
         Path(temporary).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def read_file(path: Path) -> bytes:
+    """Nothing, if the disk cannot read it. That is how btrfs and ZFS report rot, and so it is damage too."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return b""
 
 
 def _log_damage(what: str) -> None:
@@ -99,4 +110,4 @@ def _write_version(path: Path, version: int) -> None:
 
 
 def _content(path: Path) -> bytes:
-    return path.read_bytes() if path.exists() else b""
+    return read_file(path) if path.exists() else b""

@@ -56,6 +56,19 @@ def test_blocks_that_xfs_adds_unasked_do_not_count(make_disk, tmp_path, hole):
         assert usage.check_disk("bwrap", launch, []).cause is Cause.DISK_LIMIT
 
 
+def test_nor_do_those_that_it_sets_aside_for_writing_over_a_file_that_was_copied(make_disk, tmp_path):
+    disk, spec = make_disk("xfs", tmp_path / "xfs", 4 << 30), JobSpec(("true",), disk=50 * MIB)
+    launch = Launch("j1", 0, 1, 0, spec, spec.needs, disk, *(tmp_path / name for name in "abc"))
+    (state := disk / "state").write_bytes(bytes(20 * MIB))
+    subprocess.run(["cp", "--reflink=always", state, disk / "backup"], check=True)
+    with state.open("r+b", buffering=0) as file:
+        file.write(b"x" * 20 * MIB)
+        assert state.stat().st_blocks * 512 > 30 * MIB
+        assert usage.check_disk("bwrap", launch, []) is None
+    (disk / "third").write_bytes(bytes(20 * MIB))
+    assert usage.check_disk("bwrap", launch, []).cause is Cause.DISK_LIMIT
+
+
 def test_a_full_btrfs_does_not_kill_the_agent_at_a_write_to_a_table(make_disk, tmp_path):
     disk = make_disk("btrfs", tmp_path / "btrfs", 128 * MIB)
     assert subprocess.run([sys.executable, "-c", REWRITE_A_TABLE_ON_A_FULL_DISK, disk]).returncode == 0

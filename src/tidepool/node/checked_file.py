@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 import msgspec
 from blake3 import blake3
 
-from tidepool.durable import write_file
+from tidepool.durable import read_file, write_file
 
 T = TypeVar("T")
 
@@ -19,7 +19,7 @@ def write_checked(path: Path, value: object, mode: int = 0o600) -> None:
 
 def read_checked(path: Path, kind: type[T]) -> T:
     """Raises `ValueError` if it is damaged."""
-    return decode_checked(path.read_bytes(), kind)
+    return decode_checked(read_file(path), kind)
 
 
 def encode_checked(value: object) -> bytes:

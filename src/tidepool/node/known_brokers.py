@@ -4,7 +4,7 @@ import asyncio
 import logging
 from pathlib import Path
 
-from tidepool.durable import write_file
+from tidepool.durable import read_file, write_file
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import checked_address
@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 def _read(path: Path) -> tuple[Address, ...]:
     """A damaged address that is still well formed does no harm: no broker of the pool answers there."""
     try:
-        return tuple(checked_address(line) for line in path.read_text().split())
+        return tuple(checked_address(line) for line in read_file(path).decode().split())
     except FileNotFoundError:
         return ()
     except (ValueError, TidepoolError):

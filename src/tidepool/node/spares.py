@@ -1,6 +1,7 @@
 """A second copy of a node's settings and keys, to mend a file that differs though nobody changed it."""
 
 import logging
+import os
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -11,7 +12,7 @@ import msgspec
 
 from tidepool.config.node_file import NodeFile
 from tidepool.config.reader import read_toml
-from tidepool.durable import write_file
+from tidepool.durable import read_file, write_file
 from tidepool.model.errors import TidepoolError
 from tidepool.node.checked_file import decode_checked, encode_checked
 
@@ -51,7 +52,7 @@ class Spares:
                     found[path.name] = spare
         with suppress(OSError):
             lines = 3 * (encode_checked(_Kept(found)) + b"\n")
-            if not self._store.exists() or self._store.read_bytes() != lines:
+            if not self._store.exists() or read_file(self._store) != lines:
                 write_file(self._store, lines, 0o600)
 
     def mend(self) -> None:
@@ -59,17 +60,18 @@ class Spares:
         kept = self._read()
         for path in self._files:
             with suppress(KeyError, OSError):
-                spare, content = kept[path.name], path.read_bytes()
+                spare, content = kept[path.name], read_file(path)
+                is_unchanged = path.stat().st_ctime_ns == spare.changed_ns
+                if is_unchanged and spare.content and not content:
+                    _put_back(path, spare, "wb")  # a bad block cannot be written to in part
                 if content == spare.content or len(content) != len(spare.content):
                     continue
                 (old, new), *others = ((a, b) for a, b in zip(spare.content, content, strict=True) if a != b)
                 is_flip = not others and (old ^ new).bit_count() == 1
                 if path == self._settings:
                     is_flip &= not (bytes([old, new]).isdigit() or self._are_settings_valid())
-                if is_flip or path.stat().st_ctime_ns == spare.changed_ns:
-                    log.warning("%s was damaged, and is put back from its second copy.", path)
-                    with path.open("r+b") as file:  # in place, which keeps its owner
-                        file.write(spare.content)
+                if is_flip or is_unchanged:
+                    _put_back(path, spare, "r+b")
 
     def _are_settings_valid(self) -> bool:
         with suppress(TidepoolError):
@@ -83,3 +85,11 @@ class Spares:
             a, b, c = (int.from_bytes(lines[n * size : (n + 1) * size]) for n in range(3))
             return decode_checked((a & b | a & c | b & c).to_bytes(size), _Kept).files
         return {}
+
+
+def _put_back(path: Path, spare: _Spare, mode: str) -> None:
+    log.warning("%s was damaged, and is put back from its second copy.", path)
+    with path.open(mode) as file:  # in place, which keeps its owner
+        file.write(spare.content)
+        file.flush()
+        os.fsync(file.fileno())

@@ -10,7 +10,7 @@ from typing import NoReturn
 import msgspec
 from msgspec import Struct
 
-from tidepool.durable import write_file
+from tidepool.durable import read_file, write_file
 from tidepool.model.job import Stamp
 from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal
 from tidepool.node.checked_file import read_checked, write_checked
@@ -37,7 +37,7 @@ class StampFile:
         try:
             if self._withdrawals_path.exists():
                 self.withdrawals = read_checked(self._withdrawals_path, _Withdrawals).latest
-            self.stored = msgspec.json.decode(self._path.read_bytes(), type=Stamp)  # it has a MAC
+            self.stored = msgspec.json.decode(read_file(self._path), type=Stamp)  # it has a MAC
         except FileNotFoundError:
             pass
         except ValueError:

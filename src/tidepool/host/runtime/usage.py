@@ -187,7 +187,8 @@ def _preallocated(inode: int, blocks: int, path: str) -> int:
         if stat.S_ISREG((status := os.fstat(handle)).st_mode) and status.st_ino == inode:
             stack.callback(os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK))
             past_end = file_systems.bytes_past_end(file)
-            own = max(512 * status.st_blocks - past_end, 0)
+            # Blocks that it shares with a copy, and has written over, count twice until they are on the disk.
+            own = max(min(512 * status.st_blocks - past_end, status.st_size), 0)
             return min(max(512 * blocks - own, 0), 3 * own)  # by `blocks`, as it may have been closed since
     return 0
 
