@@ -57,6 +57,7 @@ class Submit(Entry, frozen=True):
     id: str | None
     jobs: list[str]
     error: str
+    rewrite_rate: float = 0.0  # bytes a second
 
 
 class Status(Entry, frozen=True):

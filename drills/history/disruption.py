@@ -7,8 +7,9 @@ from itertools import pairwise
 
 from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
 from drills.history.testimony import Attempt, Hold
-from drills.record import Json
+from drills.record import Json, Submit
 from drills.scenario import ON_VAULTS, Action
+from tidepool.host.core.instance import MOVING_INTO_MEMORY
 from tidepool.model.reasons import GAVE_ITS_SLOT
 
 STALL_SECONDS = 5.0
@@ -19,6 +20,7 @@ _AFTERMATH_SECONDS = 5.0  # a host that has just returned may not have been hear
 _NOTICED_SECONDS = 2.0  # a shorter silence is no reason to give a host up
 _RESTORED_SECONDS = 30.0  # for a job that has a slot, and its copy on that campus
 KEPT_SECONDS = 300.0  # for which a cut-off campus keeps its jobs
+_MOVED_ABOVE_RATE = 1e6  # of rewriting, as the manual says
 _CHURN = "churn"  # never stops in a large pool, so it excuses only the jobs that it touches
 _PROMISED = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.PAUSE, *ON_VAULTS)  # the 5 s, that is
 _SILENCES = (Action.PAUSE, Action.CUT_OFF)
@@ -101,9 +103,9 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
     """Each instance that was lost has a fault on its own host that explains it, or was held by its owner.
 
-    Or it moved to give its slot to a job that was waiting for one.
+    Or it moved to give its slot to a job that was waiting for one, or into memory.
     """
-    exchanged = list(_exchanges(run))
+    moved = [*_exchanges(run), *_moves_into_memory(run)]
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             host, ended = instance["host"], instance["ended_at"]
@@ -111,12 +113,20 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
                 any(_explains(run, fault, instance) for fault in run.outages_of(host))
                 or run.is_damaged(host, job, ended - _UNREAD_SECONDS - _AFTERMATH_SECONDS, ended)
                 or _was_held(run, job, instance)
-                or any(instance is each for each in exchanged)
+                or any(instance is each for each in moved)
             ):
                 yield (
                     f"job {job} lost epoch {instance['epoch']} at {run.when(ended)} ({instance['ended']}), "
                     f"which no fault on {host} explains"
                 )
+
+
+def _moves_into_memory(run: Evidence) -> Iterator[Json]:
+    """One for each job that the scenario has rewrite its files quickly."""
+    for job in {
+        job for each in run.every(Submit) if each.rewrite_rate > _MOVED_ABOVE_RATE for job in each.jobs
+    }:
+        yield from [each for each in run.instances.get(job, ()) if MOVING_INTO_MEMORY in each["ended"]][:1]
 
 
 def _exchanges(run: Evidence) -> Iterator[Json]:

@@ -97,8 +97,9 @@ class Researchers:
                 code, printed, error = await self._tidepool(api, "submit", *arguments)
                 name, count = printed.strip() if code == 0 else None, len(batch.tasks)
                 ids = [] if not name else [name] if count == 1 else [f"{name}.{n}" for n in range(count)]
+                rate = batch.kind.working_set / batch.kind.change_time
                 self._record.write(
-                    Submit(sent, batch.user, key, batch.kind.name, batch.tasks, name, ids, error)
+                    Submit(sent, batch.user, key, batch.kind.name, batch.tasks, name, ids, error, rate)
                 )
                 if name:
                     return name, ids

@@ -24,6 +24,7 @@ from drills.record import (
     Crash,
     Fault,
     History,
+    Submit,
 )
 from drills.scenario import Action
 from tests.history.forgeries import FORGERIES
@@ -60,6 +61,7 @@ from tests.history.sound_run import (
     stock,
     vault_hit,
 )
+from tidepool.host.core.instance import MOVING_INTO_MEMORY
 from tidepool.model.reasons import GAVE_ITS_SLOT
 
 INNOCENT = {
@@ -243,6 +245,24 @@ def test_a_healthy_job_may_move_only_for_a_displaced_job_that_gets_its_slot(chan
         "history": History("1", [moved, after], at=32),
         "displaced": History("2", displaced, at=32),
         "twin": History("3", [moved | {"host": "b2"}, after], at=32) if "twin" in change else None,
+    }
+    assert len(list(disruption.no_healthy_job_is_interrupted(evidence(changes)))) == findings
+
+
+@pytest.mark.parametrize(
+    ("rate", "ends", "findings"),
+    [
+        (2e6, [MOVING_INTO_MEMORY], 0),
+        (1e6, [MOVING_INTO_MEMORY], 1),
+        (2e6, [MOVING_INTO_MEMORY] * 2, 1),
+        (2e6, ["lost"], 1),
+    ],
+)
+def test_a_job_that_rewrites_much_may_move_into_memory_once(rate, ends, findings):
+    lives = [instance(epoch, "d1", 0, 2) | {"ended": end} for epoch, end in enumerate([*ends, "exited"], 1)]
+    changes = {
+        "submit": Submit(0, "ada", "batch0", "standard", (), "1", ["1"], "", rate, at=0.5),
+        "history": History("1", lives, at=32),
     }
     assert len(list(disruption.no_healthy_job_is_interrupted(evidence(changes)))) == findings
 
