@@ -185,7 +185,19 @@ def test_a_long_job_whose_later_stage_cannot_resume_does_not_pass(check):
     assert check(first, "--within=4s")[0] != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 988: no restore in a job's second half")
-def test_a_short_job_whose_last_stage_cannot_resume_does_not_pass(check):
-    step = "sleep 0.1; echo $n; [ $n -lt 46 ] || s=$((s+n))"
-    assert check(counting(step, until=60, end="echo $s"))[0] != 0
+LATER_STAGES = {
+    "the last keeps a sum in memory": ("[ $n -lt 46 ] || s=$((s+n))", LOAD, "resumes wrongly"),
+    "an early one does": (
+        "[ $n -lt 5 ] || s=$((s+n)); [ $n = 20 ] && echo $s; [ $n -lt 20 ] || s=",
+        LOAD,
+        "wrongly",
+    ),
+    "the last cannot start again": (":", f"{LOAD}; [ $n -lt 40 ] || exit 3", "fails after a restore"),
+}
+
+
+@pytest.mark.parametrize("stage", LATER_STAGES)
+def test_a_short_job_of_whose_stages_one_cannot_resume_does_not_pass(check, stage):
+    step, start, words = LATER_STAGES[stage]
+    exit_code, said = check(counting(f"sleep 0.05; echo $n; {step}", start, until=60, end="echo $s"))
+    assert (exit_code, words in said) == (1, True), said

@@ -31,6 +31,7 @@ from tidepool.model.spec import JobSpec
 
 JOB = "1"
 LOOK_SECONDS = 0.02
+MOST_RESTORES = 30
 HELD_BYTES = 2**30  # of a capture, in memory; the rest waits on the disk
 SUCCESS = Outcome(Cause.EXITED, 0)
 
@@ -50,6 +51,7 @@ class Saved(NamedTuple):
     cost: SaveCost
     offers: int  # of safe points, up to this one
     heads: logs.Heads
+    seconds: float  # of running, up to this one
 
 
 class Restored(NamedTuple):
@@ -65,7 +67,7 @@ class Run:
     folder: Path
     outcome: Outcome | None = None  # None if it was still running when its time was up
     seconds: float = 0.0  # of its last instance
-    all_seconds: float = 0.0
+    all_seconds: float = 0.0  # without those of work that was lost
     offers: int = 0  # of safe points, without those of work that was lost
     saves: list[Saved] = field(default_factory=list)
     restores: list[Restored] = field(default_factory=list)
@@ -92,6 +94,7 @@ class Runner:
         self._directory = folder / "state"
         self._given: list[Entry] = []
         self._point = SafePoint()
+        self._began = 0.0  # the present instance
 
     async def undisturbed(self, seconds: float) -> Run:
         await self._lay_inputs()
@@ -121,6 +124,42 @@ class Runner:
             heads = (run.saves[1].heads, run.saves[2].heads, await in_thread(logs.heads_in, self._directory))
             run.begun_again = logs.begun_again(*heads)
         return await self._finish()
+
+    async def disturbed_throughout(
+        self, store: CopyStore, gap: float, longest: float, deadline: float
+    ) -> Run:
+        """Loses it after each `gap` of work, up to its end, so that a later stage is restored too."""
+        run = self._run
+        await self._lay_inputs()
+        while len(run.restores) < MOST_RESTORES and time.monotonic() < deadline:
+            saves = len(run.saves)
+            async with self._tracking(store) as tracker, self._instance() as sandbox:
+                await self._save_progress(
+                    sandbox, tracker, store, gap, min(time.monotonic() + longest, deadline)
+                )
+                await self._let_run(sandbox, min(time.monotonic() + gap / 4, deadline))  # work to be lost
+            goes_back, is_new = run.outcome and run.outcome.signal_after, len(run.saves) > saves
+            if not run.saves or (run.outcome and not goes_back and (run.outcome != SUCCESS or not is_new)):
+                return await self._finish()
+            for saved in run.saves[max(saves - 1, 0) : -1]:
+                await in_thread(store.drop, JOB, saved.sealed.checkpoint)
+            await in_thread(self._restore, store)
+            if run.outcome or not is_new:
+                break
+        async with self._instance() as sandbox:
+            await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
+        return await self._finish()
+
+    async def _save_progress(
+        self, sandbox: Sandbox, tracker: Tracker, store: CopyStore, gap: float, deadline: float
+    ) -> None:
+        """Starting may take all of `gap`, and a first safe point may come before any work."""
+        saves, began = self._run.saves, time.monotonic()
+        printed = saves[-1].positions.stdout if saves else 0
+        await self._save(sandbox, tracker, store, deadline)
+        if not (saves and saves[-1].positions.stdout > printed and time.monotonic() > began + gap):
+            await self._let_run(sandbox, min(time.monotonic() + gap, deadline))
+            await self._save(sandbox, tracker, store, deadline)
 
     async def _lay_inputs(self) -> None:
         inputs = self._subject.inputs
@@ -160,7 +199,7 @@ class Runner:
 
     @asynccontextmanager
     async def _instance(self) -> AsyncIterator[Sandbox]:
-        run, began = self._run, time.monotonic()
+        run, self._began = self._run, time.monotonic()
         run.outcome = None
         for output in (run.stdout, run.stderr):
             output.touch()
@@ -175,7 +214,7 @@ class Runner:
             yield sandbox
         finally:
             timing.cancel()
-            run.seconds = time.monotonic() - began
+            run.seconds = time.monotonic() - self._began
             run.all_seconds += run.seconds
             await sandbox.kill()
 
@@ -231,7 +270,8 @@ class Runner:
                 await in_thread(lay_over, capture, folder)
             snapshot, sealed = await in_thread(capture.seal, len(run.restores) + 1, len(run.saves) + 1)
             await in_thread(keep, store, JOB, snapshot)
-            run.saves.append(Saved(sealed, positions, self._meter.taken(pause), offers, heads))
+            ran = run.all_seconds + paused_at - self._began
+            run.saves.append(Saved(sealed, positions, self._meter.taken(pause), offers, heads, ran))
             run.declined = ""
 
     async def _outcome_of(
@@ -247,7 +287,7 @@ class Runner:
 
     def _restore(self, store: CopyStore) -> None:
         run, saved = self._run, self._run.saves[-1]
-        run.offers = saved.offers
+        run.offers, run.all_seconds = saved.offers, saved.seconds
         remove_tree(self._directory)
         os.truncate(run.stdout, saved.positions.stdout)
         os.truncate(run.stderr, saved.positions.stderr)

@@ -23,15 +23,16 @@ from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import verdict
-from tidepool.local.check.comparison import compare
+from tidepool.local.check.comparison import Comparison, compare
 from tidepool.local.check.runs import JOB, Run, Runner, Subject
 from tidepool.local.check.verdict import Answer, Verdict
 from tidepool.model.costs import describe_cost
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import DATA_ENTRY, VM
-from tidepool.model.units import format_duration, format_size
+from tidepool.model.units import counted, format_duration, format_size
 from tidepool.node.folder import writing_in
 
+STAGES = 10  # of a job that ends in time, each of which gets a restore
 Say = Callable[[str, str], None]  # a label, and what has just been measured
 
 
@@ -104,18 +105,35 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     longest = 5 * plain.seconds + 30 if plain.outcome else plain.seconds
     kept_back = min(seconds / 4, longest)  # for a second undisturbed run
     store = await in_thread(CopyStore, folder / "copies", shutil.disk_usage(folder).free)
-    try:
-        runner = Runner(subject, folder / "resumed")
-        gap = plain.seconds * (0.4 if subject.spec.runtime == VM else 0.25)  # a guest first has to boot
-        resumed = await runner.disturbed(store, gap, longest, deadline - kept_back)
-    finally:
-        await in_thread(store.drop_job, JOB)
+
+    async def disturb(running: Awaitable[Run]) -> Run:
+        try:
+            return await running
+        finally:
+            await in_thread(store.drop_job, JOB)
+
+    def repeat() -> Awaitable[Run]:
+        return Runner(subject, folder / "again").undisturbed(max(deadline - time.monotonic(), kept_back))
+
+    is_vm, until = subject.spec.runtime == VM, deadline - kept_back
+    gap = plain.seconds * (0.4 if is_vm else 0.25)  # a guest first has to boot
+    resumed = await disturb(Runner(subject, folder / "resumed").disturbed(store, gap, longest, until))
     _report(resumed, say)
-    again = Runner(subject, folder / "again")
-    found = await _judge(
-        subject, plain, resumed, lambda: again.undisturbed(max(deadline - time.monotonic(), kept_back)), say
-    )
-    return verdict.with_causes(found, resumed, subject.spec)
+    found = await _judge(subject, plain, resumed, repeat, say)
+    found = verdict.with_causes(found, resumed, subject.spec)
+    if (
+        found.answer is not Answer.RESUMES or not plain.outcome or is_vm
+    ):  # a guest is saved whole at any stage
+        return found
+
+    runner, gap = Runner(subject, folder / "throughout"), plain.seconds / STAGES
+    later = await disturb(runner.disturbed_throughout(store, gap, longest, until))
+    say("Once more", f"with {counted(len(later.restores), 'restore')} along its way, {_describe(later)}")
+    if fault := verdict.failure_of(later, "after a restore from a later stage") or await _judge_difference(
+        subject, plain, await in_thread(compare, plain, later), repeat, say
+    ):
+        return verdict.with_causes(fault, later, subject.spec)
+    return verdict.with_later_stages(found, later, is_late=time.monotonic() >= until)
 
 
 async def _judge(
@@ -128,19 +146,28 @@ async def _judge(
     if failure := verdict.ended_early(plain, resumed):
         return failure
 
-    found, declared = await in_thread(compare, plain, resumed), bool(subject.spec.results)
-    if found.stdout.parting or verdict.differing(found, declared):
-        again = await repeat()
-        say("Plain run", _describe(again))
-        return verdict.failure_of(again, "at times when it is left alone") or verdict.judge_difference(
-            found, await in_thread(compare, plain, again), declared
-        )
+    found = await in_thread(compare, plain, resumed)
+    if difference := await _judge_difference(subject, plain, found, repeat, say):
+        return difference
     if plain.outcome and not resumed.outcome:
         took = (
             f"{format_duration(resumed.seconds)}, although a whole run took {format_duration(plain.seconds)}"
         )
         return Verdict(Answer.UNKNOWN, [f"After a restore the job did not end in {took}. It may be stuck."])
     return verdict.judge_agreement(plain, resumed, found)
+
+
+async def _judge_difference(
+    subject: Subject, plain: Run, found: Comparison, repeat: Callable[[], Awaitable[Run]], say: Say
+) -> Verdict | None:
+    declared = bool(subject.spec.results)
+    if not (found.stdout.parting or verdict.differing(found, declared)):
+        return None
+    again = await repeat()
+    say("Plain run", _describe(again))
+    return verdict.failure_of(again, "at times when it is left alone") or verdict.judge_difference(
+        found, await in_thread(compare, plain, again), declared
+    )
 
 
 def _report(run: Run, say: Say) -> None:

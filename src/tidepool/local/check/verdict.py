@@ -106,6 +106,18 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     return Verdict(answer, lines)
 
 
+def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
+    """`later` was restored all along its way, and nothing in it differed."""
+    if later.outcome:
+        declined = [f"Its later safe points were declined. {later.declined}"] if later.declined else []
+        return passed._replace(lines=list(dict.fromkeys([*passed.lines, *declined])))
+    if is_late:
+        untried = "There was no time to restore it from its later stages. Give a longer --within."
+        return passed._replace(lines=[*passed.lines, untried])
+    stuck = f"After a restore from a later stage it did not end in {format_duration(later.seconds)}."
+    return Verdict(Answer.UNKNOWN, [f"{stuck} It may be stuck."])
+
+
 def _are_among(paths: Sequence[bytes], results: Sequence[str]) -> bool:
     names = [each for path in map(os.fsdecode, paths) for each in (PurePath(path), *PurePath(path).parents)]
     return not results or any(
