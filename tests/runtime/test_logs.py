@@ -351,6 +351,80 @@ async def test_nor_one_that_thins_it_out_after_more_work(start, tmp_path):
     assert (outcome, (job.work / "log").read_text()) == (SUCCESS, "5\n6\n")
 
 
+async def test_nor_one_whose_program_flushes_only_just_before_that(start, tmp_path):
+    work = f"({FIRST} && seq 5 && {OFFER} >/dev/null || (sleep 3; echo 6)) >>log"
+    job, outcome = await after_a_restore(start, tmp_path, f"{work}; tail -n 2 log >t; cat t >log", False)
+    assert (outcome, (job.work / "log").read_text()) == (SUCCESS, "5\n6\n")
+
+
+LONGER = f"({FIRST} && seq 9 && {OFFER} >/dev/null || (seq 200 400; sleep 3)) >>log"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"echo head >log; {LONGER}; sort -o log log",
+        f"echo head >log; {STEP} >>log; gzip log",
+        f"echo head >log; {STEP} >>log; mv log result",
+        f"echo head >log; {STEP} >>log; mv log result; echo next >log",
+        f"echo head >log; {LONGER}; sort -o log log; gzip log",
+        f"rm -f log; {LONGER}; gzip log",
+    ],
+)
+async def test_it_fails_whatever_it_then_makes_of_the_log_that_it_has_emptied(start, tmp_path, script):
+    _, outcome = await after_a_restore(start, tmp_path, script, False)
+    assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"{STEP} >>log; gzip log",
+        f"{STEP} >>log; mv log result; echo next >log",
+        f"{STEP} >>log; sort -r -o log log; gzip log",
+        f"{STEP} >>log; tail -n 1 log >t; cat t >log; mv log result",
+        f"{LONGER}; echo next >log; gzip log",
+        f"{LONGER}; rm log; {LONGER}; gzip log",
+        f"cat log >old; : >log; {STEP} >>log; gzip log",
+        f": >log; {STEP} >>log; rm log",
+    ],
+)
+async def test_a_log_that_lost_nothing_of_use_may_be_moved_or_packed(start, tmp_path, script):
+    assert (await after_a_restore(start, tmp_path, script, False))[1] == SUCCESS
+
+
+async def save_at(job, count, folder):
+    """Its safe points up to that one are all taken. Returns its end if that comes first."""
+    job.sandbox.set_wanted(True)
+    for _ in range(count):
+        await job.sandbox.resume()
+        if not isinstance(event := await job.sandbox.next_event(), SafePoint):
+            return event
+        if not await job.sandbox.freeze():
+            return await job.finish()
+    return shutil.copytree(job.work, folder)
+
+
+@pytest.mark.parametrize("is_lost_between", [False, True])
+@pytest.mark.parametrize(
+    ("beginning", "code"),
+    [("echo head >log", 1), ("[ -e log ] || echo head >log", 0), ("touch log; cat log >>old; : >log", 0)],
+)
+async def test_a_safe_point_on_the_way_to_the_log_does_not_end_its_watch(
+    start, tmp_path, beginning, code, is_lost_between
+):
+    script = bash(f"{OFFER}; {beginning}; {STEP} >>log")
+    job = await start(script, work=await save_at(await start(script), 2, tmp_path / "1"), checkpoint=1)
+    saved = await save_at(job, 1, tmp_path / "2")
+    job = await start(script, work=saved, checkpoint=2) if is_lost_between else job
+    assert (await job.finish()).exit_code == code
+
+
+async def test_a_log_that_was_continued_and_is_later_emptied_gets_no_lines_back(start, tmp_path):
+    job, outcome = await after_a_restore(start, tmp_path, f"{STEP} >>log; : >log", True)
+    assert (outcome, (job.work / "log").read_text()) == (SUCCESS, "")
+
+
 async def test_one_that_begins_it_anew_after_exit_85_fails_too(start):
     outcome = await (await start(bash(f"{ROUND}echo head >log; (echo $n; {AGAIN}) >>log"))).finish()
     assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
@@ -413,6 +487,19 @@ exit(85 * is_first)""",
 (wc -l <count; until [ -e stop -o -s count ]; do sleep 0.01; done) | tee log & until wait; do :; done
 sleep 0.1; rm -f stop; [ -s count ] || { echo >count; exit 85; }"""),
         "0\n1\n",
+    ),
+    "behind Python, beside a result whose name is like a stop file's": (
+        [
+            "python3",
+            "-c",
+            """import os, signal, subprocess
+is_first = not os.path.exists("early_stopping.json")
+signal.signal(signal.SIGTERM, lambda *_: open("told", "w"))
+work = "ls | grep -c early; until [ -e told ]; do sleep 0.01; done; sleep 1.1; echo 1 >early_stopping.json"
+subprocess.run(f"({work}) | tee log stop.csv", shell=True)
+exit(85 * is_first)""",
+        ],
+        "1\n",
     ),
     "behind Python, beside a heartbeat": (
         [

@@ -6,6 +6,7 @@ import struct
 from contextlib import suppress
 
 ACCESS, MODIFY, ATTRIBUTES, OPEN, CREATE, OVERFLOW = 0x1, 0x2, 0x4, 0x20, 0x100, 0x4000
+CLOSE_WRITE, MOVE_SELF = 0x8, 0x800
 NO_LINKS, ONE_SHOT = 0x2000000, 0x80000000
 _EVENT = struct.Struct("iI4xI")
 _libc = ctypes.CDLL(None)

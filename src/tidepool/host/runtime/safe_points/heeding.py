@@ -21,6 +21,10 @@ from tidepool.host.runtime.safe_points.filters import SHELLS
 
 TICK_SECONDS = 0.02  # a file's time may lag by that
 _STOP_FILE = re.compile(rb"(.*[._-])?(stop\w*|abort\w*|halt|exit)(\.\w+)?", re.IGNORECASE)
+_PLAIN_STOP_FILE = re.compile(
+    rb"(.*\.)?(stop|abort|halt|exit)(car|_?(file|now|flag))?(\.\w+)?", re.IGNORECASE
+)
+PROMPT_SECONDS = 1.0  # in which a handler writes a stop file of a name that a result could have too
 
 
 class Heeding:
@@ -42,19 +46,23 @@ class Heeding:
 
     def cut_pipes(self, logs: Container[str], ended_at: float) -> set[str]:
         """`ended_at` is when the last `tee` did."""
-        made = chain((name for _, _, name in self._made.finish()), () if self._is_shell else self._changed())
-        is_told = any(map(_STOP_FILE.fullmatch, made))
+        is_told = not self._is_shell and any(map(_STOP_FILE.fullmatch, self._signs(logs)))
         is_cut = self._has_handler or is_told or (self._is_shell and self._may_have_state(logs, ended_at))
         return self._pipes if is_cut else set()
 
     def close(self) -> None:
         self._made.finish()
 
-    def _changed(self) -> Iterator[bytes]:
-        """The names of files at any depth, and so in folders that are not watched."""
+    def _signs(self, logs: Container[str]) -> Iterator[bytes]:
+        """The names of files that may be the wrapper's word. Removed ones are known only in some folders."""
+        removed = {name for _, _, name in self._made.finish()}
         for path, file in chain.from_iterable(map(walk, self._folders)):
             if stat.S_ISREG(file.st_mode) and file.st_ctime >= self._at:
-                yield os.fsencode(os.path.basename(path))
+                removed.discard(name := os.fsencode(os.path.basename(path)))
+                is_like_a_result = file.st_size and file.st_ctime > self._at + PROMPT_SECONDS
+                if path not in logs and (_PLAIN_STOP_FILE.fullmatch(name) or not is_like_a_result):
+                    yield name
+        yield from removed
 
     def _may_have_state(self, logs: Container[str], ended_at: float) -> bool:
         """A program that has changed no file has nothing to resume. A script may have moved one since."""

@@ -27,6 +27,9 @@ class KeptLogs:
         self._kept: dict[str, tuple[Path, os.stat_result]] = {}
         self._uses = FirstUses()
 
+    def __contains__(self, log: str) -> bool:
+        return log in self._kept
+
     def status_of(self, log: str) -> os.stat_result | None:
         """If it is a file with something in it."""
         with suppress(OSError), self.open(log) as file:
@@ -69,8 +72,11 @@ class KeptLogs:
         return not lacking.total()
 
     def forget_read(self) -> None:
-        for log in self._uses.read_first():
-            del self._kept[log]
+        self.forget(self._uses.read_first())
+
+    def forget(self, logs: Iterable[str]) -> None:
+        for log in logs:
+            self._kept.pop(log, None)
 
     def mend(self, meant: Container[str]) -> set[str]:
         """Fills again those that were emptied and then left alone, and returns the others that lack lines."""

@@ -11,12 +11,11 @@ import time
 from collections.abc import Callable, Container
 from contextlib import suppress
 from pathlib import Path
-from typing import IO
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under, unnoticed
-from tidepool.host.runtime.init.first_uses import FirstUses
 from tidepool.host.runtime.safe_points import processes, tee_records
+from tidepool.host.runtime.safe_points.appended_logs import AppendedLogs
 from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
 from tidepool.host.runtime.safe_points.heeding import Heeding
 from tidepool.host.runtime.safe_points.kept_logs import MAX_LOG_BYTES, KeptLogs
@@ -28,7 +27,6 @@ COPIES = "logs"  # in the scratch folder
 APPEND = "Append to it, with `>>`, `2>>` or `tee -a`."
 MAX_LIST_BYTES = 16 << 20
 MAX_SEEN = 10_000
-MAX_APPENDED = 64  # each takes a descriptor
 TRIAL_SECONDS = 2.0
 LONGEST_IDLE_STAGE = 100  # in tenths of a second, as all ages here
 # Besides the states of `tee_records`: the output of a program that exited with 85, that of any other, a
@@ -55,10 +53,7 @@ class Logs:
         self._heeding: Heeding | None = None
         self._interrupted: set[str] = set()
         self._own: set[str] = set()
-        self._appended: dict[str, IO[bytes]] = {}  # until this start's first checkpoint
-        self._uses = FirstUses()  # of those
-        self._sizes: dict[str, int] = {}  # as they were saved
-        self._has_grown: dict[str, bool] = {}  # at the first look that found one changed and unread
+        self._appended = AppendedLogs(self._kept)
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -98,11 +93,7 @@ class Logs:
             [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen), *appended]
         )
         with self._lock:
-            self._let_go()
-            self._appended = {log: self._kept.open(log) for log in appended[:MAX_APPENDED]}
-            self._sizes, self._has_grown = self._appended_sizes(), {}
-            for log, file in self._appended.items():
-                self._uses.follow(log, f"/proc/self/fd/{file.fileno()}")
+            self._appended.watch(appended)
 
     def look(self, pids: list[int], is_asked: bool) -> None:
         """Now and then, and as the job is asked to save."""
@@ -111,10 +102,8 @@ class Logs:
             for log in logs_of(pid, with_empty=True):  # its writer may flush only as it leaves
                 found.setdefault(f"{WORK}/{log}", set()).add(pid)
         with self._lock:
-            sizes = self._appended_sizes()
-            for log in self._uses.unread():
-                if sizes[log] != self._sizes[log]:
-                    self._has_grown.setdefault(log, sizes[log] > self._sizes[log])
+            if self._appended.names:
+                self._appended.look(_appended_by(pids))
             for log, writers in found.items() if len(self._writers) < MAX_SEEN else ():
                 if writers.isdisjoint(self._writers.get(log, writers)):
                     self._replaced.add(log)
@@ -134,13 +123,12 @@ class Logs:
         """
         with self._lock:
             in_use = {path for pid in pids[1:] for path in processes.written_by(pid)}
-            meant = in_use | self._appended.keys() | set(filter(self._has_worked_again, self._seen))
-            reworked = self._uses.changed_after_a_read()  # as by `sort -o`
+            meant = in_use | self._appended.names | set(filter(self._has_worked_again, self._seen))
+            self._appended.hear()  # before our own reads
             emptied = self._kept.mend(meant)
-            replaced = {log for log, old in self._appended.items() if self._kept.is_replaced(log, old)}
-            changed = replaced | emptied & self._appended.keys()
-            begun_anew = {log for log in changed if not (log in reworked and self._was_whole_when_read(log))}
-            self._let_go()
+            begun_anew = self._appended.begun_anew(emptied)
+            done_with = self._appended.release_used(_appended_by(pids))
+            self._kept.forget(done_with - self._interrupted - self._on_trial - self._own - self._seen.keys())
             for log in sorted(emptied & self._own - self._interrupted):
                 self._set_aside(log)
             if not pids:
@@ -156,7 +144,7 @@ class Logs:
         with self._lock:
             self._on_trial, self._while_asked = set(), set()
             self._heed(None)
-            appended = {log for pid in pids[1:] for log in appended_by(pid)}
+            appended, self._appended.is_captured = _appended_by(pids), True
             running = processes.identities(pids)
             records = tee_records.carried(tee_records.read(self._tmp), running, False)
             entries = [(each.state, each.cut_at, each.path) for each in records]
@@ -195,6 +183,9 @@ class Logs:
 
     def unlist(self) -> None:
         with self._lock:
+            if self._appended.is_captured:
+                self._appended.hear()
+                self._appended.is_captured = False
             if self._is_listed:
                 self._is_listed = False
                 with unnoticed(self._directory):
@@ -204,7 +195,7 @@ class Logs:
     def close(self) -> None:
         with self._lock:
             self._kept.forget_read()
-            self._let_go()
+            self._appended.close()
             self._heed(None)
 
     def _heed(self, heeding: Heeding | None) -> None:
@@ -217,22 +208,9 @@ class Logs:
     ) -> list[tuple[str, int, str]]:
         """The job's `tee`, while it runs, also appends to the files that it has been told to replace."""
         logs = logs - {each.path for each in tee_records.read(self._tmp) if each.input in running}
-        found = ((log, self._kept.status_of(log)) for log in sorted(logs))
-        return [(APPENDED, 1, log) for log, file in found if file and not (is_unread and file.st_atime_ns)]
-
-    def _was_whole_when_read(self, log: str) -> bool:
-        """If no look came in time to tell, its saved lines must still be there."""
-        if log in self._has_grown:
-            return self._has_grown[log]
-        return self._kept.has_its_lines(log, self._appended[log])
-
-    def _appended_sizes(self) -> dict[str, int]:
-        return {log: os.fstat(file.fileno()).st_size for log, file in self._appended.items()}
-
-    def _let_go(self) -> None:
-        self._uses.changed_after_a_read()
-        while self._appended:
-            self._appended.popitem()[1].close()
+        found = ((log, self._kept.status_of(log)) for log in logs)
+        logs = {log for log, file in found if file and not (is_unread and file.st_atime_ns)}
+        return [(APPENDED, 1, log) for log in sorted(logs | self._appended.names)]
 
     def _has_worked_again(self, log: str) -> bool:
         """Its writer has run too long for one that only finds its work done, so it may rightly be empty."""
@@ -266,6 +244,10 @@ class Logs:
                 (path := self._directory / name).unlink(missing_ok=True)
                 with path.open("xb") as file:
                     file.write(content)
+
+
+def _appended_by(pids: list[int]) -> set[str]:
+    return {log for pid in pids[1:] for log in appended_by(pid)}
 
 
 def _emptied_by_restart(log: str) -> str:
