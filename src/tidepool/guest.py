@@ -10,6 +10,7 @@ import _thread
 import os
 import socket
 import sys
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
@@ -22,6 +23,7 @@ _OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
 _offers_made: dict[int, int] = {}  # by the kernel's id of the thread, which a fork changes
 _KNOWS_THREADS = hasattr(_thread, "get_native_id")  # before Python 3.8 the host finds them itself
 _MOST_DESCRIBED = 128  # threads, in one offer
+_SEARCH_SHARE = 0.01  # of the time
 _savers: set[int] = set()
 _THREAD_POOLS = ("threading", "concurrent.futures.thread", "multiprocessing.pool", "queue", __name__)
 _READ_ONLY = (b"/usr/", b"/lib", b"/etc/", b"/data/", b"/software/")
@@ -123,7 +125,7 @@ def _flush(is_thorough: bool = True) -> None:
     streams: list[object] = [sys.stdout, sys.stderr]
     if is_thorough:
         is_replaced = sys.stdout is not sys.__stdout__ or sys.stderr is not sys.__stderr__
-        streams += [*(_streams_on_output() if is_replaced else ()), sys.__stdout__, sys.__stderr__]
+        streams += [*(_Streams.on_output() if is_replaced else ()), sys.__stdout__, sys.__stderr__]
     for stream in streams:
         with suppress(ValueError):  # it is closed
             getattr(stream, "flush", int)()
@@ -131,9 +133,27 @@ def _flush(is_thorough: bool = True) -> None:
         _c_flusher()()
 
 
-@lru_cache(1)
+class _Streams:
+    """Those that the program has opened on its stdout, which are out of reach during a redirection.
+
+    A search is slow, so there is one for each checkpoint that falls due, and otherwise only now and then.
+    """
+
+    found: Iterable[object] = ()
+    due_since, stale_at = 0, 0.0
+
+    @classmethod
+    def on_output(cls) -> Iterable[object]:
+        began, due_since = time.monotonic(), 0
+        with suppress(OSError):
+            due_since = os.lstat(f"{_CONTROL}/due").st_ctime_ns  # which does not count as a look
+        if began >= cls.stale_at or due_since not in (0, cls.due_since):
+            cls.found, cls.due_since = _streams_on_output(), due_since
+            cls.stale_at = began + (time.monotonic() - began) / _SEARCH_SHARE
+        return cls.found
+
+
 def _streams_on_output() -> Iterable[object]:
-    """A stream that the program has opened on its stdout is out of reach during a redirection."""
     import gc
     import io
     import weakref

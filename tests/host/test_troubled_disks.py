@@ -101,6 +101,16 @@ def test_a_cleaner_of_old_files_is_noticed(tmp_path, monkeypatch, test):
     folder.remove()
 
 
+@pytest.mark.parametrize("choice", ["-type d -exec rm -r {} +", "-type f ! -user root -delete"])
+def test_so_is_one_that_takes_only_folders_or_spares_roots_files(tmp_path, monkeypatch, choice):
+    monkeypatch.setattr(memory_folders, "ROOT", tmp_path)
+    folder = memory_folders.MemoryFolder()
+    subprocess.run(["find", tmp_path, "-depth", "-mtime", "+3650", *choice.split()], check=True)
+    with pytest.raises(OSError, match="cleaned"):
+        folder.require_intact()
+    folder.remove()
+
+
 @pytest.mark.parametrize(
     "harm",
     [

@@ -42,3 +42,14 @@ async def test_it_has_what_a_pools_workers_have_printed_too(start, method):
     job = await start(["sh", "-c", f'echo "$0" >/tmp/job.py; exec python3 /tmp/job.py {method}', POOL])
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == 2 * len("line\n")
+
+
+async def test_it_has_the_lines_of_a_stream_that_was_opened_since_the_last_offer(start):
+    later = "import os\nwhile not os.path.exists('go'): pass\n" + WAYS["reopened and redirected"]
+    job = await start(["python3", "-c", PROGRAM.format(f"{ELSEWHERE}\n{later}")])
+    await job.reach_safe_point()
+    await job.sandbox.resume()
+    job.sandbox.set_due(True)
+    (job.work / "go").touch()
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("line\n")

@@ -1,9 +1,12 @@
 """Neither `tidepool.guest` nor the host's settings change what a Python program does."""
 
 import asyncio
+import os
+from pathlib import Path
 
 import pytest
 
+from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.model.job import Cause, Outcome
 
@@ -11,6 +14,9 @@ SUCCESS = Outcome(Cause.EXITED, 0)
 LONG_PRINT = """import signal; signal.signal(14, lambda *_: 0); signal.setitimer(0, 1e-4, 1e-4)
 print(5_000_000 * "x"); signal.setitimer(0, 0)"""
 RESTART = {"restart_files": ("*.cpt",)}
+CUSTOMS = f"/usr/lib/{Path(bubblewrap.PYTHON).resolve().name}/sitecustomize.py"
+ON_DEBIAN = pytest.mark.skipif(not os.path.islink(CUSTOMS), reason="needs Debian's Python")
+VENV = "python3 -m venv --without-pip /tmp/env; PYTHONPATH=src /tmp/env/bin/python"
 
 
 async def run(start, source, **options):
@@ -85,6 +91,19 @@ async def test_with_restart_files_a_workers_line_is_one_write(start):
     await run(start, f"import os\nif os.fork(): exit(bool(os.wait()[1])){COUNT_WRITES}", **RESTART)
 
 
+@pytest.mark.parametrize("words", ['-c "$0" -num 4', '-X utf8 -Wignore::ResourceWarning -c "$0" -u'])
+async def test_whatever_its_programs_arguments_are(start, words):
+    source = f"import os\nif os.fork(): exit(bool(os.wait()[1])){COUNT_WRITES}"
+    assert await (await start(["sh", "-c", f"python3 {words}", source], **RESTART)).finish() == SUCCESS
+
+
+async def test_and_if_it_is_spawned(start):
+    source = f"""from multiprocessing import get_context
+worker = get_context("spawn").Process(target=exec, args=[{"import os" + COUNT_WRITES!r}, {{}}])
+worker.start(); worker.join(); exit(worker.exitcode)"""
+    await run(start, source, **RESTART)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 974: programs started side by side")
 async def test_and_so_is_that_of_any_other_python(start):
     await run(start, f"import os{COUNT_WRITES}", **RESTART)
@@ -103,10 +122,47 @@ async def test_a_shell_that_has_printed_before_its_mapfile_is_no_filter_to_trust
         await job.sandbox.freeze()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 841: an isolated Python")
+@ON_DEBIAN
 async def test_with_restart_files_a_long_print_is_finished_in_an_isolated_python(start):
     job = await start(["python3", "-I", "-c", LONG_PRINT], **RESTART)
     assert (await job.finish(), len(job.stdout)) == (SUCCESS, 5_000_001)
+
+
+@ON_DEBIAN
+async def test_and_in_a_venv_under_the_scripts_own_pythonpath(start):
+    job = await start(f"{VENV} -c '{LONG_PRINT}'", **RESTART)
+    assert (await job.finish(), len(job.stdout)) == (SUCCESS, 5_000_001)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 841: a Python that imports none of ours")
+async def test_and_in_one_that_imports_no_customs(start):
+    job = await start(["python3", "-S", "-c", LONG_PRINT], **RESTART)
+    assert (await job.finish(), len(job.stdout)) == (SUCCESS, 5_000_001)
+
+
+@ON_DEBIAN
+@pytest.mark.parametrize("options", [{}, RESTART])
+@pytest.mark.parametrize("python", ["python3 -I", VENV])
+async def test_the_guest_module_is_found_by_a_python_that_is_not_told_of_it(start, python, options):
+    job = await start(f"{python} -c 'import tidepool.guest'", **options)
+    assert (await job.finish(), job.launch.stderr.read_text()) == (SUCCESS, "")
+
+
+@pytest.mark.parametrize("options", [{}, RESTART])
+async def test_a_venvs_own_customs_run_once(start, options):
+    own = (
+        "echo 'import json; print(__name__); ours = 1' >$(echo /tmp/env/lib/*/site-packages)/sitecustomize.py"
+    )
+    use = "/tmp/env/bin/python -c 'from sitecustomize import ours'"
+    job = await start(f"{VENV} -c ''; {own}; {use}", **options)
+    assert (await job.finish(), job.stdout, job.launch.stderr.read_text()) == (SUCCESS, "sitecustomize\n", "")
+
+
+@pytest.mark.parametrize("version", ["3.7", "3.12", "3.14t"])
+async def test_another_version_of_python_has_them_among_its_users_packages(start, version):
+    folder = f"$PYTHONUSERBASE/lib/python{version}/site-packages"
+    job = await start(f"ls {folder}/usercustomize.py {folder}/tidepool/guest.py", **RESTART)
+    assert await job.finish() == SUCCESS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 840: a worker that is forked by hand")

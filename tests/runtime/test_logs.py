@@ -166,6 +166,44 @@ async def test_tee_goes_on_with_the_log_of_a_program_that_left_before_its_wrappe
     assert (outcome, saves, (job.work / "log").read_text()) == (SUCCESS, 2, "1\n2\n3\n")
 
 
+@pytest.mark.parametrize(
+    ("script", "code"),
+    [
+        ("echo head >log; {}", 1),
+        ("[ -e log ] || echo head >log; {}", 0),
+        (": >log; {} cat log >>all;", 0),
+        (": >log; {} mv log log.$n;", 0),
+    ],
+)
+async def test_the_log_to_which_a_program_appended_until_its_wrapper_stopped_it_is_watched(
+    start, monkeypatch, script, code
+):
+    monkeypatch.setitem(WRAPPERS, "signal", script.format(WRAPPERS["signal"]))
+    _, outcome, saves = await answer_requests(start, "signal", ">>log")
+    assert (outcome.exit_code, "emptied" in outcome.detail, saves) == (code, bool(code), 2 - code)
+
+
+async def test_and_the_lines_of_a_log_of_its_own_are_kept(start, monkeypatch):
+    own = LEAVER.replace("print(sys.argv[1],", "log = open('log', 'w'); print(sys.argv[1], file=log,")
+    monkeypatch.setitem(globals(), "LEAVER", own)
+    job, outcome, _ = await answer_requests(start, "signal", "")
+    assert (outcome, (job.work / EARLIER).exists()) == (SUCCESS, True)
+    assert (job.work / EARLIER).read_text().split("\n")[1::2] == ["1", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1045: it looks like a finished round")
+async def test_so_is_that_of_one_that_left_on_seeing_the_request(start, monkeypatch):
+    monkeypatch.setitem(WRAPPERS, "look", "echo head >log; " + WRAPPERS["look"])
+    assert (await answer_requests(start, "look", ">>log"))[1] != SUCCESS
+
+
+@pytest.mark.parametrize("name", ["/dev/shm/case", "/dev/fd/3", "case"])
+@pytest.mark.parametrize("before", ["", "echo false >/tmp/md5sum; chmod +x /tmp/md5sum; PATH=/tmp:$PATH; "])
+async def test_tee_replaces_a_file_by_any_name(start, name, before):
+    job = await start(bash(f"{before}exec 3>other; for n in 1 2; do echo $n | tee {name}; done; cat {name}"))
+    assert (await job.finish(), job.stdout) == (SUCCESS, "1\n2\n2\n")
+
+
 async def test_a_file_that_tee_writes_in_answer_to_a_request_is_replaced(start):
     ask = "[ $n = 3 ] || until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
     job = await start(bash(f"{ROUND}{ask}; echo $n | tee state; {AGAIN}"))

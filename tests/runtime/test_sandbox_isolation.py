@@ -28,7 +28,7 @@ async def test_a_job_sees_only_software_and_its_own_files(start, tmp_path):
     assert await job.finish() == SUCCESS
     seen = {name for name in job.stdout.split() if not name.startswith(("/", "lib"))}
     settings = {path.name for pattern in bubblewrap.SETTINGS for path in Path("/etc").glob(pattern)}
-    assert seen - settings <= {
+    assert seen - settings - {Path(bubblewrap.PYTHON).resolve().name} <= {
         *("bin", "dev", "etc", "proc", "run", "sbin", "sys", "tmp", "usr", "work", "tidepool"),
         *("alternatives", "group", "hosts", "ld.so.cache", "passwd", "tidepool-files"),
     }
@@ -41,8 +41,10 @@ async def test_the_hosts_java_finds_its_settings(start):
 
 
 async def test_the_pools_own_files_are_only_its_helpers(start):
-    job = await start(f"find {bubblewrap.OWN_FILES} ! -type d -printf '%f '")
-    assert (await job.finish(), sorted(job.stdout.split())) == (SUCCESS, ["__init__.py", "guest.py", "tee"])
+    others = f"! -type d ! -lname {Path(bubblewrap.PYTHON).resolve().name}"
+    job = await start(f"find {bubblewrap.OWN_FILES} /etc/python3* {others} -printf '%f '")
+    helpers = ["__init__.py", "guest.py", "sitecustomize.py", "tee"]
+    assert (await job.finish(), sorted(job.stdout.split())) == (SUCCESS, helpers)
 
 
 @pytest.mark.parametrize(

@@ -267,3 +267,16 @@ beside(half, ends[0], 0); beside(half, ends[1], 0.3); os.wait()"""
     while not (job.launch.stdout.exists() and job.stdout.endswith(")(") and len(job.stdout) > 9):
         await asyncio.sleep(0.01)
     assert are_between_steps(await saved_outputs(job, 1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1048: it passes for a worker in mid-step")
+async def test_a_stage_is_saved_whose_driver_has_logged_and_waits_with_a_timeout(start):
+    stage = "subprocess.run('sleep 0.1; cat $TIDEPOOL_SAFE_POINT', shell=True, timeout=600)"
+    job = await start(python(f"import subprocess; offer(); say('stage'); {stage}"))
+    await job.reach_safe_point()
+    await job.sandbox.resume()
+    await job.reach_safe_point()
+    positions = None
+    with contextlib.suppress(Declined):
+        positions = await job.sandbox.freeze()
+    assert positions

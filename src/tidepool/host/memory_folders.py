@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime.bubblewrap import give_to_jobs
 
 ROOT = Path("/dev/shm")
 _PREFIX = "tidepool-job-"
@@ -24,12 +25,17 @@ class MemoryFolder:
         self.path = unnamed.rename(ROOT / f"{_PREFIX}{unnamed.name}")
         # A cleaner meets one of these before the job's files, whether it goes by age or by name, up or down.
         first, self.directory, last = (self.path / name for name in ("first", "state", "ultimate"))
-        first.touch()
-        self.directory.mkdir()
-        last.touch()
-        self._canaries = first, last
-        for canary in self._canaries:  # inputs and restored files keep their times, which may be any
-            os.utime(canary, (0, 0))
+        for folder in (first, self.directory, last):
+            folder.mkdir()
+        self._canaries = first / "file", last / "file"  # it may take only files, or only folders
+        for canary in self._canaries:
+            canary.touch()
+            give_to_jobs(canary.parent)
+            for path in (
+                canary,
+                canary.parent,
+            ):  # inputs and restored files keep their times, which may be any
+                os.utime(path, (0, 0))
 
     def require_intact(self) -> None:
         """Others clean /dev/shm and heed no lock, as logind does when its user logs out."""

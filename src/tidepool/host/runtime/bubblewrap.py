@@ -40,9 +40,10 @@ LOOKS = f"{CONTROL}/{looks.FOLDER}"
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
+_CUSTOMS = "lib/unbuffered"
+_PYTHONS = {f"python3.{minor}{kind}" for minor in range(7, 20) for kind in ("", "t" * (minor >= 13))}
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
-_CUSTOMS = "lib/unbuffered"
 _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
@@ -136,6 +137,10 @@ class Command(ExitStack):
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
             options += ["--perms", "755" if path.endswith("/tee") else "644", how, self._pass(content), path]
+        for other in sorted(
+            _PYTHONS - {ours := _python_name()}
+        ):  # each seeks a user's packages under its name
+            options += ["--symlink", ours, f"{OWN_FILES}/lib/{other}"]
         options += ["--dir", "/sys/class/net"]  # or UCX, under MPI, complains on the job's stdout
         options += [
             "--remount-ro",
@@ -178,16 +183,20 @@ def _order(launch: Launch) -> tuple[object, ...]:
 
 def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
     package = f"{OWN_FILES}/{_site_packages()}/tidepool"
-    whole_writes = own_files.read("tidepool.host.runtime", "safe_points/whole_writes.py")
-    # A venv imports only the first, and a script that sets PYTHONPATH only the second.
-    names = (f"{_CUSTOMS}/sitecustomize.py", f"{_site_packages()}/usercustomize.py")
-    customs = {f"{OWN_FILES}/{name}": whole_writes for name in names}
+    site = own_files.read("tidepool.host.runtime", "python_site.py")
+    customs = {}
+    if launch.spec.restart_files:
+        site = own_files.read("tidepool.host.runtime", "safe_points/whole_writes.py") + site
+        # A venv imports only the first, and a script that sets PYTHONPATH only the second.
+        names = (f"{_CUSTOMS}/sitecustomize.py", f"{_site_packages()}/usercustomize.py")
+        customs = {f"{OWN_FILES}/{name}": site for name in names}
     return {
         "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
         "/etc/group": b"job:x:1000:\n",
         "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
         f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
-        **(customs if launch.spec.restart_files else {}),
+        **customs,
+        f"/etc/{_python_name()}/sitecustomize.py": site,  # Debian's Python imports it even under -I
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
     } | {path: text.encode() for path, text in machine.files(launch.limits).items()}
@@ -233,4 +242,8 @@ def _oom_score(launch: Launch) -> int:
 
 
 def _site_packages() -> str:
-    return f"lib/{Path(PYTHON).resolve().name}/site-packages"
+    return f"lib/{_python_name()}/site-packages"
+
+
+def _python_name() -> str:
+    return Path(PYTHON).resolve().name

@@ -1,4 +1,4 @@
-"""Tells which `tee`s a checkpoint signal has cut short, in a wrapper that then exits with 85.
+"""Tells which `tee`s and logs a checkpoint signal has cut short, in a wrapper that then exits with 85.
 
 A program may leave on its wrapper's word and end its `tee`, or may simply have finished its round.
 """
@@ -8,16 +8,20 @@ import re
 import signal
 import stat
 import time
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Set
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
 from tidepool import process_tree
 from tidepool.host.runtime.folders import walk
+from tidepool.host.runtime.init.first_uses import FirstUses
 from tidepool.host.runtime.init.inotify import CREATE, Inotify
 from tidepool.host.runtime.safe_points import processes
+from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
 from tidepool.host.runtime.safe_points.filters import SHELLS
+from tidepool.model.job_paths import WORK
 
 TICK_SECONDS = 0.02  # a file's time may lag by that
 _STOP_FILE = re.compile(rb"(.*[._-])?(stop\w*|abort\w*|halt|exit)(\.\w+)?", re.IGNORECASE)
@@ -27,8 +31,16 @@ _PLAIN_STOP_FILE = re.compile(
 PROMPT_SECONDS = 1.0  # in which a handler writes a stop file of a name that a result could have too
 
 
+class Cut(NamedTuple):
+    """What the programs had open at the signal, without the logs that the script has read since."""
+
+    pipes: Set[str] = frozenset()
+    appended: Set[str] = frozenset()
+    own: Set[str] = frozenset()
+
+
 class Heeding:
-    """Made as the signal is sent, for a job with those folders. Call `close`.
+    """Made as the signal is sent, for a job with those folders, of which the first is its own. Call `close`.
 
     A shell has no word for a program in the foreground, as it takes its signal only afterwards.
     """
@@ -43,15 +55,27 @@ class Heeding:
         self._made = Inotify()
         for folder in () if self._is_shell else (*folders, *(f"/proc/{pid}/cwd" for pid in pids[1:])):
             self._made.watch(str(folder), CREATE)
+        writers = reached if self._is_shell else pids[1:]
+        self._appended = {log for pid in writers for log in appended_by(pid)}
+        self._own = {f"{WORK}/{log}" for pid in writers for log in logs_of(pid, True, with_empty=True)}
+        self._reads = FirstUses()
+        for log in self._appended:
+            self._reads.watch(log, f"{folders[0]}{log.removeprefix(WORK)}", with_changes=False)
 
-    def cut_pipes(self, logs: Container[str], ended_at: float) -> set[str]:
-        """`ended_at` is when the last `tee` did."""
-        is_told = not self._is_shell and any(map(_STOP_FILE.fullmatch, self._signs(logs)))
-        is_cut = self._has_handler or is_told or (self._is_shell and self._may_have_state(logs, ended_at))
-        return self._pipes if is_cut else set()
+    def cut(self, logs: Set[str], ended_at: float) -> Cut:
+        """`logs` are the files of the `tee`s, and `ended_at` is when the last of those ended."""
+        if (logs or self._appended or self._own) and (self._has_handler or self._may_be_told(logs, ended_at)):
+            return Cut(self._pipes, self._appended - self._reads.read_first(), self._own)
+        return Cut()
 
     def close(self) -> None:
         self._made.finish()
+        self._reads.read_first()
+
+    def _may_be_told(self, logs: Container[str], ended_at: float) -> bool:
+        if self._is_shell:
+            return self._may_have_state(logs, ended_at)
+        return any(map(_STOP_FILE.fullmatch, self._signs(logs)))
 
     def _signs(self, logs: Container[str]) -> Iterator[bytes]:
         """The names of files that may be the wrapper's word. Removed ones are known only in some folders."""

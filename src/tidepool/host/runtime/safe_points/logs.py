@@ -8,7 +8,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,7 +17,7 @@ from tidepool.host.runtime.folders import open_under, unnoticed
 from tidepool.host.runtime.safe_points import processes, tee_records
 from tidepool.host.runtime.safe_points.appended_logs import AppendedLogs
 from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
-from tidepool.host.runtime.safe_points.heeding import Heeding
+from tidepool.host.runtime.safe_points.heeding import Cut, Heeding
 from tidepool.host.runtime.safe_points.kept_logs import MAX_LOG_BYTES, KeptLogs
 from tidepool.model.job_paths import WORK
 
@@ -149,9 +149,8 @@ class Logs:
             records = tee_records.carried(tee_records.read(self._tmp), running, False)
             entries = [(each.state, each.cut_at, each.path) for each in records]
             own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
-            own = {log for log in own - self._writers.keys() if self._kept.is_text(log)}
             entries += self._still_appended(appended, running)
-            self._list(entries + [(OWN, 1, log) for log in sorted(own)], self._interrupted)
+            self._list(entries + self._own_texts(own), self._interrupted)
 
     def noted_at_exit(self, wanted: str) -> set[str]:
         """By process 1, at this start's exits with 85."""
@@ -171,13 +170,16 @@ class Logs:
         else:
             self._on_trial = set()
             self._heed(None)
-        if self._heeding and records:
+        cut = Cut()
+        if self._heeding:
             files = {f"{self._directory}{each.path.removeprefix(WORK)}" for each in records}
-            ended_at = tee_records.last_end(self._tmp)
-            running |= self._heeding.cut_pipes(files, ended_at)
+            cut = self._heeding.cut(files, tee_records.last_end(self._tmp))
+        running |= cut.pipes
         carried = tee_records.carried(records, running, True)
         entries = [(each.state, each.cut_at, each.path) for each in carried]
-        entries += self._still_appended(self.noted_at_exit("appended"), running, is_unread=True)
+        appended = self.noted_at_exit("appended")
+        appended -= {log for log in appended if (file := self._kept.status_of(log)) and file.st_atime_ns}
+        entries += self._still_appended(appended | cut.appended, running) + self._own_texts(cut.own)
         self._list(entries, unread)
         return min(filled, default="")
 
@@ -203,14 +205,14 @@ class Logs:
             self._heeding.close()
         self._heeding = heeding
 
-    def _still_appended(
-        self, logs: set[str], running: Container[str], is_unread: bool = False
-    ) -> list[tuple[str, int, str]]:
+    def _still_appended(self, logs: set[str], running: Container[str]) -> list[tuple[str, int, str]]:
         """The job's `tee`, while it runs, also appends to the files that it has been told to replace."""
         logs = logs - {each.path for each in tee_records.read(self._tmp) if each.input in running}
-        found = ((log, self._kept.status_of(log)) for log in logs)
-        logs = {log for log, file in found if file and not (is_unread and file.st_atime_ns)}
-        return [(APPENDED, 1, log) for log in sorted(logs | self._appended.names)]
+        logs = set(filter(self._kept.status_of, logs)) | self._appended.names
+        return [(APPENDED, 1, log) for log in sorted(logs)]
+
+    def _own_texts(self, files: Set[str]) -> list[tuple[str, int, str]]:
+        return [(OWN, 1, log) for log in sorted(files - self._writers.keys()) if self._kept.is_text(log)]
 
     def _has_worked_again(self, log: str) -> bool:
         """Its writer has run too long for one that only finds its work done, so it may rightly be empty."""

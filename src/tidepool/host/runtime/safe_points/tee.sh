@@ -4,9 +4,12 @@
 # Only a copy of the job's own output is ever continued: any other tee may be given all its input again.
 real=/usr/bin/tee records=/tmp/.tidepool-logs
 
+is_file() {
+    case $1 in -* | /dev/std* | /dev/fd/[012] | /proc/self/fd/[012]) return 1 ;; esac
+    [ -f "$1" ] || [ ! -e "$1" ]
+}
 recall() {
-    case $1 in -* | /dev/* | /proc/*) return 1 ;; esac
-    [ -f "$1" ] || [ ! -e "$1" ] || return
+    is_file "$1" || return
     path=$(realpath -m -- "$1") && record=$(printf %s "$path" | md5sum) || return
     record=$records/${record%% *} state=new count=0 cut_at=0
     [ ! -f "$record" ] || read -r state count cut_at _ <"$record"
@@ -28,7 +31,8 @@ esac
 is_due_found && may_answer= || may_answer=yes
 is_from_before=
 for file; do
-    recall "$file" || continue
+    is_file "$file" || continue
+    recall "$file" || { empty "$file"; continue; }
     # Checkpoints of earlier releases have a mark beside the file in place of a record.
     case $file in */*) mark=${file%/*}/.${file##*/}.tee ;; *) mark=.$file.tee ;; esac
     [ -f "$mark" ] && rm -f -- "$mark" && state=cut

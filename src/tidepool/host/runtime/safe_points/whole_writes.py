@@ -23,14 +23,30 @@ for _raw in (getattr(sys.stdout, "buffer", None), getattr(sys.stderr, "buffer", 
         _finish_writes(_raw)
 
 
-def _join_words() -> None:
-    """Or those of one `print` would mix with another worker's. Not if the job itself asked for no buffer."""
+def _command() -> "list[bytes]":
     try:
         with open("/proc/self/cmdline", "rb") as file:
-            has_asked = any(
-                word[:1] == b"-" != word[1:2] and b"u" in word for word in file.read().split(b"\0")
-            )
-        if os.environ.get("PYTHONUNBUFFERED") == "tidepool" and not has_asked:
+            return file.read().split(b"\0")
+    except OSError:
+        return []
+
+
+def _has_asked_for_no_buffer() -> bool:
+    """What follows the script, or -c or -m, is not Python's."""
+    words = iter(_command()[1:])
+    for word in words:
+        option = word[1:].lstrip(b"bBdEiIOPqRsSvx")
+        if word in (b"-", b"--") or word[:1] != b"-" or option[:1] in (b"c", b"m", b"u"):
+            return word[:1] == b"-" and option[:1] == b"u"
+        if option in (b"W", b"X"):
+            next(words, None)
+    return False
+
+
+def _join_words() -> None:
+    """Or those of one `print` would mix with another worker's."""
+    try:
+        if os.environ.get("PYTHONUNBUFFERED") == "tidepool" and not _has_asked_for_no_buffer():
             sys.__stdout__.reconfigure(write_through=False, line_buffering=True)  # type: ignore[union-attr]
     except (AttributeError, OSError, ValueError):
         return
@@ -38,8 +54,5 @@ def _join_words() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_join_words)
-
-if __name__ == "sitecustomize":  # The job may have one of its own. If not, Python ignores the error.
-    sys.path.remove(os.path.dirname(__file__))
-    del sys.modules[__name__]
-    __import__("sitecustomize")
+if _command()[-2:] == [b"--multiprocessing-fork", b""]:  # a worker that was spawned
+    _join_words()

@@ -12,7 +12,7 @@ _MODULES = {
     "tidepool.host.runtime.freezer": "calls",
     "tidepool.host.runtime.init": "allocations exits first_uses inotify leavings logs seccomp",
     "tidepool.host.runtime.safe_points": (
-        "emptied_logs filters heeding kept_logs lingering logs processes tee_records"
+        "appended_logs emptied_logs filters heeding kept_logs lingering logs processes tee_records"
     ),
     "tidepool.host.runtime.vm": "guest_drive guest_init guest_job",
 }
