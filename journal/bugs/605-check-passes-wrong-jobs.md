@@ -9,4 +9,7 @@ for a log that is continued.
 
 **Open.** It runs for a bounded time, so a later stage that cannot resume passes. Its verdict says how far it got.
 
+**Why no fix is possible.** Take a sound job, and a copy with a fault in a stage that begins after the check's time. They do the same for as long as it looks, and so get one verdict.
+That could be "cannot tell" for every job of over a few minutes, but the released manual gives those exit code 0, and scripts submit on it. A job that does end in time is now restored [all along its way](988-check-skips-the-second-half.md).
+
 **Test.** An expected failure at the end of `tests/cli/test_check.py`.

@@ -6,11 +6,12 @@ State: partly fixed.
 
 **Cause.** Under `PYTHONUNBUFFERED` each word of a `print` is a write of its own.
 
-**Fix.** A forked Python writes whole lines.
+**Fix.** A Python that is forked, or that `multiprocessing` spawns, writes whole lines.
 
-**Still open** for Pythons that are spawned, or started side by side by a script. Writing by lines everywhere would lose the `print("saving", end="")` before a restart file. Replacing `print` would change what `numba` and `pickle` see.
+**Still open** for Pythons that a script starts side by side. Writing by lines everywhere would lose the `print("saving", end="")` before a restart file. Replacing `print` would change what `numba` and `pickle` see.
 
 **Wrong turns, found by independent testing of this fix.** It also buffered the workers of `python3 -u`, which lost half lines with no fault. It now acts only where the host turned buffering off.
+That test took any word with a dash and a u for the option, such as a script's own `-num`, or `-Wignore::ResourceWarning`. It now reads Python's options in order.
 
 **Cost.** Half a line that such a worker has printed is not in a checkpoint.
 

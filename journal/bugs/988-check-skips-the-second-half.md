@@ -1,11 +1,20 @@
-# 988: `check` never restores from the second half of a job
+# 988: `check` never restored from the second half of a job
 
-State: open. No fix has been tried.
+State: fixed.
 
-**Found by** independent testing of every promise. A job whose last third keeps a sum only in memory passes.
+**Found by** independent testing of every promise. A job whose last third keeps a sum only in memory passed.
 
-**Cause.** It restores from the first safe point and from half way.
+**Cause.** It restored from the first safe point and from half way, so a stage between those was missed too.
 
-**To try.** A third restore near the end. The comparison of logs expects three saves, and a job may end before a late one.
+**Fix.** A job that ends in time and has passed gets one more run, in which it is lost after each tenth of its work. Each start is first saved at once, since starting can take longer than a tenth,
+and a first safe point can come before any work. If the time runs out in that run, the verdict says so.
 
-**Test.** An expected failure in `tests/cli/test_check.py`.
+**Weighed.** A third restore in the same run would have upset the signs of a job that starts over, which count on two, and would still miss the stages between.
+
+**Also mended.** Under load, a job that ended early on finding its pid file got "cannot tell". Its saves and its lost work were counted as running.
+
+**Not covered.** A stage that is briefer than about a tenth of the job may get no restore.
+
+**Cost.** A check of a sound job takes about 3.5 times the job's run, where it took 2.2, and ten more starts.
+
+**Test.** The last of `tests/cli/test_check.py`.

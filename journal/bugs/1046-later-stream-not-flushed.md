@@ -1,0 +1,13 @@
+# 1046: a stream that was opened after the first offer was not flushed during a redirection
+
+State: fixed.
+
+**Found by** independent testing of the guest module. A restore kept 25 lines of 40.
+
+**Cause.** The search for such streams walks all objects, and was made only once.
+
+**Fix.** It is made again for each checkpoint that falls due, and otherwise in up to 1% of the time. Searching at every offer would slow workers, whose offers are all thorough, whenever a library has replaced `sys.stdout`.
+
+**Cost.** One such walk at each save of a program that has replaced a stream.
+
+**Test.** The last of `tests/runtime/test_flushing.py`.
