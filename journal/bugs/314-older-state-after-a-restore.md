@@ -17,6 +17,8 @@ missed at first (950, 951). The list is also written to the controller's disk ev
 
 **Not covered.** If a job's controller is lost with the brokers, or loses power within 2 s of the job's last save, while the holders stay off, nothing in reach knows of that save. In the second case the job waits for the holders of the save before.
 
+Holding every job after a restore that has lost one controller was weighed. A job that was queued at the backup may have run on any campus, so all would be held, and a release with the holders off would lose the same save.
+
 **Cost.** About 500 bytes for each saved job in each hello, and in a file that is rewritten while saves go on.
 
 **Tests.** `tests/broker_core/test_core_absent_holders.py`, with an expected failure for what is not covered, and `tests/acceptance/test_restore_without_holders.py`.

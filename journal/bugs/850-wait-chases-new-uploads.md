@@ -1,6 +1,6 @@
 # 850: `brokers --wait` never returned while uploads kept a link busy
 
-State: fixed.
+State: fixed, unless uploads outrun the link.
 
 **Found by** `drills.procedures cold-start`, with an upload a second on 16 Mbit uplinks. It gave up after 240 s.
 
@@ -13,6 +13,9 @@ State: fixed.
 **A design that was dropped.** Ignoring later writes only in pools of three would have left the move of a lone broker starving, and a third broker that has joined has no vote at first.
 
 **Limits.** With uploads at three times the link's rate the wait took 200 s, because older files share the link with newer ones. Brokers from before 0.4.0 ignore `age`, so an upgrade from them needs a lull in uploads.
+
+**Still open.** A round of catching up that fails on any file makes the peer lag as of every moment, and under such a load each round does. An expected failure in `tests/vault/test_vault_levels.py` shows that much.
+Finishing older debts before taking up newer ones was weighed: one namespace that can never be sent would then hold up all later ones. It needs a date on each debt, and a mistake there would let a last copy be wiped.
 
 **Cost.** None measured.
 

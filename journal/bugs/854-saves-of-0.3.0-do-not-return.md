@@ -7,3 +7,5 @@ State: the manual is corrected. No fix is possible.
 **Cause.** A save is given back with its signed record, which says where the job's output stood. Brokers of 0.3.0 signed none, and its holders kept none. Resuming from such a copy would mean guessing the output. The manual of 0.3.0 says that these jobs are held, and today's left the case out.
 
 **What the drill asks.** Of a backup of 0.3.0, every input and every job that had ended must read back whole, and a running job must be right or be held. Of f0639de's, running jobs must resume with all their output.
+
+**Test.** An expected failure in `tests/broker_core/test_core_absent_holders.py`.

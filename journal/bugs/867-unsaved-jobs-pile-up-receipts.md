@@ -12,4 +12,4 @@ State: fixed for hosts of up to about 200 jobs.
 
 **Cost.** When holders return after so long, the next capture may be that sixteenth away.
 
-**Test.** The last of `tests/host/test_host_core.py`.
+**Test.** Both that use `unsaved_for_30_hours` in `tests/host/test_host_core.py`. One is an expected failure, for larger hosts.

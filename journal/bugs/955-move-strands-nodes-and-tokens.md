@@ -16,3 +16,4 @@ A controller that missed the move is idle until a host calls it, which is when t
 **Cost.** The brokers' addresses in each host's hello, and one small write on each host when they change.
 
 **Tests.** `tests/server/test_finding_a_moved_broker.py`.
+The last is an expected failure, for a token that was made before the move.

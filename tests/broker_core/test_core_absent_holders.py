@@ -5,6 +5,7 @@ import pytest
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_trust import give_back, lose_saves
 from tidepool.model import site_messages as site
+from tidepool.model.host_messages import Holding
 
 
 def test_a_job_waits_for_the_holders_of_a_lost_save_that_a_controller_knows_of():
@@ -40,3 +41,12 @@ def test_a_job_does_not_start_afresh_before_the_holders_of_a_lost_save_are_heard
     if pool.open("north", 1) == [job] and not pool.claim(job, "north-a1"):
         pool.save(job)
     assert give_back(pool, job, save, "south-b1").saved == save.saved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 854: 0.3.0 kept no record with a copy")
+def test_a_save_is_taken_back_from_a_holder_that_has_only_its_copy():
+    pool = Pool()
+    job = pool.running()
+    [save] = lose_saves(pool, job, 1)
+    pool.say("north", site.Heard("north-b1", Holding(job, "run", 1, copies=(save.saved.checkpoint,))))
+    assert pool.record(job).saved == save.saved

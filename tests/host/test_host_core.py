@@ -427,7 +427,7 @@ def test_copies_are_scrubbed_but_not_while_the_owner_is_there():
     assert host.wait(2 * SCRUB_EVERY_SECONDS) == ""
 
 
-def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monkeypatch):
+def unsaved_for_30_hours(monkeypatch):
     monkeypatch.setattr("tidepool.host.core.scrubs.Scrubs.copy_added", lambda *_: None)
     host, receipts = Script().run(), ()
     for _ in range(30 * 60):
@@ -438,7 +438,20 @@ def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monke
             proposal = Proposal(checkpoint, Output(), receipts, GIB, 1, 0.0, host.now)
             host.step(events.Captured, proposal, events.Copy(checkpoint, 0, 0, in_memory=True))
             host.news(draft=checkpoint)
+    return host, receipts
+
+
+def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monkeypatch):
+    _, receipts = unsaved_for_30_hours(monkeypatch)
     assert 200 < len(receipts) < 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 867: a greeting has every receipt")
+def test_the_receipts_of_1000_unsaved_jobs_fit_a_greeting(monkeypatch):
+    _, receipts = unsaved_for_30_hours(monkeypatch)
+    head = Head(GIB, "d" * 64)
+    real = [SegmentReceipt(each.stream, head, head, "m" * 32) for each in receipts]
+    assert 1000 * len(msgspec.msgpack.encode(real)) <= SMALL_FRAME_BYTES
 
 
 def test_the_greeting_of_a_host_with_very_many_copies_is_not_too_large():

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.server.test_ledger_open_bugs import accepted, open_bug
 from tidepool.client import deployment
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
@@ -63,3 +64,15 @@ def test_a_token_whose_brokers_are_gone_says_what_to_do(brokers, tmp_path, monke
     monkeypatch.setattr(deployment, "JOIN_PATIENCE_SECONDS", 0.0)
     with pytest.raises(TidepoolError, match="get a new one from `tidepool token host`"):
         deployment.join_pool(tmp_path / "desk", token, "desk", host.settings)
+
+
+@open_bug("bug 955: a token knows only the brokers of its day")
+def test_a_labs_token_outlives_a_move(brokers, tmp_path, monkeypatch):
+    pool = brokers(1, 1)
+    host = pool.pool.nodes[-1]
+    with pool.client() as client:
+        token = JoinToken.decode(client.admin.add_join_token(host.grant))
+    move(pool)
+    retire_the_first(pool)
+    monkeypatch.setattr(deployment, "JOIN_PATIENCE_SECONDS", 3.0)
+    assert accepted(lambda: deployment.join_pool(tmp_path / "desk", token, "desk", host.settings) or True)

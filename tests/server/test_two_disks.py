@@ -9,6 +9,7 @@ import pytest
 from tests.server.test_broker_faults import assert_refuses
 from tests.server.test_changing_brokers import files_of
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks, warnings_of
+from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.ledger.sqlite import files_of as files_of_ledger
 from tidepool.broker.ledger.sqlite import unlink
 from tidepool.broker.recovery import start_without
@@ -135,6 +136,40 @@ def test_a_ledger_that_may_give_way_to_its_mirror_acknowledges_no_change(brokers
         pool.pool.start("broker2") if second == "returns" else client.admin.revoke_member("broker2")
         client.admin.revoke_member(*controllers(pool))
     pool.check_nothing_is_lost("broker1")
+
+
+def test_no_broker_is_revoked_while_a_second_mirror_may_replace_the_ledger(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.enrol(3)
+    pool.eventually(lambda: "broker3" in warnings_of(pool, "broker1"))
+    old = {"broker1": pool.photograph("broker1")}
+    pool.submit(3, "broker1")
+    mirror = pool.folder("broker2").data / SQLITE
+    pool.eventually(lambda: "submission/3" in dict(sound_records(mirror)))
+    pool.pool.kill(*pool.names, *controllers(pool))
+    roll_back_whole_disks(pool, old)
+    pool.pool.start("broker1")
+    pool.wait_until_it_says("broker1", "until other nodes")
+    with pool.client("broker1", patience=10) as client, pytest.raises(TidepoolError, match="broker2 may"):
+        client.admin.revoke_member("broker3")
+    pool.pool.start("broker2")
+    with pool.client("broker1") as client:
+        client.admin.revoke_member("broker3")
+    pool.check_nothing_is_lost("broker1")
+
+
+@pytest.mark.parametrize(("count", "file"), [(1, 0), (2, 1)], ids=["in the ledger", "in a mirror's spare"])
+def test_a_flipped_version_in_one_file_is_mended(brokers, count, file):
+    pool = brokers(count)
+    pool.wait_until_ready()
+    pool.submit(1)
+    victim = pool.names[-1]
+    with closing(sqlite3.connect(files_of_ledger(pool.folder(victim).data / SQLITE)[file])) as database:
+        database.execute("PRAGMA user_version = 65")
+    pool.eventually(lambda: not pool.status(victim)["state"] or "Check its disk" in warnings_of(pool, victim))
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
 
 
 @pytest.mark.parametrize("which", ["users/*/inputs/*", "users/*"])

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from tests.vault.test_vault_replication import NO_REST, rot
-from tidepool.broker.vault import catch_up, levels
+from tidepool.broker.vault import catch_up, levels, replicas
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.upkeep import mend, scrub
 from tidepool.client.vault import upload_inputs
@@ -169,3 +169,28 @@ async def test_an_offer_waits_for_the_second_broker_as_a_write_does(two, tmp_pat
     hold_back_copies(two.running["b2"], trouble).set()
     await two.as_user(upload_inputs, inputs)
     assert set(two.blobs("b2")) == (set() if trouble else set(two.blobs("b1")))
+
+
+async def test_an_offer_waits_again_for_a_broker_that_once_failed_to_store(two, tmp_path, monkeypatch):
+    (tmp_path / "data").write_text("precious")
+    inputs, copier = [("data", tmp_path / "data")], two.running["b2"].replicas.copier
+    await two.running["b1"].fills({"b2"})
+    await two.running["b2"].fills({"b1"})
+    hold_back_copies(two.running["b2"], "Its disk has failed.").set()
+    await two.as_user(upload_inputs, inputs)
+    del copier.store
+    monkeypatch.setattr(replicas, "FAILURE_SECONDS", 0.0)
+    await two.as_user(upload_inputs, inputs)
+    assert set(two.blobs("b2")) == set(two.blobs("b1"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 850: a later write holds up the wait")
+async def test_a_later_write_that_cannot_be_caught_up_does_not_count(two):
+    await two.start("b3")
+    await two.catch_up()
+    hold_back_copies(two.running["b2"], "It is not keeping up.").set()
+    long_ago = time.monotonic() - 60
+    await two.print(two.host(via=["b1"]), two.run_job(), b"later")
+    await two.settle()
+    await two.catch_up_once("b1")
+    assert await lagging(two, "b1", since=long_ago) == []

@@ -160,13 +160,13 @@ class Broker:
         return await handler(request)
 
     def _require_own_ledger(self, request: web.Request) -> None:
-        """A change would be lost if a mirror's ledger were taken. Revoking its broker rules that out."""
+        """A change would be lost if a mirror's ledger were taken. Revoking the last such rules that out."""
         unheard = self._lone.unheard_mirrors()
-        if unheard and request.path not in {REVOKE_MEMBER.path.format(name=name) for name in unheard}:
+        if others := [name for name in unheard if request.path != REVOKE_MEMBER.path.format(name=name)]:
+            way_out = ", or if it is gone for good, revoke it first" if len(unheard) == 1 else ""
             raise TidepoolError(
                 Code.UNAVAILABLE,
-                f"{self._leadership.doubt} {min(unheard)} may have a later ledger: start it, or if it is "
-                "gone for good, revoke it first.",
+                f"{self._leadership.doubt} {min(others)} may have a later ledger: start it{way_out}.",
             )
 
     async def _answer_peer(self, request: web.Request) -> web.Response:

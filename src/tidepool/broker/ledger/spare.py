@@ -31,6 +31,7 @@ class _Copy(NamedTuple):
     records: list[Record] | None  # None if they cannot be read
     is_well_formed: bool = True
     has_inner_spare: bool = False  # the first builds of 0.4.0 kept it in a table
+    unknown_format: TidepoolError | None = None  # which is damage, if the other file is sound
 
     def verified(self) -> list[Record] | None:
         with suppress(LedgerDamaged):
@@ -132,8 +133,10 @@ def _read(path: Path) -> _Copy:
             names = {name for (name,) in database.execute("SELECT name FROM sqlite_master")}
             if not version and not names:
                 return _Copy([])
-            if version:
-                Format.LEDGER.require(version)
+            try:
+                Format.LEDGER.require(version or Format.LEDGER.version)
+            except TidepoolError as error:
+                return _Copy(None, is_well_formed=False, unknown_format=error)
             is_well_formed = (
                 bool(version) and names - {"spare"} == {"records", "term"} and _is_in_order(database)
             )
@@ -175,5 +178,6 @@ def _best(path: Path, copies: list[_Copy]) -> list[Record]:
     if all(copy.records == [] for copy in copies):
         return []
     if not (sound := [records for copy in copies if (records := copy.verified())]):
-        raise unusable(path, "it is damaged, and holds no sound copy of its records")
+        unknown = next((copy.unknown_format for copy in copies if copy.unknown_format), None)
+        raise unknown or unusable(path, "it is damaged, and holds no sound copy of its records")
     return max(sound, key=position)

@@ -34,6 +34,7 @@ FETCHES_AT_ONCE = 16
 READ_HEDGE_SECONDS = 0.5
 LAST_VOTE_SECONDS = 0.3
 FAILURES_KEPT = 10_000
+FAILURE_SECONDS = 30.0  # for the offer that follows the write
 LEAVING_SECONDS = 30.0  # after the last word of it, since the administrator may have given up
 
 P = ParamSpec("P")
@@ -66,7 +67,7 @@ class Replicas:
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._leaving: dict[str, float] = {}  # brokers that are being revoked, and until when that holds
         self.answering: set[str] = set()  # other brokers, whose disks work
-        self._could_not_store = deque[tuple[str, Namespace]](maxlen=FAILURES_KEPT)
+        self._could_not_store = deque[tuple[str, Namespace, float]](maxlen=FAILURES_KEPT)
         self._excuse = ""  # while this broker leaves its work to the others
         self._waiting: set[asyncio.Future[Any]] = set()  # for the disk
         self._closed = False
@@ -176,7 +177,7 @@ class Replicas:
             await asyncio.wait(pending, timeout=LAST_VOTE_SECONDS)
         for name, copy in copies.items() if needed == 1 else ():
             if copy.done() and has_failed(copy):
-                self._could_not_store.append((name, write.namespace))
+                self._could_not_store.append((name, write.namespace, time.monotonic()))
         if needed == 1 and sum(copy.done() and not has_failed(copy) for copy in copies.values()) < 2:
             for name, copy in copies.items():
                 self.copier.mark_vital(name, write.namespace, copy)
@@ -208,21 +209,22 @@ class Replicas:
         self, namespace: Namespace, digests: list[Digest], brokers: Brokers
     ) -> list[Digest]:
         """Those that fewer than a majority of the brokers vouch for. A silent minority is not waited for."""
+        since = time.monotonic() - FAILURE_SECONDS
         while True:
             short = await self._count_votes(namespace, digests, voters := self._staying(brokers))
             if len(voters) == 1 and len(short) < len(digests):
-                lacking = {*short, *await self._not_on_the_others(namespace, digests, voters)}
+                lacking = {*short, *await self._not_on_the_others(namespace, digests, voters, since)}
                 short = [digest for digest in digests if digest in lacking]
             if voters == self._staying(brokers):
                 return short
 
     async def _not_on_the_others(
-        self, namespace: Namespace, digests: list[Digest], voters: Brokers
+        self, namespace: Namespace, digests: list[Digest], voters: Brokers, since: float
     ) -> set[Digest]:
         """A write with one voter waits for all that answer, unless it fails there. So must an offer."""
 
         async def lacking_on(name: str, address: Address) -> list[Digest]:
-            if (name, namespace) in self._could_not_store:
+            if any(at > since and (who, of) == (name, namespace) for who, of, at in self._could_not_store):
                 return []
             vote = asyncio.create_task(self._count_votes(namespace, digests, {name: address}))
             try:
