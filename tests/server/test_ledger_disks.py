@@ -1,14 +1,20 @@
 """The ledger on a disk that is slow to read, full or failing."""
 
+import mmap
+import os
 import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 
 import pytest
 
 from tests.acceptance import test_file_systems
 from tests.server.test_ledger_contract import one_member
+from tidepool.broker.ledger import spare
+from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.gateway import FEWEST_PAIRS, delete, put
-from tidepool.broker.ledger.sqlite import SqliteLedger, renew_index
+from tidepool.broker.ledger.sqlite import SqliteLedger, create, files_of, renew_index
 
 make_disk = test_file_systems.make_disk
 
@@ -46,6 +52,43 @@ def test_the_file_that_sqlite_maps_needs_no_new_space_on_btrfs(make_disk, tmp_pa
     flags = subprocess.run(["lsattr", index], capture_output=True, text=True, check=True).stdout.split()[0]
     ledger.close()
     assert "C" in flags
+
+
+@pytest.mark.skipif(not shutil.which("mkfs.btrfs"), reason="needs mkfs.btrfs")
+@pytest.mark.parametrize(("place", "victims"), [("header", 1), ("records", 1), ("log", 1), ("header", 2)])
+def test_a_file_that_btrfs_will_not_read_is_mended_if_the_other_is_sound(mount, tmp_path, place, victims):
+    records = sorted(with_checksum([("job/1", b"rot!" * 20_000), ("term/a-checked", b"\1")]))
+    with (image := tmp_path / "image").open("wb") as file:
+        file.truncate(128 << 20)
+    subprocess.run(["mkfs.btrfs", "-q", image], check=True)
+    mount(disk := tmp_path / "btrfs", "-o", "loop", image)
+    create(original := tmp_path / "ledger.sqlite", records)
+    marker = {"header": b"SQLite format 3", "records": b"rot!" * 8, "log": b"log!" * 8}[place]
+    for number, file in enumerate(files_of(original)):
+        with closing(sqlite3.connect(file, isolation_level=None)) as database:
+            database.execute("UPDATE term SET id = ?", ("log!" * 5000,))
+            for name in (file.name, f"{file.name}-wal"):  # as a crash leaves them
+                shutil.copy(tmp_path / name, disk / name)
+        if number < victims:
+            rot(image, disk, marker)
+    ledger = disk / original.name
+    if victims == 2:  # the whole disk may be away for a moment, so nothing is given up
+        with pytest.raises(sqlite3.OperationalError):
+            spare.mend_or_give_up(ledger, 0)
+    else:
+        assert spare.mend(ledger) and not spare.is_damaged(ledger, 1)
+        assert spare.sound_records(ledger) == records
+
+
+def rot(image, disk, marker):
+    subprocess.run(["sync", "-f", disk], check=True)
+    with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as whole:
+        at = 0
+        while (at := whole.find(marker, at)) >= 0:
+            whole[at] ^= 1
+    for path in disk.iterdir():
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def test_a_leader_whose_vault_takes_no_writes_says_so_and_gives_way(brokers):

@@ -3,6 +3,7 @@
 Each has its own log, since SQLite silently drops a log from a damaged commit on.
 """
 
+import errno
 import os
 import sqlite3
 from contextlib import closing, suppress
@@ -25,13 +26,14 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 
 _INNER_SPARE = "CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
+_UNREADABLE = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)  # how btrfs and ZFS report rot
 
 
 class _Copy(NamedTuple):
     records: list[Record] | None  # None if they cannot be read
     is_well_formed: bool = True
     has_inner_spare: bool = False  # the first builds of 0.4.0 kept it in a table
-    unknown_format: TidepoolError | None = None  # which is damage, if the other file is sound
+    obstacle: Exception | None = None  # to reading it, which counts as damage only if the other is sound
 
     def verified(self) -> list[Record] | None:
         with suppress(LedgerDamaged):
@@ -117,12 +119,25 @@ def _swap_in(file: Path) -> bool:
 
 def _may_be_written(path: Path) -> bool:
     """SQLite reads a file whose header has a later "write version", but will not change it."""
-    with suppress(FileNotFoundError), path.open("rb") as file:
-        return file.read(19)[18:] in (b"", b"\1", b"\2")
-    return True
+    try:
+        with path.open("rb") as file:
+            return file.read(19)[18:] in (b"", b"\1", b"\2")
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.EIO):
+            raise
+        return error.errno == errno.ENOENT
 
 
 def _read(path: Path) -> _Copy:
+    try:
+        return _read_or_fail(path)
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode not in _UNREADABLE:
+            raise
+        return _Copy(None, is_well_formed=False, obstacle=error)
+
+
+def _read_or_fail(path: Path) -> _Copy:
     if not path.exists():  # releases before 0.4.0 kept one file
         return _Copy([])
     prepare_index(path)
@@ -136,7 +151,7 @@ def _read(path: Path) -> _Copy:
             try:
                 Format.LEDGER.require(version or Format.LEDGER.version)
             except TidepoolError as error:
-                return _Copy(None, is_well_formed=False, unknown_format=error)
+                return _Copy(None, is_well_formed=False, obstacle=error)
             is_well_formed = (
                 bool(version) and names - {"spare"} == {"records", "term"} and _is_in_order(database)
             )
@@ -178,6 +193,6 @@ def _best(path: Path, copies: list[_Copy]) -> list[Record]:
     if all(copy.records == [] for copy in copies):
         return []
     if not (sound := [records for copy in copies if (records := copy.verified())]):
-        unknown = next((copy.unknown_format for copy in copies if copy.unknown_format), None)
-        raise unknown or unusable(path, "it is damaged, and holds no sound copy of its records")
+        obstacle = next((copy.obstacle for copy in copies if copy.obstacle), None)
+        raise obstacle or unusable(path, "it is damaged, and holds no sound copy of its records")
     return max(sound, key=position)

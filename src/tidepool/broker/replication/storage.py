@@ -34,7 +34,7 @@ from tidepool.broker.replication.cold_start import Disk
 from tidepool.broker.replication.lineage import has, last_write
 from tidepool.broker.replication.process import MemberRemoved, MemberStopped, make_credentials, running_etcd
 from tidepool.broker.room import FULL_BELOW_BYTES, NoRoom, lack_of_room
-from tidepool.durable import make_directory, open_versioned_directory, sync_directory, write_file
+from tidepool.durable import make_directory, open_versioned_directory, read_file, sync_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
@@ -255,7 +255,7 @@ class Storage:
 
 def read_salvage(path: Path) -> Salvage:
     with suppress(ValueError):
-        kept = msgspec.msgpack.decode(path.read_bytes(), type=Salvage)
+        kept = msgspec.msgpack.decode(read_file(path), type=Salvage)
         verify(kept.records)
         if kept.checksum in (None, _checksum_of(kept.disk)):
             return kept
@@ -265,7 +265,7 @@ def read_salvage(path: Path) -> Salvage:
 def seated_in(data: Path) -> set[str]:
     """The brokers that a cold start on this disk waits for. One that was just revoked may be among them."""
     with suppress(FileNotFoundError, ValueError):
-        return set(msgspec.msgpack.decode((data / _SALVAGED).read_bytes(), type=Salvage).disk.seats.values())
+        return set(msgspec.msgpack.decode(read_file(data / _SALVAGED), type=Salvage).disk.seats.values())
     return set()
 
 
