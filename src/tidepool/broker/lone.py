@@ -102,8 +102,7 @@ class LoneLeader:
         """The brokers whose ledger may yet be taken in place of the one that this broker leads from."""
         if not self._leadership.commit_loop().apply(lambda core: core.trust.is_unwitnessed):
             return set()
-        keep_none = {address for address, report in self._peers.reports.items() if report.filled is None}
-        others = {name for name, address in self._peers.brokers().items() if address not in keep_none}
+        others = self._peers.brokers().keys() - self._peers.keep_no_mirror()
         enrolled_since = self._leadership.commit_loop().apply(brokers_in).keys() - self._first_brokers
         return others - enrolled_since - {self._name, *(self.mirrors.heard if self.mirrors else ())}
 

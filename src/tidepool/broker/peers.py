@@ -200,6 +200,11 @@ class BrokerPeers:
         reports = ((name, self.reports.get(address)) for name, address in self.brokers().items())
         return {name for name, each in reports if each and each.filled is not None and not each.disk_trouble}
 
+    def keep_no_mirror(self) -> set[str]:
+        """Those that answer as a release before 0.4.0 does."""
+        reports = ((name, self.reports.get(address)) for name, address in self.brokers().items())
+        return {name for name, each in reports if each and each.filled is None}
+
     def others_can_serve(self) -> bool:
         """Whether a majority without this broker votes, and has sound disks."""
         reports = (self.reports.get(each) for each in self.brokers().values() if each != self._folder.address)

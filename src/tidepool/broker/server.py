@@ -196,7 +196,7 @@ class Broker:
         ready = led and in_place and is_trusted and not (problem or filling)
         state = problem or doubt or (led and filling) or role
         if self._is_lone and leading:
-            lagging = tuple(sorted({*lagging, *(self._peers.keep_mirrors() & set(self._mirrors_behind()))}))
+            lagging = tuple(sorted({*lagging, *(set(self._mirrors_behind()) - self._peers.keep_no_mirror())}))
         warnings = (*self._peers.warnings(), *vault_warnings, *self._leadership.chores.warnings())
         if absent := self._awaited_by_the_move():
             warnings += (

@@ -88,6 +88,7 @@ class _Mirror:
     is_awaited: bool
     unsent: dict[str, bytes | None] = field(default_factory=dict)
     stored: int = 0  # how many of this leader's writes it has
+    missed: int = 0  # the last of them that did not wait for it
     wake: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -119,6 +120,10 @@ class Mirrors:
         self._progress = asyncio.Event()
 
     def level(self) -> set[str]:
+        """Those that have every acknowledged write, and for which the next will wait."""
+        return {name for name in self._awaited() if self._mirrors[name].stored >= self._mirrors[name].missed}
+
+    def _awaited(self) -> set[str]:
         return {name for name, each in self._mirrors.items() if each.is_awaited} & self._peers.keep_mirrors()
 
     async def take(self) -> Term:
@@ -135,8 +140,13 @@ class Mirrors:
             for mirror in self._mirrors.values():
                 mirror.unsent.update(writes)
                 mirror.wake.set()
-        while self._may_send() and any(self._mirrors[each].stored < self._written for each in self.level()):
+        while self._may_send() and any(
+            self._mirrors[each].stored < self._written for each in self._awaited()
+        ):
             await _wait(self._progress, POLL_SECONDS)
+        for mirror in self._mirrors.values():
+            if mirror.stored < self._written:
+                mirror.missed = self._written
 
     async def run(self) -> NoReturn:
         tasks: dict[str, asyncio.Task[NoReturn]] = {}
