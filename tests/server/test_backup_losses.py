@@ -98,6 +98,17 @@ def test_root_keeps_what_is_in_a_backups_folder_and_no_part_of_it(broker, tmp_pa
     assert [path.stat().st_uid for path in (notes, key, backup.vault, shared)] == [0, 0, 4321, 4321]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_root_writes_nothing_through_a_link_in_another_users_backup(broker, tmp_path):
+    backup = back_up(Pool(), broker, tmp_path / "backup")
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    backup.vault.symlink_to(elsewhere)
+    os.chown(backup.path / "pool", 4321, 4321)
+    with pytest.raises(TidepoolError, match="as the backup's owner"):
+        commands.take.callback(broker.path, backup.path)
+    assert not list(elsewhere.iterdir())
+
+
 def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replayed(
     broker, tmp_path, monkeypatch
 ):

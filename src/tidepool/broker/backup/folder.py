@@ -88,6 +88,10 @@ class BackupFolder:
                 )
             make_directory(self.path)
             self.path.chmod(0o700)
+        elif os.geteuid() == 0 and self.vault.is_symlink() and self.is_complete and self._pool.stat().st_uid:
+            raise TidepoolError(  # it is not safe for root to give away what is behind a link
+                Code.CONFLICT, f"{self.vault} is a link. Run this as the backup's owner, and not as root."
+            )
         open_versioned_directory(self.path, Format.BACKUP)
 
     def left_to_its_owner(self) -> AbstractContextManager[None]:
