@@ -3,7 +3,7 @@
 What is possible is read from the machines themselves, and not from anything that a server believes.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from drills.chaos import audit
@@ -19,6 +19,7 @@ from tidepool.policy.links import Plans
 from tidepool.policy.timetable import closes_in
 
 SOON_SECONDS = 130.0  # as `audit.STALL_SECONDS`
+BUSY_SHARE = 0.8
 
 
 class Duties:
@@ -100,11 +101,7 @@ class Duties:
     ) -> Iterator[str]:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
-        keepers, records = self._keepers(record), self._world.oracle.records
-        # A campus of fewer than three labs takes new jobs no faster than it can send their first copies.
-        labs = Counter(campus for campus, _ in {(each.desktop.campus, each.desktop.lab) for each in hosts})
-        unsaved = (records[each] for each in audit.crossing(self._world) if not records[each].saved)
-        sending = {each.campus for each in unsaved if labs[each.campus or ""] < 3}
+        keepers, sending = self._keepers(record), self._busy_with_first_copies()
         for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
             is_better = run is None or not self._is_closing(host.node)
@@ -116,6 +113,20 @@ class Duties:
             ):
                 what = "moved" if run else "started"
                 yield f"{record.id} could have been {what} on {host.node} after epoch {record.epoch}"
+
+    def _busy_with_first_copies(self) -> set[str]:
+        """A campus of fewer than three labs takes new jobs no faster than its uplink carries those."""
+        machines, records = self._world.machines, self._world.oracle.records
+        places = {(each.desktop.campus, each.desktop.lab) for each in machines.values()}
+        labs, rates = Counter(campus for campus, _ in places), defaultdict[str, float](float)
+        for agent in filter(None, (each.agent for each in machines.values())):
+            for session in agent.peers.sessions.values():
+                order, record = session.order, records[session.order.job]
+                here, there = (machines[end.name].desktop.campus for end in (order.source, order.target))
+                if session.is_sending and record.campus == here != there and not record.saved:
+                    rates[here] += session.rate
+        budget = Plans(self._world.layout.plans).uplink_budget
+        return {each for each, rate in rates.items() if labs[each] < 3 and rate >= BUSY_SHARE * budget(each)}
 
     def _unrepaired(self, record: JobRecord, run: Run | None, hosts: list[Machine]) -> Iterator[str]:
         assert record.saved is not None

@@ -1,6 +1,6 @@
 # 604: the tests left out the cases that need a guest image
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** A review of the checks.
 
@@ -14,9 +14,9 @@ it did for bullseye's kernel. Where `/tmp` is a tmpfs, the tests use `/var/tmp`.
 
 **Test.** `tests/test_reach_of_checks.py`.
 
-**Still open.** 27 of the 40 `promises-*` scenarios were run at df33c24, on 32 cores with a load of 20 to 60, and `flips` before them. `mayhem` failed a check that counted a pause as work, which was mended. `relays` and `rescues` failed, and passed at 7196e6c.
-`power` failed both times: three healthy jobs were restarted within a second of each other, to move them into memory. `relays` had failed in the same way. The manual allows such a move, and the check does not. Other programs' syncs of the shared disk may have set it off, but that was not shown.
-Not run on this version: `bases`, `blackout`, `broken-lab`, `cold`, `crowd`, `cut-off`, `decay`, `delayed`, `deposed`, `drafts`, `files` and `vms`.
+**The scenarios.** 27 of the 40 `promises-*` scenarios were run at df33c24, on 32 cores with a load of 20 to 60, and `flips` before them. `mayhem` failed a check that counted a pause as work, which was mended. `relays` and `rescues` failed, and passed at 7196e6c.
+The other twelve passed at ceed069, at loads of 5 to 117.
+`power` failed three times: its three large jobs were restarted to move them into memory. `relays` had failed in the same way. Those jobs rewrite 1.6 and 8 MB a second, and the manual says that a job above 1 MB a second is moved. The scenario and the check are older than that rule. The record now has each job's rate, and the check allows one such move for a job above it. `power` then passed.
 
 ## Three faults of the simulation
 

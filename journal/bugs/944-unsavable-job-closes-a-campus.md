@@ -16,3 +16,5 @@ State: fixed.
 That campus has two labs and an uplink with a budget of 2 MB/s. It took two jobs in that time, and was sending first copies of 32 and 96 MiB at the whole budget.
 "It takes jobs no faster than it can send their first copies" (docs/scheduling.md) describes just that. `Duties._unplaced` excused saves that cross an uplink, but not this wait for them, and so demanded more than is promised.
 Independent testing agreed. The check now excuses a new job's wait, but only on a campus of fewer than three labs, while a first copy from there is crossing. It does not ask whether the uplink has budget to spare.
+
+**The simulation's excuse.** A new job's wait is excused while its campus sends first copies. The first form excused any such copy, however idle the uplink, and an independent reading showed that it passed a planted bug like 415, which used 4 of 24 slots. It now needs a campus of fewer than three labs, whose own first copies take 80% of its uplink's budget. That catches the planted bug, and passes 151 seeds with `--crowd`.
