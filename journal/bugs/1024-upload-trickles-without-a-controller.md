@@ -6,8 +6,8 @@ State: fixed.
 
 **Cause.** An upload keeps its last rate, which is 8 KiB/s while it waits its turn. Only a controller raises it. A job that waits at a safe point for its output stood still meanwhile, though a broker was there.
 
-**Fix.** After 10 s with no controller, an upload goes at least as fast as one that was never answered: 1 MiB/s.
+**Fix.** After 10 s with no controller, an upload goes at least as fast as one that was never answered ([1032](1032-unpaced-uploads-pass-a-labs-budget.md)).
 
-**Cost.** In such an outage, many waiting uploads together can pass a thin lab's budget, as new ones already could.
+**Cost.** One that already had a high rate keeps it, so the lab can pass its budget until that upload ends.
 
 **Test.** `test_an_upload_that_was_making_way_goes_on_once_no_controller_is_left` in `tests/host/test_upload_rates.py`.

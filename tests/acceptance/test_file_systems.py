@@ -1,11 +1,18 @@
 """Jobs and agents on XFS and btrfs."""
 
+import mmap
+import os
+import random
 import shutil
 import subprocess
 import sys
+from contextlib import closing
 
+import numpy as np
 import pytest
 
+from tidepool.checkpoint.disk.pages import PageFile
+from tidepool.checkpoint.errors import BadCopy
 from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.space import Space
@@ -67,6 +74,28 @@ def test_nor_do_those_that_it_sets_aside_for_writing_over_a_file_that_was_copied
         assert usage.check_disk("bwrap", launch, []) is None
     (disk / "third").write_bytes(bytes(20 * MIB))
     assert usage.check_disk("bwrap", launch, []).cause is Cause.DISK_LIMIT
+
+
+def test_a_read_back_sees_rot_in_pages_that_btrfs_has_compressed(tmp_path, mount):
+    if not shutil.which("mkfs.btrfs"):
+        pytest.skip("needs mkfs.btrfs")
+    with (image := tmp_path / "image").open("wb") as file:
+        file.truncate(128 * MIB)
+    subprocess.run(["mkfs.btrfs", "-q", image], check=True)
+    path = mount(tmp_path / "btrfs", "-o", "loop,compress=zstd:1", image) / "pages"
+    noise = [random.Random(page).randbytes(2048) for page in range(32)]
+    path.write_bytes(b"".join(each + bytes(2048) for each in noise))
+    subprocess.run(["sync", "-f", path], check=True)
+    with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as whole:
+        at = whole.find(noise[5][1000:1016])
+        assert at > 0
+        whole[at] ^= 1
+    with (
+        closing(PageFile(os.open(path, os.O_RDONLY), os.open(path, os.O_RDONLY))) as pages,
+        closing(pages.uncached()) as disk,
+        pytest.raises(BadCopy),
+    ):
+        disk.read(np.arange(1, 32, dtype=np.uint32))
 
 
 def test_a_full_btrfs_does_not_kill_the_agent_at_a_write_to_a_table(make_disk, tmp_path):

@@ -10,7 +10,7 @@ from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
 from tidepool.host import link
 from tidepool.host.instance import uploads
 from tidepool.host.vault_line import VaultLine
-from tidepool.model.host_messages import ANY_RATE, Holding, SetResultRate, TurnAway
+from tidepool.model.host_messages import ANY_RATE, Due, Holding, SetResultRate, TurnAway
 
 pytestmark = pytest.mark.timeout(60)
 
@@ -93,3 +93,29 @@ async def test_output_that_nears_the_jobs_disk_goes_at_once(pool, monkeypatch): 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 942: nothing else would hold the job back")
 async def test_and_yet_keeps_to_its_rate(pool, monkeypatch):  # noqa: F811
     assert not await is_sent_without_a_grant(pool, monkeypatch, "head -c 10M /dev/urandom", disk=20 << 20)
+
+
+async def test_output_goes_at_once_sooner_if_files_take_most_of_the_disk(pool, monkeypatch):  # noqa: F811
+    script = "head -c 15M /dev/zero > table; head -c 3M /dev/urandom"
+    assert await is_sent_without_a_grant(pool, monkeypatch, script, disk=20 << 20)
+
+
+async def test_an_upload_that_nobody_paces_keeps_to_its_part_of_the_labs_budget():
+    with uploads.Uploads(is_alone=lambda: True, lone_rate=50_000).of(1 << 20) as pacer:
+        pacer.try_admit(1 << 20)
+        assert pacer.rate == 50_000
+
+
+async def test_a_save_is_brought_forward_by_as_much_output_as_the_controller_says(pool, monkeypatch):  # noqa: F811
+    async def request(self, method, path, body=None):
+        await asyncio.sleep(600)
+
+    monkeypatch.setattr(VaultLine, "request", request)
+    script = (
+        "until [ -e $TIDEPOOL_DUE ]; do head -c 20000 /dev/urandom; sleep 0.2; done; "
+        "cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600"
+    )
+    host = await pool.start("a", await pool.controller())
+    await host.run(QUEUED, replace(SPEC, command=("sh", "-c", script)))
+    host.channel.send(Due("7", 1, 1, 3600.0, 3600.0, most_output=100_000))
+    await asyncio.wait_for(host.says(Holding, lambda held: held.instance.uploading), 30)

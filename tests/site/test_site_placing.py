@@ -3,11 +3,13 @@
 from msgspec.structs import replace
 
 from drills.chaos import worker
+from drills.chaos.agent import Agent
 from drills.chaos.disk import Disk
-from drills.chaos.layout import MIB, grid
+from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.host_messages import Due, Prepare
 
 THIN = (CampusPlan("ferry", uplink=MIB),)
 
@@ -79,3 +81,20 @@ def test_a_job_that_prints_much_in_a_closing_lab_lets_little_output_pile_up(monk
     for _ in range(19):
         pool.run(10)
         assert pool.status(job).at_risk_seconds < 45
+
+
+def test_a_runner_is_told_how_much_output_may_wait_before_a_closing_and_how_fast_it_may_go_alone(monkeypatch):
+    orders, obey = [], Agent.obey
+    monkeypatch.setattr(Agent, "obey", lambda agent, order: (orders.append(order), obey(agent, order)))
+    plans = (CampusPlan("north", labs=(LabPlan("north-a", 8 * MIB, closes_at=1500),)),)
+    pool = Pool(
+        (Desktop("a", "north", "north-a", 4, labels=("a",)), *grid("north", 3, 1)[1:]),
+        plans,
+        evacuate_seconds=900.0,
+    )
+    pool.saved_job(labels=("a",), checkpoint_every=None)
+    budget = pool.controllers["north-site"].core._campuses["north"].host("a").lab.link.outward.budget
+    assert [order.lone_rate for order in orders if isinstance(order, Prepare)] == [budget // 4]
+    assert not any(order.most_output for order in orders if isinstance(order, Due))
+    pool.run(1300 - pool.clock.now)
+    assert [order.most_output for order in orders if isinstance(order, Due)][-1] == int(10 * budget)

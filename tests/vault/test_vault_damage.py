@@ -4,6 +4,7 @@ import errno
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import ANY
 
@@ -115,7 +116,7 @@ async def test_salvage_takes_what_leads_past_a_rotten_record_and_names_the_job(o
     job, receipts = await print_lines(one)
     flip(one.blobs("b1")[receipts[4].after.digest], -1)
     new, namespace = Disk(tmp_path / "new"), Namespace.of_job("ada", job)
-    assert _salvage(one.running["b1"].replicas.disk, new, SimpleNamespace(core=one.core)) == [namespace]
+    assert _salvage(one.running["b1"].replicas.disk, new, SimpleNamespace(core=one.core), []) == [namespace]
     assert (
         segments.head_before(receipts[4].after, new.rescue(namespace, receipts[4].after)) == receipts[3].after
     )
@@ -215,6 +216,28 @@ async def test_rot_that_is_found_under_one_name_of_a_shared_file_is_mended_under
     while replicas.disk.damaged:
         await mend(replicas)
     assert [(folder_of(one, name.name) / digest).read_bytes() == blob for name in names] == [True] * 5
+
+
+async def test_a_part_is_not_mended_until_its_sound_copy_is_stored(one, monkeypatch):
+    digest, blob = blobs.encode(random.Random(1).randbytes(40_000))
+    await one.start("b2")
+    for vault in one.running.values():
+        vault.replicas.disk.put(FIRST, digest, blob)
+    replicas, stored, real = one.running["b1"].replicas, folder_of(one, "1") / digest, Path.open
+
+    def opening(path, *arguments, **options):
+        if path == stored:
+            raise OSError(errno.EIO, "Input/output error")
+        return real(path, *arguments, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", opening)
+        patch.setattr(replicas.disk, "reserve", 1 << 60)
+        assert await replicas.read(FIRST, digest) == blob
+        await mend(replicas)
+        assert replicas.disk.damaged
+    await mend(replicas)
+    assert not replicas.disk.damaged
 
 
 def test_a_shared_part_that_arrives_twice_stays_shared(tmp_path):

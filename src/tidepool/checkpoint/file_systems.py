@@ -11,6 +11,7 @@ _BTRFS, _ZFS, _BCACHEFS = 0x9123683E, 0x2FC12FC1, 0xCA451A4E
 _FS_IOC_FIEMAP = 0xC020660B
 _REQUEST, _EXTENT = struct.Struct("QQIII4x"), struct.Struct("QQQ32x")
 _MOST_EXTENTS = 64
+_AT_EMPTY_PATH, _STATX_DIOALIGN, _DIO_OFFSET_ALIGN = 0x1000, 0x2000, 39
 _libc = ctypes.CDLL(None)
 
 
@@ -22,6 +23,14 @@ def copies_on_write(path: Path) -> bool:
 def preallocates(path: Path) -> bool:
     """Then a file that grows is given blocks past its end, unasked, which count as its own."""
     return _kind_of(path) == _XFS
+
+
+def promises_direct_reads(descriptor: int) -> bool:
+    """Otherwise `O_DIRECT` may quietly read the cache, as btrfs does for whatever it has compressed."""
+    answer = (ctypes.c_uint32 * 64)()  # a `struct statx`, which stays zero where the kernel does not say
+    if statx := getattr(_libc, "statx", None):
+        statx(descriptor, b"", _AT_EMPTY_PATH, _STATX_DIOALIGN, answer)
+    return bool(answer[0] & _STATX_DIOALIGN and answer[_DIO_OFFSET_ALIGN])
 
 
 def bytes_past_end(descriptor: int) -> int:

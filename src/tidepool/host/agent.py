@@ -36,6 +36,7 @@ from tidepool.model.host_messages import (
     STOCKING,
     Abort,
     AskTail,
+    Due,
     Export,
     Hello,
     Holding,
@@ -153,12 +154,14 @@ class Agent:
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
             self._memory.witness(order.stamp)
+        if isinstance(order, Due):
+            for worker in self._workers_of(order.job):
+                worker.most_output = order.most_output
         if isinstance(order, ShareInputs):
             self._inputs.permit(order)
         elif isinstance(order, SetResultRate):
-            for worker in self._workers.values():
-                if worker.place.job == order.job:
-                    worker.place.uploads.set_rate(order.rate)
+            for worker in self._workers_of(order.job):
+                worker.place.uploads.set_rate(order.rate)
         elif isinstance(order, Prepare) and order.stock_seconds:
             self._stocking[order.job] = self.spawn(self._stock(order))
         elif isinstance(order, Abort) and order.id == STOCKING:
@@ -212,6 +215,9 @@ class Agent:
             await self.link.close()
         for task in self._tasks:
             task.cancel()
+
+    def _workers_of(self, job: JobId) -> list[Worker]:
+        return [worker for worker in self._workers.values() if worker.place.job == job]
 
     def _now(self) -> float:
         now = self._clock.now()

@@ -188,6 +188,7 @@ class Prepare(Message, frozen=True):
     from_vault: bool = True
     # If set, it makes no candidate. It has this long to fetch the software, and then answers `Stocked`.
     stock_seconds: float = 0.0
+    lone_rate: int = 0  # its slot's part of its lab's budget, for uploads that no controller paces
 
 
 class Stocked(Message, frozen=True):
@@ -245,6 +246,7 @@ class Due(Message, frozen=True):
     after: float
     interval: float  # the job's current interval, which tells whether an early safe point is worth taking
     whole: bool = False  # the capture is to hold everything, since no holder in reach has a base for it
+    most_output: int = 0  # if set, so much waiting output brings it forward
 
 
 class Transfer(Message, frozen=True):

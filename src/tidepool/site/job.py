@@ -185,6 +185,7 @@ class Order(NamedTuple):
     at_once: bool
     whole: bool
     may_draft: bool
+    most_output: int
 
 
 class Pace:

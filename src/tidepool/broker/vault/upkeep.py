@@ -201,6 +201,9 @@ async def _mend(replicas: Replicas, damage: Damage, level: int = logging.ERROR) 
     try:
         await replicas.off_loop(disk.check_namesakes, damage)
         await (replicas.read(namespace, digest) if digest else replicas.refill(namespace))
+        is_still_bad = await replicas.off_loop(disk.is_damaged, namespace, digest) if digest else False
+        if is_still_bad:  # a read need not store what it has fetched
+            raise TidepoolError(Code.UNAVAILABLE, "Its sound copy could not be stored.")
         disk.lost.discard(damage)
     except TidepoolError as error:
         if error.code is not Code.NOT_FOUND:

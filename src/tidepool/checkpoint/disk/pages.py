@@ -11,6 +11,7 @@ from pathlib import Path
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.file_systems import promises_direct_reads
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, consecutive_runs, np
 
@@ -73,8 +74,10 @@ class PageFile:
 
     def uncached(self) -> PageFile:
         """For reading the disk itself, even if the file has been deleted. The page cache would hide rot."""
-        if (on_disk := self._open_direct(os.O_RDONLY)) is None:
-            evict(self._path)
+        on_disk = self._open_direct(os.O_RDONLY)
+        if on_disk is None or not promises_direct_reads(on_disk):
+            os.posix_fadvise(self._descriptors[0], 0, 0, os.POSIX_FADV_DONTNEED)
+        if on_disk is None:
             on_disk = os.open(self._path, os.O_RDONLY)
         return PageFile(on_disk, os.dup(self._descriptors[1]), _UNCACHED_GAP_PAGES)
 

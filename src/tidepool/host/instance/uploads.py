@@ -10,16 +10,21 @@ UNBOOKED_BYTES = 32 << 10  # so little goes at once, in the tenth of a link that
 
 
 class _Paced(Pacer):
-    def __init__(self, is_urgent: Callable[[], bool], is_alone: Callable[[], bool]) -> None:
-        super().__init__(UNGRANTED_RATE)
+    def __init__(self, is_urgent: Callable[[], bool], is_alone: Callable[[], bool], lone_rate: int) -> None:
+        self._lone_rate = lone_rate
+        super().__init__(self._ungranted_rate)
         self._is_urgent, self._is_alone, self._has_paid = is_urgent, is_alone, False
+
+    @property
+    def _ungranted_rate(self) -> int:
+        return min(self._lone_rate or UNGRANTED_RATE, UNGRANTED_RATE)
 
     def try_admit(self, size: int) -> float:
         if size > UNBOOKED_BYTES and not self._has_paid:
             self._has_paid = True
             self.charge(size)  # or the first blob, which may be all, would go before any grant
         if self._is_alone():  # nobody is left to say that its turn has come
-            self.rate = max(self.rate, UNGRANTED_RATE)
+            self.rate = max(self.rate, self._ungranted_rate)
         return 0.0 if self._is_urgent() else super().try_admit(size)
 
 
@@ -27,10 +32,14 @@ class Uploads:
     """They come one at a time."""
 
     def __init__(
-        self, announce: Callable[[int], None] = lambda _: None, is_alone: Callable[[], bool] = lambda: False
+        self,
+        announce: Callable[[int], None] = lambda _: None,
+        is_alone: Callable[[], bool] = lambda: False,
+        lone_rate: int = 0,
     ) -> None:
         self._announce = announce
         self._is_alone = is_alone
+        self._lone_rate = lone_rate
         self._pacer: Pacer | None = None
         self.is_urgent = False  # so much output waits that the job might be held for its disk
 
@@ -43,7 +52,7 @@ class Uploads:
         if size <= UNBOOKED_BYTES:
             yield None
             return
-        self._pacer = pacer = _Paced(lambda: self.is_urgent, self._is_alone)
+        self._pacer = pacer = _Paced(lambda: self.is_urgent, self._is_alone, self._lone_rate)
         self._announce(size)
         try:
             yield pacer

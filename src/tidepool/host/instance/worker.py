@@ -22,11 +22,12 @@ from tidepool.host.instance.ending import unless_a_result_is_missing, upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
 from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, get_ready, restore
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.interface import SafePoint, Sandbox
+from tidepool.host.runtime.interface import Gauge, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import VM
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +37,9 @@ _TOO_LONG = "a name or a link's target is too long for this host's file system (
 FREQUENT_SECONDS = 0.25  # between offers
 PASSING_SECONDS = 2.0
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
-URGENT_SHARE = 3 / 8  # of its disk, which is past where a job waits at its safe points
+URGENT_SHARE = (
+    3 / 8
+)  # of the disk that its files leave. With few, that is past where a job waits at its safe points
 MAX_PILE_BYTES = 2**30
 PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
 
@@ -60,7 +63,16 @@ class Worker:
         self._point = SafePoint()
         self._saving: tuple[SaveAttempt, asyncio.Task[object]] | None = None
         self._may_go_on = asyncio.Event()
-        self._pile_bytes = min(place.order.record.needs.disk // PILE_SHARE_OF_DISK, MAX_PILE_BYTES)
+        self.most_output = 0  # as in the latest `Due`
+        self._disk_used = Gauge()
+
+    @property
+    def _pile_bytes(self) -> int:
+        return min(
+            self.place.order.record.needs.disk // PILE_SHARE_OF_DISK,
+            self.most_output or MAX_PILE_BYTES,
+            MAX_PILE_BYTES,
+        )
 
     def do(self, effect: effects.InstanceWork) -> None:
         match effect:
@@ -227,7 +239,7 @@ class Worker:
         while not self._killing:
             await asyncio.sleep(gap)
             before, waiting = waiting, self.place.spool.waiting_bytes()
-            self.place.uploads.is_urgent = waiting > URGENT_SHARE * self.place.order.record.needs.disk
+            self.place.uploads.is_urgent = waiting > URGENT_SHARE * self._room_for_output(waiting)
             is_quiet = abs(waiting - before) < self._pile_bytes / 100 and waiting < self._pile_bytes
             gap = min(gap * 1.2, most) if is_quiet else least
             if self._passing:
@@ -237,6 +249,11 @@ class Worker:
             if not self.place.spool.turn.locked() and waiting >= self._pile_bytes:
                 self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
         self.place.uploads.is_urgent = False
+
+    def _room_for_output(self, waiting: int) -> int:
+        """What the job's files leave of its `disk`."""
+        files = max(self._disk_used.bytes - waiting, 0)
+        return self.place.order.record.needs.disk - files
 
     async def _upload_output(self, order: effects.UploadOutput) -> None:
         assert self._sandbox is not None
@@ -251,6 +268,8 @@ class Worker:
 
     async def _start(self, epoch: int) -> Sandbox:
         launch = self.place.launch(epoch)
+        if launch.spec.runtime != VM:  # whose output has room beside its drive
+            self._disk_used = launch.disk_used
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)
         self.place.borrowed.enter_context(
             self._services.adapter.memory.borrowing_from(self.place.ticket, launch)

@@ -51,7 +51,9 @@ class Workplace:
         self.looks = LookFolder()
         self.scratch = self.folder / "scratch"
         self.uploads = Uploads(
-            lambda size: services.tell(events.Uploading(order.job, ticket, size)), services.is_alone
+            lambda size: services.tell(events.Uploading(order.job, ticket, size)),
+            services.is_alone,
+            order.lone_rate,
         )
         self.spool = Spool(
             order.job, self.folder, order.record.output, services.vault, services.on_damage, self.uploads

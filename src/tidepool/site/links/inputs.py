@@ -37,11 +37,12 @@ class Inputs:
 
     def prepare(self, job: Job, host: Host) -> Prepare | None:
         """The order to make a candidate, or None while the job waits its turn on the links."""
+        lone_rate = max(1, int(host.lab.link.outward.budget / max(1, host.lab.slots)))
         # While it waited, another job may have brought them to this very host.
         lacking = self._lacking[job] if job in self._sharers else self._lacked_by(host, job)
         if not lacking:
             self._relied_on[job] = [host]
-            return Prepare(job.id, job.record, job.spec, from_vault=False)
+            return Prepare(job.id, job.record, job.spec, from_vault=False, lone_rate=lone_rate)
         self._lacking[job], bundle = lacking, lacking[0]
         if job not in self._sharers:
             sharer = self._nearest(bundle.digest, host)
@@ -67,7 +68,15 @@ class Inputs:
             for each in lacking:
                 self._state.order(sharer, ShareInputs(job.id, each.digest, host.name))
         nearby = (sharer.peer,) if sharer else ()
-        return Prepare(job.id, job.record, job.spec, nearby, rate, from_vault=job not in self._relied_on)
+        return Prepare(
+            job.id,
+            job.record,
+            job.spec,
+            nearby,
+            rate,
+            from_vault=job not in self._relied_on,
+            lone_rate=lone_rate,
+        )
 
     def is_outdated(self, job: Job) -> bool:
         """Whether they come at a rate that new budgets have overtaken."""

@@ -62,6 +62,13 @@ def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:
     return at if job.save.safe_at < at and state.clock.reached(at) else None
 
 
+def most_output(job: Job, runner: Host, state: CampusState) -> int:
+    """That may wait on its host without delaying its last save. 0 until its time to leave has come."""
+    if not state.clock.reached(leave_at(job, runner, state)):
+        return 0
+    return max(1, int(state.tuning.recheck_seconds * min(link.outward.budget for link in runner.links[:2])))
+
+
 def needs_newer_save(job: Job, runner: Host, state: CampusState) -> bool:
     """Of a move that is about to set out. Its save may have waited out an outage, or for a link."""
     now = state.clock.now
@@ -98,5 +105,5 @@ def _output_piles_up_at(job: Job, runner: Host, state: CampusState) -> float:
     saved, output = job.record.saved, job.record.output
     if not (saved and saved.ran_seconds and (printed := output.stdout.length + output.stderr.length)):
         return inf
-    allowed = state.tuning.recheck_seconds * min(link.outward.budget for link in runner.links[:2])
+    allowed = most_output(job, runner, state)
     return job.save.safe_at + max(state.tuning.recheck_seconds, allowed * saved.ran_seconds / printed)

@@ -19,6 +19,7 @@ from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.copies import Copies
 from tidepool.site.reconcile.holders import HOLDERS
+from tidepool.site.reconcile.moves import most_output
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.services.placement import Placement
 from tidepool.site.state import CampusState
@@ -96,7 +97,14 @@ class Saving:
                 self._pacer.plan(job, runner)
         peer = save.neighbour if _neighbour_goes_first(job) else None
         whole = peer is not None and not job.is_followed_by(peer, job.record.checkpoint)
-        self._pacer.order_next(job, epoch, runner, at_once=at_once or lacks_base, whole=whole or lacks_base)
+        self._pacer.order_next(
+            job,
+            epoch,
+            runner,
+            at_once=at_once or lacks_base,
+            whole=whole or lacks_base,
+            most_output=most_output(job, runner, self._state),
+        )
 
     def wants_newer(self, job: Job, capture: Capture) -> bool:
         return self._may_be_replaced(job) and self._state.clock.reached(self._stale_at(job, capture))

@@ -87,15 +87,20 @@ class Pacer:
             host.disk.budget = tuning.daily_save_bytes / DAY * min(1.0, max(tuning.write_margin, left))
         self._book_memory(job, runner)
 
-    def order_next(self, job: Job, epoch: int, runner: Host, *, at_once: bool, whole: bool) -> None:
+    def order_next(
+        self, job: Job, epoch: int, runner: Host, *, at_once: bool, whole: bool, most_output: int
+    ) -> None:
         pace, number = job.pace, job.record.next_number
-        order = Order(epoch, number, at_once, whole, self._state.clock.reached(job.save.no_drafts_until))
+        order = Order(
+            epoch, number, at_once, whole, self._state.clock.reached(job.save.no_drafts_until), most_output
+        )
         if pace.ordered == order:
             return
         pace.ordered = order
         after = 0.0 if at_once else max(0.0, self._due_at(job) - self._state.clock.now)
         self._state.order(
-            runner, Due(job.id, epoch, number, after, pace.draft_interval or pace.interval, whole)
+            runner,
+            Due(job.id, epoch, number, after, pace.draft_interval or pace.interval, whole, most_output),
         )
 
     def plan(self, job: Job, runner: Host) -> None:
