@@ -1,12 +1,15 @@
 # 1032: with no controller, a lab's uploads together passed its budget
 
-State: fixed for a controller's outage. What follows a broker's is [420](420-links-pass-their-budgets.md).
+State: partly fixed.
 
 **Found by** independent testing of the fix of [942](942-output-passes-a-labs-budget.md): eight jobs in a lab with a budget of 3 MB/s.
 
 **Cause.** Each upload that no controller had answered went at 1 MiB/s, however many there were and however thin the link.
 
 **Fix.** The order that prepares an instance names its slot's part of the lab's budget, and it goes no faster than that.
+
+**Still open.** The worst 10 s fell from 287% of the budget to 142 and 171%, against 102% with no outage. By reading, the rest is [420](420-links-pass-their-budgets.md): eight blobs of 4 MiB that have waited together go up whole together.
+So it is after a broker's outage too, at 145%. Its expected failure stands for this.
 
 **Cost.** In a controller's outage, a job that prints much in a large, thin lab waits longer at its safe points, even if it is alone there.
 
