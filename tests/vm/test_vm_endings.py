@@ -114,6 +114,16 @@ async def test_a_job_written_for_the_process_runtime_runs_unchanged(prepare):
     assert launch.stderr.read_text() == "complaint\n"
 
 
+async def test_so_does_one_that_saves_in_the_background_and_has_its_own_python_path(prepare):
+    script = """
+        head -c 5 "$TIDEPOOL_BACKGROUND" &&
+        PYTHONPATH=lib python3 -c 'from tidepool import guest; print(guest.save_in_background(print))'
+    """
+    launch = await prepare(script)
+    assert await finish(launch) == Outcome(Cause.EXITED, 0), launch.stderr.read_text()
+    assert launch.stdout.read_text() == "False\n"
+
+
 async def test_a_job_that_hides_an_exit_with_85_fails(prepare):
     outcome = await finish(await prepare("sh -c 'exit 85' | cat"))
     assert (outcome.exit_code, "pipefail" in outcome.detail) == (1, True)

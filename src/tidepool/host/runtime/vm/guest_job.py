@@ -6,6 +6,7 @@ import re
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -24,7 +25,7 @@ from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
 from tidepool.host.runtime.safe_points import logs
 from tidepool.host.runtime.safe_points.lingering import Lingering
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, MOUNT, Drive
-from tidepool.model.job_paths import OFFER_DESCRIPTOR, SHARED_MEMORY, WORK
+from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_DESCRIPTOR, OFFER_PATH, SHARED_MEMORY, WORK
 
 CONTROL = Path("/run/tidepool")
 LOOK_SECONDS = 0.5
@@ -206,7 +207,10 @@ def furnish() -> None:
     """So that a job written for the process runtime runs unchanged."""
     ours, theirs = socket.socketpair()
     os.dup2(theirs.fileno(), OFFER_DESCRIPTOR)
-    (CONTROL / "safe-point").touch(0o644)
+    for name in (OFFER_PATH, BACKGROUND_PATH):
+        (CONTROL / name).touch(0o644)
+    (user_base := CONTROL / "lib/python{}.{}".format(*sys.version_info)).mkdir(parents=True)
+    (user_base / "site-packages").symlink_to(CONTROL / "python")  # for a script that replaces PYTHONPATH
     (CONTROL / "bin/tee").chmod(0o755)
     (CONTROL / looks.FOLDER).mkdir()
     (found := CONTROL / looks.FOLDER / looks.FOUND).touch()
