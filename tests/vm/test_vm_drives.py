@@ -1,3 +1,7 @@
+import io
+import os
+import subprocess
+import tarfile
 import time
 
 import pytest
@@ -26,3 +30,15 @@ def test_a_missing_tool_is_named(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", "")
     with pytest.raises(TidepoolError, match="apt install squashfs-tools-ng"), drives_of(tmp_path, {}):
         pass
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 995: a drive's times are whole seconds")
+def test_a_drive_knows_which_of_two_files_is_newer(tmp_path):
+    for name, seconds in (("genome", 1e9 + 0.2), ("index", 1e9 + 0.7)):
+        (tmp_path / name).touch()
+        os.utime(tmp_path / name, (seconds, seconds))
+    with drives_of(None, {"ref": tmp_path}) as drives:
+        archive = subprocess.check_output(["sqfs2tar", drives["ref"]])
+    with tarfile.open(fileobj=io.BytesIO(archive)) as files:
+        times = {os.path.basename(each.name): each.mtime for each in files}
+    assert times["index"] > times["genome"]
