@@ -28,6 +28,7 @@ Its terms and appointments pass to its successor, so the stamps that it gave out
 **Found by reading:** once believed, that ledger had the lost jobs' files deleted, since it called every number below its counter removed. The numbers that a founding skips are now in the table `skipped`, and are never collected.
 
 **Still open.** If the older ledger has taken a job, a save or any other change, giving way would lose that instead. `backup take --set-aside` makes a backup of the other, to restore in its place or beside it.
+Its first version fetched the files from running brokers. A run of the manual's own steps showed that the given-up broker has usually been revoked by then, and so neither read its disk nor was served. It now does read it, and the backup is made from that disk alone.
 Grafting the lost jobs on was weighed: their ids are free, but their users, keys, uploads, quotas and volumes may all clash.
 
 **Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it, and the files of its jobs stay for good.

@@ -11,7 +11,7 @@ from tests.broker_core.harness import Pool
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
 from tests.server.test_ledger_open_bugs import accepted, open_bug
 from tidepool.broker.backup.folder import BackupFolder
-from tidepool.broker.backup.take import take_backup
+from tidepool.broker.backup.restore import verify_backup
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.schema import Table
 from tidepool.broker.core.trust import past_lost_numbers
@@ -24,6 +24,7 @@ from tidepool.broker.replication.process import client_endpoint
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
+from tidepool.cli import backup as commands
 from tidepool.client import Client
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
@@ -178,19 +179,26 @@ def test_the_newest_disk_is_put_back_after_only_a_client_knew_of_its_jobs(broker
     pool.check_nothing_is_lost()
 
 
-def test_a_ledger_that_took_a_job_stays_and_the_other_can_be_backed_up(brokers, tmp_path):
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["given up", "revoked too"])
+def test_a_ledger_that_took_a_job_stays_and_the_other_can_be_backed_up(brokers, tmp_path, is_revoked):
     pool = brokers(2)
     with pool.client() as client:
         lost = lose_a_job_that_only_its_client_knows_of(pool, client, tmp_path / "in")
     pool.submit(1, "broker2")
+    if is_revoked:
+        with pool.client("broker2") as client:
+            client.admin.revoke_member("broker1")
     pool.pool.start("broker1")
     [file] = pool.eventually(lambda: set_aside(pool))
+    pool.check_nothing_is_lost("broker2")
     backup = BackupFolder(tmp_path / "backup")
-    backup.prepare()
-    summary = asyncio.run(take_backup(pool.folder("broker1"), backup, file))
+    with pytest.raises(TidepoolError, match="Stop it first"):
+        commands.take.callback(pool.folder("broker1").path, backup.path, file)
+    pool.pool.kill("broker1")
+    commands.take.callback(pool.folder("broker1").path, backup.path, file)
+    summary = asyncio.run(verify_backup(backup))
     assert (summary.jobs, summary.lost, summary.vault_bytes > 0) == (1, [], True)
     assert Table.SUBMISSION.key(lost) in dict(backup.read().records)
-    pool.check_nothing_is_lost()
 
 
 def founded_from(pool):

@@ -32,7 +32,7 @@ def backup() -> None:
     "--set-aside",
     metavar="FILE",
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="Back up a ledger that this broker has set aside, in place of the pool's.",
+    help="Back up a ledger that this broker has set aside, and not the pool's. Stop the broker first.",
 )
 def take(directory: Path, place: Path, set_aside: Path | None = None) -> None:
     """Back up the pool of the running broker in DIR.
@@ -40,6 +40,7 @@ def take(directory: Path, place: Path, set_aside: Path | None = None) -> None:
     BACKUP is a new folder, or an earlier backup to bring up to date. It holds the pool's keys.
     """
     from tidepool.broker.backup.folder import BackupFolder
+    from tidepool.broker.backup.set_aside import back_up_set_aside
     from tidepool.broker.backup.take import take_backup
     from tidepool.node.running import locked
 
@@ -47,7 +48,11 @@ def take(directory: Path, place: Path, set_aside: Path | None = None) -> None:
     with writing_in(place):
         target.prepare()
     with locked(place, "Another backup"), target.left_to_its_owner():
-        summary = _run(take_backup(broker, target, set_aside))
+        if set_aside:
+            with locked(directory, "The broker"):
+                summary = _run(back_up_set_aside(broker, set_aside, target))
+        else:
+            summary = _run(take_backup(broker, target))
         click.echo(f"Backed up {_described(summary)}.")
     _fail_if_lacking(summary)
 

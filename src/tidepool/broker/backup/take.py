@@ -26,7 +26,7 @@ from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.peers import read_roster
 from tidepool.broker.replication.process import client_endpoint, make_credentials
-from tidepool.broker.replication.storage import Storage, read_salvage
+from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.leader_client import voters
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.durable import sync_directory
@@ -40,10 +40,10 @@ MOST_PASSES = 20
 STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
 
 
-async def take_backup(broker: Folder, target: BackupFolder, set_aside: Path | None = None) -> Summary:
+async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     """An earlier backup in `target` is brought up to date, and stays whole until that is done."""
     try:
-        return await _take(broker, target, set_aside)
+        return await _take(broker, target)
     except (TidepoolError, OSError) as error:
         if isinstance(error, OSError) or error.code is Code.UNFIT_MACHINE:
             with suppress(TidepoolError, OSError):
@@ -63,7 +63,7 @@ async def _give_room_back(target: BackupFolder) -> None:
                 await reader.trim(need)
 
 
-async def _take(broker: Folder, target: BackupFolder, set_aside: Path | None) -> Summary:
+async def _take(broker: Folder, target: BackupFolder) -> Summary:
     keys, files = broker.pool_keys(), broker.credentials
     earlier = target.read() if target.is_complete else None
     if earlier and earlier.pool_keys.secret != keys.secret:
@@ -76,16 +76,11 @@ async def _take(broker: Folder, target: BackupFolder, set_aside: Path | None) ->
     ):
         missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):
-            taken_at, records = (
-                _read_aside(set_aside) if set_aside else (time.time(), await _read_ledger(broker))
-            )
+            taken_at, records = time.time(), await _read_ledger(broker)
             read_at = time.monotonic()
             if records != cold.without_files(records):
                 records = with_checksum(await cold.whole(records, reader.read_ledger_file))
-            ledger = Snapshot(records)
-            if not set_aside and (halt := ledger.row(Table.HALT, ONLY, Halt)):
-                raise TidepoolError(Code.CONFLICT, f"No backup was taken. {halt.message}")
-            _require_progress(ledger, earlier, target.path)
+            _require_progress(Snapshot(records), earlier, target.path)
             inventory = Inventory(records, keys)
             inventory.core.members.require(broker.name)
             missed = await reader.read(inventory.needs)
@@ -112,6 +107,19 @@ async def _take(broker: Folder, target: BackupFolder, set_aside: Path | None) ->
                 )
     # A restore believes only a controller that has seen the backup's last write, and beats carry the stamps.
     await asyncio.sleep(read_at + STAMP_SECONDS - time.monotonic())
+    return commit(broker, target, taken_at, records, inventory, reader)
+
+
+def commit(
+    broker: Folder,
+    target: BackupFolder,
+    taken_at: float,
+    records: list[Record],
+    inventory: Inventory,
+    reader: Reader,
+) -> Summary:
+    """Of a ledger whose files `reader` has found in `target`."""
+    keys, files = broker.pool_keys(), broker.credentials
     texts = (path.read_text() for path in (Layout(broker.path).settings, files.key, files.certificate))
     settings, key, certificate = texts
     found = (reader.found[need] for need in inventory.needs)
@@ -126,6 +134,8 @@ async def _take(broker: Folder, target: BackupFolder, set_aside: Path | None) ->
 
 def _require_progress(ledger: Snapshot, earlier: Backup | None, path: Path) -> None:
     """A nightly backup must not replace a good one with a ledger that has lost writes."""
+    if halt := ledger.row(Table.HALT, ONLY, Halt):
+        raise TidepoolError(Code.CONFLICT, f"No backup was taken. {halt.message}")
     if earlier:
         old = Snapshot(earlier.records)
         terms = dict(ledger.rows(Table.TERM, int))
@@ -137,13 +147,6 @@ def _require_progress(ledger: Snapshot, earlier: Backup | None, path: Path) -> N
                 f"The pool has lost writes or been recovered since {path} was taken, so that may hold what "
                 "the pool lacks. Name a new folder.",
             )
-
-
-def _read_aside(path: Path) -> tuple[float, list[Record]]:
-    try:
-        return path.stat().st_mtime, read_salvage(path).records
-    except LedgerDamaged:
-        raise TidepoolError(Code.INVALID, f"{path} is damaged, or is no ledger that was set aside.") from None
 
 
 async def _read_ledger(broker: Folder) -> list[Record]:

@@ -84,6 +84,7 @@ class Keeper:
         self._notes = Notes(folder)
         self._own = self._cluster([self._me])
         self._origin = Origin(folder.data)
+        self._has_read_after_revocation = False
         self.alarm = asyncio.Event()  # set it when damage has been read from any member
         tls, endpoints = client_context(credentials), self._own.gateway.endpoints
         open_own = partial(open_gateway, tls, folder.source_ip, endpoints)
@@ -130,6 +131,8 @@ class Keeper:
         if view is None or not (view.disk.opened or self._me in view.disk.seats):
             self._peers.say("Waiting for the other brokers to open the ledger.")
         elif view.disk.opened and not self._peers.enrolled:
+            if not self._has_read_after_revocation and self._me not in view.disk.seats:
+                await self._set_aside_what_it_lacks(cluster)
             self._peers.say("This broker has been revoked. Stop it.")
         elif view.disk.opened and not self._peers.disk_trouble and (others := self._peers.yet_to_fill()):
             # It keeps its seat meanwhile, so the loss of a second disk stops a cold start, and is not silent.
@@ -142,6 +145,14 @@ class Keeper:
             await self._rest()
         else:
             await self._join(cluster, view)
+
+    async def _set_aside_what_it_lacks(self, cluster: Cluster) -> None:
+        """A broker that was given up may have been revoked too, and have the only copy of some jobs."""
+        if not self._peers.standing.rest and self._storage.may_have_more_than(await _id_of(cluster)):
+            await self._rest()
+        terms = await cluster.records_under(Table.TERM.key(""))
+        await asyncio.to_thread(self._storage.set_salvage_aside, terms)
+        self._has_read_after_revocation = True
 
     async def _ask_to_found(self, cluster: Cluster, view: View, *series: tuple[int, ...]) -> None:
         """A cluster's version never falls, so it takes a cold start. The seat makes this the founder."""

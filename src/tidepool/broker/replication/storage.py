@@ -142,11 +142,15 @@ class Storage:
         for path, kept in self.set_aside().items():
             if has(running, last_write(kept.records)):
                 path.unlink()
-        if salvaged := self._kept(self._salvaged):
-            self._set_aside_if_lacked(salvaged, running)
+        self.set_salvage_aside(running)
         self._salvaged.unlink(missing_ok=True)
         for path in self.directory.glob(f"{self.sqlite.name}*"):
             path.unlink()
+
+    def set_salvage_aside(self, running: list[Record]) -> None:
+        """If the running ledger lacks a write of it."""
+        if salvaged := self._kept(self._salvaged):
+            self._set_aside_if_lacked(salvaged, running)
 
     def _require_room(self, needed: int) -> None:
         if lack := lack_of_room(self._name, self.directory, needed):
