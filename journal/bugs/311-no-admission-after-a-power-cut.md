@@ -24,6 +24,9 @@ No test had covered this, and `tests/broker_core/test_core_quorum_of_hosts.py` n
 **Weighed.** Controllers could keep the jobs that are admitted in doubt, as they keep withdrawals, and give them to whichever ledger wins. They would need the inputs too, which are on the disk that is taken away, and ids
 that no lost write can have used. Admitting only jobs without inputs would help few. The wait ends with one `tidepool broker recover`.
 
+Admitting on a few hosts' word with a random skip of ids was weighed too. No id would be used twice, and an older ledger that has taken nothing now gives way ([921](921-newest-disk-erased-on-its-return.md)). But this one would have taken the job,
+and putting the newest disk back takes away the only disks that have it. Only a counter that no snapshot restores, such as a physical TPM's, would tell the two pools apart.
+
 **Not reproduced or tried:** the five minutes without a quorum that were seen once, and the member that was killed at its promotion (journal/old-disks.md).
 
 **Test.** An expected failure in `tests/server/test_ledger_open_bugs.py`.
