@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from tests.runtime.test_guest_side_effects import ON_DEBIAN
 from tidepool.host.runtime.safe_points import Declined
 
 PYTHON = "print('line'); file = open('state', 'w'); file.write('1'); file.close()"
@@ -52,6 +53,16 @@ async def test_a_script_that_starts_such_a_python_is_told_to_add_the_flag(freeze
 @pytest.mark.parametrize("words", ['-Iu -c "{}"', '-c "{}" -I'])
 async def test_and_is_saved_if_python_does_not_buffer(freeze, words):
     assert await freeze(f"python3 {words.format(PYTHON)}; :") == "line\n"
+
+
+@ON_DEBIAN
+async def test_a_python_that_is_started_without_the_jobs_variables_is_unbuffered_too(freeze):
+    assert await freeze(f'env -i /usr/bin/python3 -c "{PYTHON}"; :') == "line\n"
+
+
+async def test_or_is_not_saved_if_it_imports_nothing_of_ours(freeze):
+    with pytest.raises(Declined, match="Add -u"):
+        await freeze(f'env -i /usr/bin/python3 -S -c "{PYTHON}"; :')
 
 
 @pytest.mark.parametrize(("preload", "flags"), [("", []), ("libm.so.6", []), ("", ["-fsanitize=address"])])

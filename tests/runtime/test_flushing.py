@@ -1,5 +1,8 @@
 """`guest.safe_point()` flushes the job's output, whatever stands in for its streams."""
 
+import shutil
+import subprocess
+
 import pytest
 
 PROGRAM = "import contextlib, ctypes, io, sys\nfrom tidepool import guest\n{}\n"
@@ -53,3 +56,15 @@ async def test_it_has_the_lines_of_a_stream_that_was_opened_since_the_last_offer
     (job.work / "go").touch()
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == len("line\n")
+
+
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="needs gfortran")
+async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path):
+    (work := tmp_path / "built").mkdir()
+    (work / "solve.f90").write_text("subroutine solve() bind(c)\nprint '(a)', 'line'\nend\n")
+    subprocess.run(["gfortran", "-shared", "-fPIC", "-o", "solve.so", "solve.f90"], cwd=work, check=True)
+    program = PROGRAM.format("ctypes.CDLL('./solve.so').solve(); guest.safe_point()")
+    job = await start(["sh", "-c", 'python3 -c "$0" >>log', program], work=work)
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    assert (work / "log").read_text() == "line\n"

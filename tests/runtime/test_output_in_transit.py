@@ -183,3 +183,24 @@ async def test_a_job_can_be_killed_while_its_filters_finish(bash):
         await asyncio.sleep(0.01)
     await job.sandbox.kill()
     assert (await job.finish()).cause is Cause.LOST
+
+
+OWN_RELAY = """
+import os, pty, select, sys, threading, time, tty
+from tidepool import guest
+(taken, given), real = pty.openpty() if "pty" in sys.argv else os.pipe(), os.dup(1)
+if "pty" in sys.argv: tty.setraw(given)
+def relay():
+    while "select" not in sys.argv or select.select([taken], [], [], 600):
+        data = os.read(taken, 2); time.sleep(0.1); os.write(real, data)
+threading.Thread(target=relay, daemon=True).start()
+os.dup2(given, 1)
+print("1\\n2\\n3"); guest.safe_point()
+"""
+
+
+@pytest.mark.parametrize("way", ["pipe", "pty", "select"])
+async def test_output_that_a_thread_of_its_own_passes_on_is_awaited(start, way):
+    job = await start(["python3", "-c", OWN_RELAY, way])
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("1\n2\n3\n")

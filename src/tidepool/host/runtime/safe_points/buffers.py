@@ -25,7 +25,7 @@ _STREAM_MARK = re.compile(rb"(?=..\xad\xfb)", re.DOTALL)
 
 def unbuffered_environment(given: Mapping[str, str]) -> dict[str, str]:
     """This does what `stdbuf` does."""
-    defaults = {"PYTHONUNBUFFERED": "tidepool", "GFORTRAN_UNBUFFERED_PRECONNECTED": "y", "_STDBUF_O": "L"}
+    defaults = {"PYTHONUNBUFFERED": "tidepool", "_STDBUF_O": "L"}
     additions = {
         "LD_PRELOAD": next(filter(os.path.exists, _STDBUF_LIBRARIES), ""),
         "ASAN_OPTIONS": "verify_asan_link_order=0",  # or it refuses to run behind any preloaded library
@@ -42,22 +42,39 @@ def unbuffered_command(command: Sequence[str]) -> list[str]:
 def objection(thread: int) -> str:
     """To saving a frozen job, of the thread that has finished its restart file."""
     with suppress(OSError, struct.error):  # it has gone, or hides itself
-        if _is_python_that_buffers(os.fsdecode(Path(f"/proc/{thread}/cmdline").read_bytes()).split("\0")):
+        command = os.fsdecode(Path(f"/proc/{thread}/cmdline").read_bytes()).split("\0")
+        if _is_python_that_buffers(command):
             return "Python buffers its output under -I or -E, and a restore would lose that. Add -u."
+        if _is_python_that_was_not_told(thread, command):
+            return "Python buffers its output without the job's variables. A restore would lose that. Add -u."
         if any(b"\n" in unwritten for unwritten in _unwritten_by_c(thread)):
             return "Its stdout has unflushed lines, which a restore would lose. Flush it before each save."
     return ""
 
 
 def _is_python_that_buffers(command: Sequence[str]) -> bool:
-    """Whether it ignores PYTHONUNBUFFERED. What follows -c or -m ends the options, like a script."""
-    if not _PYTHON.fullmatch(os.path.basename(command[0])):
-        return False
-    try:
-        options = dict(getopt.getopt(list(command[1:]), "bBcdEiImOPqRsSuvW:xX:")[0])
-    except getopt.GetoptError:
-        return False
+    """Whether it ignores PYTHONUNBUFFERED."""
+    options = _options_of_python(command) or set()
     return "-u" not in options and ("-I" in options or "-E" in options)
+
+
+def _is_python_that_was_not_told(thread: int, command: Sequence[str]) -> bool:
+    """Debian's own imports `whole_writes` without any variable, which then turns its buffers off."""
+    if (options := _options_of_python(command)) is None or "-u" in options:
+        return False
+    if b"\0PYTHONUNBUFFERED=" in b"\0" + Path(f"/proc/{thread}/environ").read_bytes():
+        return False
+    folder, name = os.path.split(os.readlink(f"/proc/{thread}/exe"))
+    has_customs = folder == "/usr/bin" and os.path.islink(f"/usr/lib/{name}/sitecustomize.py")
+    return "-S" in options or not (has_customs and os.path.isdir(f"/proc/{thread}/root/etc/{name}"))
+
+
+def _options_of_python(command: Sequence[str]) -> set[str] | None:
+    """None for another program. What follows -c or -m ends them, like a script."""
+    if _PYTHON.fullmatch(os.path.basename(command[0])):
+        with suppress(getopt.GetoptError):
+            return set(dict(getopt.getopt(list(command[1:]), "bBcdEiImOPqRsSuvW:xX:")[0]))
+    return None
 
 
 def _unwritten_by_c(thread: int) -> Iterator[bytes]:

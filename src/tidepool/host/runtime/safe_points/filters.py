@@ -64,6 +64,15 @@ def downstream(job: Job, offerers: set[int], twins: set[int], kin: set[int]) -> 
     return found
 
 
+def own_outputs(job: Job, process: Process) -> list[int]:
+    """The descriptors by which it alone can read its own stdout or stderr, as to capture C's output."""
+    outputs = {
+        each for number, each in process.writing().items() if number in (1, 2) and each.kind != "socket"
+    }
+    outputs -= {each for other in job.values() if other is not process for each in other.reading().values()}
+    return [number for number, each in process.reading().items() if each in outputs and number not in (1, 2)]
+
+
 def _is_read_above(job: Job, worker: Process, channel: Channel) -> bool:
     """MPICH leaves one rank's stdout open in the next. The ancestor is judged as its reader."""
     above = (job[pid].reading().values() for pid in job.ancestors([worker.pid]))

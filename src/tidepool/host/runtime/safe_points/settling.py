@@ -17,7 +17,15 @@ from tidepool.host.runtime.safe_points import filters
 from tidepool.host.runtime.safe_points.emptied_logs import is_collected, logs_of
 from tidepool.host.runtime.safe_points.history import Offerers
 from tidepool.host.runtime.safe_points.offers import Offers
-from tidepool.host.runtime.safe_points.processes import Channel, Job, Process, polls, reads_from, traffic
+from tidepool.host.runtime.safe_points.processes import (
+    Channel,
+    Job,
+    Process,
+    is_passive,
+    polls,
+    reads_from,
+    traffic,
+)
 from tidepool.host.runtime.safe_points.workers import Wariness, Workers
 
 FIRST_PATIENCE_SECONDS = 2.0  # for any progress. It doubles whenever it runs out
@@ -161,6 +169,9 @@ def _look(
         if waiting := sum(map(job[pid].unread, _descriptors(job[pid], channels))):
             reason = f"{job[pid].name} has yet to read the last output of a worker that has ended."
             return Obstacle(reason, (0, waiting), is_lasting=pid in offerers), Rest()
+    for pid in offerers | ancestors | twins | workers:
+        if obstacle := _judge_own_relay(job, job[pid], drain):
+            return obstacle, Rest()
     inputs = {each for pid in offerers | ancestors | twins | workers for each in left.get(pid, ())}
     last = {pid: left[pid] for pid in left if job[pid].reading().get(0) in left[pid] - inputs}
     found = last | filters.downstream(job, offerers, twins, kin | last.keys())
@@ -191,6 +202,24 @@ def _wait(pid: int, thread: int) -> tuple[int, ...]:
 
 def _descriptors(process: Process, channels: set[Channel]) -> list[int]:
     return [number for number, channel in process.reading().items() if channel in channels]
+
+
+def _judge_own_relay(job: Job, process: Process, drain: Callable[[], object]) -> Obstacle | None:
+    """A thread that passes its process's output on must have read it all, and be waiting for more."""
+    if not (descriptors := filters.own_outputs(job, process)):
+        return None
+    drain()
+    unread, threads = sum(map(process.unread, descriptors)), process.threads()
+    reading = process.reading()
+    awaited = {reading[each.call.arguments[0]] for each in threads if reads_from(each, descriptors)}
+    are_read = awaited.issuperset(reading[number] for number in descriptors)
+    is_polled = any(polls(each) or (each.call.name == "resumed" and is_passive(each)) for each in threads)
+    is_polled &= all(each.is_asleep for each in threads)
+    if len(threads) < 2 or (not unread and (are_read or is_polled)):
+        return None
+    return Obstacle(
+        f"Its output goes through a thread of {process.name}, which is not waiting for more.", (0, unread)
+    )
 
 
 def _judge(
