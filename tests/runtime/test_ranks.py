@@ -2,10 +2,12 @@
 
 import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.safe_points import Declined, ranks
+from tidepool.host.runtime.safe_points.settling import FIRST_PATIENCE_SECONDS
 
 IN_FLIGHT = """
 import multiprocessing, os, sys, time
@@ -77,3 +79,19 @@ async def test_one_slow_step_while_a_rank_catches_up_does_not_end_the_care(start
     (job.launch.scratch / "tmp/slow").touch()
     seen = await captures(job, lambda: {file.read_text() for file in job.work.iterdir()})
     assert seen and all(len(counts) == 1 for counts in seen)
+
+
+def test_nor_do_two_that_each_end_just_after_the_first_wait_would(monkeypatch):
+    clock = SimpleNamespace(now=100.0)
+    monkeypatch.setattr(ranks, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(ranks, "rank_of", int)
+    care = ranks.Ranks({1: 2000, 2: 1000}, {1: 0.0, 2: 0.0})
+    for _ in range(2):
+        care.sent_on({2})
+        back_at, clock.now = clock.now + 3.3, care.awaited_until() + FIRST_PATIENCE_SECONDS
+        if clock.now < back_at:
+            care.give_up()
+            care.answered()
+        clock.now = back_at
+        care.note(2)
+    assert care.behind({1, 2}) == {2}

@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.runtime.test_restart_files import checkpoints, confirmed, program
+from tests.runtime.test_restart_files import checkpoints, confirmed, files_in, program
+from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.restart_sets import RestartSets
 
 UNLINKED = "put(f's{step}.cpt'); os.path.lexists('last.cpt') and os.remove('last.cpt'); "
@@ -70,14 +71,53 @@ async def test_a_program_is_saved_that_afterwards(start, way):
     assert await asyncio.wait_for(checkpoints(await start(source, restart_files=("*.cpt",)), 1), 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 984: a lasting helper passes for a rank")
-def test_nor_is_a_program_held_before_a_lasting_helper_has_made_the_last_file():
-    sets, held = RestartSets(1), []
-    for _ in range(5):
-        for gap, pid, name in ((2, 1, b"state"), (0.01, 2, b"copy")):
-            sets.passed(gap)
-            held.append(sets.finished(pid, name, {0}, True))
-    assert held[-2:] == [False, True]
+LASTING = """
+import concurrent.futures, os, time
+def put(name, step):
+    with open(name, "w") as file: file.write(str(step))
+helper = concurrent.futures.ProcessPoolExecutor(1)
+for step in range(1, 10**6):
+    time.sleep(0.8); open(f"/tmp/at{{step}}", "w")
+    while step > 3 and not os.path.exists(f"/tmp/go{{step}}"): time.sleep(0.01)
+    print(step); put("a.cpt", step); {}; helper.submit(put, "b.cpt", step).result()
+"""
+
+
+async def attempts(start, between):
+    """Each one's output and files, or its refusal. The host rests after each, until the next set begins."""
+    source = LASTING.format(between)
+    job = await start(["python3", "-c", source], restart_files=("a.cpt", "b.cpt"))
+    seen = []
+    async with asyncio.timeout(120):
+        for step in range(4, 10):
+            while not (job.launch.scratch / f"tmp/at{step}").exists():
+                await asyncio.sleep(0.01)
+            job.sandbox.set_wanted(True)
+            (job.launch.scratch / f"tmp/go{step}").touch()
+            await job.reach_safe_point()
+            try:
+                positions = await job.sandbox.freeze()
+                seen.append((job.stdout[: positions.stdout], files_in(job.work)))
+            except Declined as refusal:
+                seen.append(str(refusal))
+            job.sandbox.set_wanted(False)
+            await job.sandbox.resume()
+    return seen
+
+
+async def test_a_set_is_saved_whose_last_file_a_lasting_helper_makes(start):
+    seen = await attempts(start, "pass")
+    saved = [each for each in seen if not isinstance(each, str)]
+    assert saved, seen
+    assert all(files == dict.fromkeys(["a.cpt", "b.cpt"], output.split()[-1]) for output, files in saved)
+
+
+@pytest.mark.parametrize("between", ["print('next')", "open('log', 'a').write('next')"])
+async def test_but_not_if_the_program_goes_on_meanwhile(start, between):
+    seen = await attempts(start, between)
+    assert all(isinstance(each, str) for each in seen) and any("goes on printing" in each for each in seen), (
+        seen
+    )
 
 
 async def test_a_restart_file_that_is_read_again_after_the_next_step_ends_no_set(start):

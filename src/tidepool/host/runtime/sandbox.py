@@ -148,7 +148,7 @@ class ProcessSandbox:
         if not self._freezer:
             self._is_gathering = True
             self._show_due()
-            await asyncio.to_thread(gate.settle, channels.drain)
+            await asyncio.to_thread(gate.settle)
         if self._init() != init:
             return None
         async with self._signalling:
@@ -263,6 +263,7 @@ class ProcessSandbox:
                 self._launch,
                 self._background,
                 pids=lambda: run.pids() if (run := self._run) else [],
+                drain=channels.drain,
                 on_offer=lambda: loop.call_soon_threadsafe(
                     self._announce, SafePoint(follow_up=gate.follow_up)
                 ),

@@ -27,10 +27,12 @@ class Gate:
         launch: Launch,
         background: Background,
         pids: Callable[[], list[int]],
+        drain: Callable[[], OutputPositions | None],
         on_offer: Callable[[], object],
         on_error: Callable[[OSError], object],
     ) -> None:
         self._background, self._pids, self._on_offer = background, pids, on_offer
+        self._drain = drain
         self._settling = Settling(
             lambda path: bool(self._restart_files and self._restart_files.matches(path))
         )
@@ -40,15 +42,15 @@ class Gate:
         self.job_ends = [self.offers.job_end]
         if globs := launch.spec.restart_files:
             try:
-                self._restart_files = RestartFiles(globs, self.offers, pids)
+                self._restart_files = RestartFiles(globs, launch.directory, self.offers, pids, drain)
             except OSError:
                 self.offers.close()
                 raise
             self.job_ends.append(self._restart_files.job_end)
 
-    def settle(self, drain: Callable[[], OutputPositions | None]) -> None:
+    def settle(self) -> None:
         """At a safe point, returns once the job may be frozen, or has ended. Raises `Declined`."""
-        offers, is_provisional = self.offers, bool(self.held_threads())
+        offers, drain, is_provisional = self.offers, self._drain, bool(self.held_threads())
         if offers.credit.is_overdrawn:
             raise Declined(_OVERDRAWN, drain())
         try:
@@ -60,6 +62,8 @@ class Gate:
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."
         if reason:
+            if self._restart_files:
+                self._restart_files.declined()
             raise Declined(reason, drain())
         offers.history.ranks.came_together()
 

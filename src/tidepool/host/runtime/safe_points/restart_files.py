@@ -15,6 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
+from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.safe_points import Declined, buffers, processes
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.redirections import follow_until_closed
@@ -32,8 +33,22 @@ _WORK = os.fsencode(WORK + "/")
 class RestartFiles:
     """`close` blocks."""
 
-    def __init__(self, globs: Sequence[str], offers: Offers, pids: Callable[[], list[int]]) -> None:
-        self._globs, self._offers, self._pids = globs, offers, pids
+    def __init__(
+        self,
+        globs: Sequence[str],
+        directory: Path,
+        offers: Offers,
+        pids: Callable[[], list[int]],
+        drain: Callable[[], object],
+    ) -> None:
+        self._globs, self._directory, self._offers, self._pids, self._drain = (
+            globs,
+            directory,
+            offers,
+            pids,
+            drain,
+        )
+        self._when_let_go: object = None  # `_all_else`, as the first writer of this set was
         self._patterns = [re.compile(pattern_of([glob]), re.DOTALL) for glob in globs]
         self._lock = threading.RLock()
         self._sets = RestartSets(len(globs))
@@ -64,13 +79,26 @@ class RestartFiles:
             threads = list(self._held)
             if not closing:
                 return ""
+            self._sets.holds_in_vain += not self._sets.is_whole
             if missing := self._sets.missing_globs:
                 return f"It has finished no restart file that matches {self._globs[min(missing)][:80]!r}."
             if not self._sets.is_whole:
                 return "It has written fewer restart files than last time."
+            let_go, has_run_ahead = set(self._sets.let_go), self._sets.has_run_ahead
+            if not let_go:
+                self._sets.holds_in_vain = 0
+        if let_go and (has_run_ahead or self._all_else() != self._when_let_go):
+            self.declined()
+            return "A writer of its restart files goes on printing or writing before the last has finished."
         if path := next(self._open_files(closing), None):
             return f"Its restart file {path.decode(errors='replace')[-80:]!r} is still open for writing."
-        return next(filter(None, map(buffers.objection, threads)), "")
+        return next(filter(None, map(buffers.objection, [*threads, *let_go])), "")
+
+    def declined(self) -> None:
+        """If letting a writer go has not helped, it is held again."""
+        with self._lock:
+            if self._sets.let_go:
+                self._sets.holds_in_vain = 0
 
     def follow_up(self) -> Future[Path | None] | None:
         """Call it once the job is captured, before it goes on."""
@@ -136,10 +164,13 @@ class RestartFiles:
         def finished(descriptor: int, let_go: Callable[[], object]) -> None:
             globs = {index for index, pattern in enumerate(self._patterns) if pattern.fullmatch(path)}
             with self._lock:
+                was_anyone_let_go = bool(self._sets.let_go)
                 if kind == b"removed":
                     may_be_last = self._sets.removed(pid, path)
                 else:
                     may_be_last = self._sets.finished(pid, path, globs, bool(replaces), self._is_named(path))
+            if self._sets.let_go and not was_anyone_let_go:
+                self._when_let_go = self._all_else()
             self._hold(pid, thread, descriptor, may_be_last, let_go)
 
         if kind == b"began":
@@ -166,6 +197,15 @@ class RestartFiles:
         """Since its set, which a removal then has no part in: what it has printed is in no restart file."""
         with self._lock:
             return self._stopwatch.read() > PROMPT_SECONDS and self._written != self._all_written()
+
+    def _all_else(self) -> object:
+        """What a checkpoint holds besides restart files. While that stays, no writer need be held."""
+        files = ((os.path.relpath(path, self._directory), file) for path, file in walk(self._directory))
+        return self._drain(), {
+            name: (file.st_ino, file.st_size, file.st_mtime_ns)
+            for name, file in files
+            if not (stat.S_ISDIR(file.st_mode) or self.matches(os.fsencode(name)))
+        }
 
     def _all_written(self) -> int:
         return sum(processes.traffic(pid).written for pid in self._pids()[1:])

@@ -14,6 +14,7 @@ FIRST_QUIET_SECONDS = 1.0  # the least, until the program has shown its rhythm, 
 RHYTHM_SECONDS = 5.0
 MEMORY_OF_GAPS = 4.0  # a gap is forgotten after so many times its length, or one stall would stop all saves
 REMEMBERED_SETS = 3
+HOLDS_IN_VAIN = 2  # in a row, after which the other writers are taken to need the one that was held
 MAX_NAMES = 10_000
 
 
@@ -29,6 +30,8 @@ class RestartSets:
         self._names: dict[bytes, bool] = {}  # whether each is in the current set
         self._has_cycled = False
         self._first_quiet = FIRST_QUIET_SECONDS
+        self.holds_in_vain = 0  # of a writer, while the others did not complete its set
+        self.let_go: set[int] = set()  # for that reason, in this set
 
     @property
     def quiet_seconds(self) -> float:
@@ -47,6 +50,11 @@ class RestartSets:
         return not self._missing and self._current.total() >= max(
             map(Counter.total, self._earlier), default=0
         )
+
+    @property
+    def has_run_ahead(self) -> bool:
+        """Whether a writer that was let go has finished more than its share."""
+        return any(self._current[pid] > self._share_of(pid) for pid in self.let_go)
 
     def passed(self, seconds: float) -> None:
         """The time since a restart file was last touched, as another is, with none open in between."""
@@ -89,11 +97,16 @@ class RestartSets:
         sets = Counter(writer for each in (*self._earlier, self._current) for writer in each)
         ranks = {writer for writer, count in sets.items() if count > 1 or len(self._earlier) == 1} - {pid}
         is_one_of_several = any(pid in each and not ranks.isdisjoint(each) for each in self._earlier)
-        return (
-            self._current[pid] >= max(each[pid] for each in self._earlier)
-            if is_one_of_several
-            else self.is_whole
-        )
+        if not is_one_of_several:
+            return self.is_whole
+        is_done = self._current[pid] >= self._share_of(pid)
+        if is_done and not self.is_whole and self.holds_in_vain >= HOLDS_IN_VAIN:
+            self.let_go.add(pid)
+            return False
+        return is_done
+
+    def _share_of(self, pid: int) -> int:
+        return max(each[pid] for each in self._earlier)
 
     @property
     def _boundary(self) -> float:
@@ -101,4 +114,5 @@ class RestartSets:
 
     def _begin_set(self) -> None:
         self._current, self._names = Counter(), dict.fromkeys(self._names, False)
+        self.let_go = set()
         self._missing = self._missing or set(self._globs)
