@@ -10,4 +10,4 @@ State: fixed.
 
 **Cost.** One such walk at each save of a program that has replaced a stream.
 
-**Test.** The last of `tests/runtime/test_flushing.py`.
+**Test.** `test_it_has_the_lines_of_a_stream_that_was_opened_since_the_last_offer` in `tests/runtime/test_flushing.py`.

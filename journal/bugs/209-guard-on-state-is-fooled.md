@@ -14,6 +14,7 @@ An empty folder is no save, and an absolute link into the folder is turned to `/
 
 **Open.** Independent testing of this fix had the program leave with 0 and its wrapper exit with 85. The saver has gone by then, just like a stage that has finished and needs no state.
 Failing the job if the next start runs the same command in the background again was weighed. It would also fail a script that does one case in each start.
+No rule can part the two: `train; exit 85` makes the same calls whether `train` has left off or has finished its case, and only what it has in mind for the next start differs. Going back does not help, since an exit that was not asked for comes again.
 
 **Cost.** A job that wrote only some of the files is now declined.
 

@@ -9,8 +9,11 @@ State: partly fixed.
 **Fix.** `tidepool.guest` says at its first offer whether the running code names `save_in_background`. If so, and the start has written no file, the safe point is declined.
 Neither fact will do alone: a program may choose its way to save by an option, and one may resume by `TIDEPOOL_CHECKPOINT` with no file at all.
 
-**Open.** Any file, such as a log, passes for the state. Programs in other languages are not recognised, nor is a call in a module that is not on the stack.
+A file that takes the job's output, as by `>>log` or `tee`, does not count as written. It had put the guard out of action for every job with a log.
+
+**Open.** Any other file, such as a log that the program opens, passes for the state. It can be the state: a program that counts its lines to resume, with background saves switched off, makes the same calls and is right. Declining both would never save that one.
+Programs in other languages are not recognised, nor is a call in a module that is not on the stack.
 
 **Cost.** One walk of the directory at such a safe point.
 
-**Tests.** `test_a_plain_safe_point_before_the_first_call_needs_some_state` in `tests/runtime/test_background_saves.py`, and the expected failure after it.
+**Tests.** `test_a_plain_safe_point_before_the_first_call_needs_some_state` in `tests/runtime/test_background_saves.py`, the next, and the expected failure after that.

@@ -16,6 +16,7 @@ Joining the pieces was weighed and dropped. It is wrong for a program that print
 The host's own reads first passed for the job's, so they now leave no access time.
 
 **Open.** `prog >log; [ -e done ] || exit 85`, unasked, still replaces the log, as it does anywhere. Nothing tells it from a file that is meant to be made anew.
+`echo $step >progress; [ -e done ] || exit 85` makes the same calls and is right. Failing, joining or setting lines aside would each change that job's result, and going back changes nothing, as the exit is the job's own.
 
 **Cost.** A job for HTCondor that lost lines so now fails, and must use `>>`. A trial delays a save by one more exit. Each start copies up to 256 MB of logs.
 

@@ -18,6 +18,7 @@ ignore SIGINT, so that sign of `&` is used only for commands. Pool workers close
 `restart_syscall`, which passed for a wait for a child.
 
 **Open.** A worker that has never offered is awaited for only 3 s. After that it cannot be told from an MPI rank that waits at a barrier, or from a monitor.
+The manual lets rank 0 offer for all, and its fellows then run the same program, spin, and have written since they began, just as a worker in its first step has. Any longer wait only moves the limit, and an endless one never saves that job.
 
 **Cost.** With several workers no offer takes a short cut, and neither does a threaded process's by path or descriptor. Such an offer takes [about a millisecond or two](../passing-offers.md) in place of tens of microseconds.
 A Node program's first five or so saves each waited 1 s for its other threads.

@@ -21,3 +21,4 @@ is captured at each. If only one MPI rank removes files after a set, the others 
 
 **Still open.** A pause of over 30 s within the first set still splits it. Nothing tells that from a set of one file but waiting for the
 second set, which may be hours away and can be split in the same way.
+Up to the moment of any save, a program with one file a set has made the same calls as one that is about to write a second. So a rule that ever saves the first splits the second, unless the globs name the files.

@@ -23,6 +23,6 @@ A terminal for stdout would make all of these write by lines. It was rejected ag
 found from outside. Each capture reads the writer's C library data, or up to 16 MB of each of the program's own data mappings. Not timed.
 
 **Still open.** The buffers of other runtimes, such as Ruby's, musl's or an unsynchronised `std::cout`, and those of processes other than
-the writer, are not seen. The manual asks such programs to flush.
+the writer, are not seen. Nor is a stream that a Python program wraps round `sys.stdout.buffer`, or the buffer of a Perl that is started without the job's variables. The manual asks such programs to flush.
 
 **Tests.** `tests/runtime/test_buffered_output.py`, with a Perl program that turns its buffer on again as an expected failure.

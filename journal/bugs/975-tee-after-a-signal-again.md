@@ -15,6 +15,8 @@ State: partly fixed.
 Testing those repairs found that watching only the top folders missed `out/STOP`, and kept 9 lines of 100, so a walk at the exit was added again. A stop file in a subfolder that is removed before the exit is still missed.
 It also found that the rule about folders doubles the log of a script that renames its own state after a round (170 for 120). That stays open, since dropping the rule brings back the loss of 113 lines.
 
+Names that results can have too are in [1043](1043-result-passes-for-a-stop-file.md). A stop file in a subfolder that is gone could be seen by watching every folder, but those that are made after the signal would still be missed, and the kernel's watches are shared with other jobs.
+
 **Cost.** A walk of `/work` and `/tmp` at such an exit, and two more calls in each `tee`.
 
 **Test.** `test_a_tee_is_cut_short_only_if_its_program_can_have_been_told` in `tests/runtime/test_logs.py`, and an expected failure.

@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** Ranks that count differently lose their first safe point, and two waits instead of one.
 
-**Test.** The last of `tests/runtime/test_ranks.py`.
+**Test.** `test_one_slow_step_while_a_rank_catches_up_does_not_end_the_care` in `tests/runtime/test_ranks.py`.

@@ -7,13 +7,14 @@ sandbox, so it imports only the standard library, and keeps to Python 3.7.
 from __future__ import annotations
 
 import _thread
+import io
 import os
 import socket
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from types import CodeType, FrameType
 
@@ -155,7 +156,6 @@ class _Streams:
 
 def _streams_on_output() -> Iterable[object]:
     import gc
-    import io
     import weakref
 
     found: weakref.WeakSet[object] = weakref.WeakSet()
@@ -317,13 +317,14 @@ def _fork(write: Callable[[Path], object]) -> bool:
     """Twice, so that the program's own `wait` never meets the child."""
     random = sys.modules.get("random")
     generator = random.getstate() if random else None  # which Python seeds afresh in a child
+    doubtful = _objects_of({number for number, _, is_guess in _files_to_unshare() if is_guess})
     child = os.fork()
     if child:
         with suppress(ChildProcessError):  # the program ignores SIGCHLD
             os.waitpid(child, 0)
         return True
     try:
-        _stop_sharing_files()
+        _stop_sharing_files(doubtful)
         if not os.fork():
             if random:
                 random.setstate(generator)
@@ -333,8 +334,8 @@ def _fork(write: Callable[[Path], object]) -> bool:
         os._exit(0)
 
 
-def _stop_sharing_files() -> None:
-    """Or the child would hold the job's locks on them, and move its positions in them.
+def _files_to_unshare() -> Iterator[tuple[int, int, bool]]:
+    """Each descriptor, its flags for the child, and whether it is only our guess that it is a log's.
 
     A log stays shared, or is only appended to if it is locked or can be read, so that no line is overwritten.
     """
@@ -349,10 +350,44 @@ def _stop_sharing_files() -> None:
                 if mode == os.O_WRONLY and b"\nlock:" not in Path(f"/proc/self/fdinfo/{number}").read_bytes():
                     continue
                 is_log = mode == os.O_WRONLY or flags & os.O_APPEND or at == link.stat().st_size
-                own = os.open(link, mode | os.O_APPEND * bool(is_log))
-                os.lseek(own, at, os.SEEK_SET)
-                os.dup2(own, number, os.get_inheritable(number))
-                os.close(own)
+                yield (
+                    number,
+                    mode | os.O_APPEND * bool(is_log),
+                    bool(mode and is_log and not flags & os.O_APPEND),
+                )
+
+
+def _objects_of(numbers: set[int]) -> list[io.FileIO]:
+    """Before the fork, after which a search would copy the job's pages."""
+    import gc
+
+    files = (each for each in (gc.get_objects() if numbers else ()) if type(each) is io.FileIO)
+    return [each for each in files if not each.closed and each.fileno() in numbers]
+
+
+def _stop_sharing_files(doubtful: list[io.FileIO]) -> None:
+    """Or the child would hold the job's locks on them, and move its positions in them."""
+    for number, flags, _ in _files_to_unshare():
+        with suppress(OSError):
+            own = os.open(f"/proc/self/fd/{number}", flags)
+            os.lseek(own, os.lseek(number, 0, os.SEEK_CUR), os.SEEK_SET)
+            os.dup2(own, number, os.get_inheritable(number))
+            os.close(own)
+    for file in doubtful:
+        with suppress(OSError, ValueError):
+            vars(file)["write"] = partial(_write_in_place_or_append, file, os.fstat(file.fileno()).st_size)
+
+
+def _write_in_place_or_append(file: io.FileIO, end: int, data: bytes) -> int | None:
+    """A write before the end that the file had at the fork adds no line to a log."""
+    import fcntl
+
+    flags = fcntl.fcntl(file, fcntl.F_GETFL)
+    fcntl.fcntl(file, fcntl.F_SETFL, flags & ~os.O_APPEND if file.tell() < end else flags)
+    try:
+        return io.FileIO.write(file, data)
+    finally:
+        fcntl.fcntl(file, fcntl.F_SETFL, flags)
 
 
 def _save(write: Callable[[Path], object], prepare: Callable[[], object] = int) -> bool:

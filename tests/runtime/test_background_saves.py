@@ -1,6 +1,7 @@
 """A forked child writes a job's state while the job goes on."""
 
 import asyncio
+import shlex
 
 import pytest
 
@@ -292,6 +293,13 @@ async def is_saved(job):
 @pytest.mark.parametrize(("written", "is_taken"), [("pass", False), (STATE, True)])
 async def test_a_plain_safe_point_before_the_first_call_needs_some_state(start, written, is_taken):
     assert await is_saved(await start(program(f"print(0); {written}; guest.safe_point()"))) == is_taken
+
+
+@pytest.mark.parametrize("redirection", [">>log", "| tee log"])
+@pytest.mark.parametrize(("written", "is_taken"), [("pass", False), (STATE, True)])
+async def test_the_file_that_takes_its_output_is_not_that_state(start, redirection, written, is_taken):
+    command = shlex.join(program(f"print(0); {written}; guest.safe_point()"))
+    assert await is_saved(await start(f"{command} {redirection}")) == is_taken
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 210: any file passes for the state")

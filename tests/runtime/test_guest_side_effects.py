@@ -200,7 +200,24 @@ async def test_a_background_save_does_not_move_the_job_in_a_file_that_it_is_exte
     assert (job.work / "progress").read_text() == "saved ----!"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 972: the file passes for a log")
 async def test_and_writes_where_it_seeks_there_too(start):
     job = await saved_once(start, "progress.seek(0, 2)", MARK_AS_DONE)
+    assert (job.work / "progress").read_text() == "saved done"
+
+
+async def test_but_adds_a_line_after_the_jobs_own(start):
+    wait = "any(time.sleep(0.01) for _ in iter(lambda: open('progress').read()[-1], '!'))"
+    within, after = (
+        f"{wait}; progress.write('child'); progress.flush()",
+        "progress.write('!'); progress.flush()",
+    )
+    job = await saved_once(start, "progress.seek(0, 2)", within, after)
+    assert (job.work / "progress").read_text() == "saved ----!child"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 972: a write past Python's file object")
+async def test_and_writes_in_place_by_the_descriptor_too(start):
+    job = await saved_once(
+        start, "progress.seek(0, 2)", "import os; os.pwrite(progress.fileno(), b'done', 6)"
+    )
     assert (job.work / "progress").read_text() == "saved done"

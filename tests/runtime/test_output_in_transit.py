@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import shutil
 
 import pytest
 
@@ -204,3 +205,15 @@ async def test_output_that_a_thread_of_its_own_passes_on_is_awaited(start, way):
     job = await start(["python3", "-c", OWN_RELAY, way])
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == len("1\n2\n3\n")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 1051: that it has matched is in its memory"
+)
+async def test_grep_succeeds_after_a_restore_if_it_had_matched_before(start, tmp_path):
+    script = "([ -e said ] || echo WARNING; touch said; cat $TIDEPOOL_SAFE_POINT) | grep --line-buffered WARN"
+    job = await start(script)
+    await job.reach_safe_point()
+    await job.sandbox.freeze()
+    job = await start(script, work=shutil.copytree(job.work, tmp_path / "saved"), checkpoint=1)
+    assert await job.finish() == SUCCESS

@@ -8,7 +8,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from math import inf
@@ -22,6 +22,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, usage
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points import Declined, processes
+from tidepool.host.runtime.safe_points.emptied_logs import appended_by
 from tidepool.host.runtime.safe_points.laid_files import LaidFiles, file_time, is_written_since
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import BACKGROUND_FOLDER, BACKGROUND_REPORTS, TMP, WORK
@@ -90,12 +91,12 @@ class Background:
         """At each start of the command."""
         self._started_at, self._laid = file_time(), None
 
-    def objection(self, owners: set[int], means_to: bool = False) -> str:
+    def objection(self, owners: set[int], means_to: bool, pids: Callable[[], list[int]]) -> str:
         """To a plain safe point, if a process that saves in the background may have no fresh state.
 
         `means_to` says that the program has such a call, which it has yet to make.
         """
-        if owners - self._known or (means_to and not owners and not self._has_written()):
+        if owners - self._known or (means_to and not owners and not self._has_written(pids())):
             return (
                 "It saves in the background, and has yet to do so. Until then the host cannot tell whether "
                 "its state is in /work at a plain safe point."
@@ -108,8 +109,10 @@ class Background:
             return self._lack("after exit 85")
         return "It saves in the background, and exited with 85 before it had written any state to /work."
 
-    def _has_written(self) -> bool:
-        return is_written_since(self._launch.directory, self._started_at)
+    def _has_written(self, pids: Sequence[int] = ()) -> bool:
+        """A file that takes the output of those processes is no state."""
+        logs = {log for pid in pids[1:] for log in appended_by(pid)}
+        return is_written_since(self._launch.directory, self._started_at, logs)
 
     def _lack(self, when: str) -> str:
         if not (name := self._laid and self._laid.missing()):

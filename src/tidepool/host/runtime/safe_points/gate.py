@@ -57,7 +57,9 @@ class Gate:
             reason = self._settling.settle(self._pids, offers, drain, is_provisional)
             forkers = offers.forkers()
             means_to = not forkers and not offers.history.background_callers.isdisjoint(offers.waiting())
-            reason = reason or self._background.objection(offers.savers(but_forkers=True), means_to)
+            reason = reason or self._background.objection(
+                offers.savers(but_forkers=True), means_to, self._pids
+            )
             reason = reason or _objection_to_sharing(forkers) or (_APART if offers.are_ranks_apart() else "")
         except OSError as error:
             reason = f"The host cannot tell whether it has output in transit: {error}."

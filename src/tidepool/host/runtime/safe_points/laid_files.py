@@ -5,11 +5,12 @@ import re
 import stat
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from tidepool.host.runtime.folders import walk
+from tidepool.model.job_paths import WORK
 
 _FILE_CLOCK = 5  # CLOCK_REALTIME_COARSE, which is never ahead of a file's times
 _NUMBER = re.compile(r"\d+")
@@ -19,8 +20,12 @@ def file_time() -> int:
     return time.clock_gettime_ns(_FILE_CLOCK)
 
 
-def is_written_since(directory: Path, since: int) -> bool:
-    return any(not stat.S_ISDIR(file.st_mode) and file.st_ctime_ns >= since for _, file in walk(directory))
+def is_written_since(directory: Path, since: int, but: Container[str] = ()) -> bool:
+    """The exceptions are as the job sees them."""
+    files = (
+        path for path, file in walk(directory) if not stat.S_ISDIR(file.st_mode) and file.st_ctime_ns >= since
+    )
+    return any(f"{WORK}/{os.path.relpath(path, directory)}" not in but for path in files)
 
 
 class LaidFiles:

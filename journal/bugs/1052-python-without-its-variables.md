@@ -1,0 +1,15 @@
+# 1052: with `restart_files`, a Python that was given its own environment lost its lines
+
+State: fixed. A stream that the program wraps round its stdout stays with [220](220-buffered-output-lost.md).
+
+**Found by** independent testing of ordinary jobs. Behind `subprocess.run(..., env={"OMP_NUM_THREADS": "1"})` a restore kept the lines 5 to 14 of 14.
+
+**Cause.** Buffering is turned off by a variable, and the host looked only for the options that ignore it.
+
+**Fix.** Debian's Python imports [our `sitecustomize`](1047-other-pythons-miss-our-modules.md) without any variable, and that turns its buffers off. Any other is declined until it gets `-u`.
+
+**Weighed,** for the wrapped stream. Assignments to `sys.stdout` can be seen only by giving `sys` another class, and Python makes every module from `type(sys)`.
+
+**Cost.** Such another Python is declined even if it flushes.
+
+**Tests.** `test_a_python_that_is_started_without_the_jobs_variables_is_unbuffered_too` and the next, in `tests/runtime/test_buffered_output.py`.
