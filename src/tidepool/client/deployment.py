@@ -11,6 +11,7 @@ from tidepool.client.transport import Transport
 from tidepool.config.node_file import NodeFile
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.identity import Role
 from tidepool.node.authority import prove_key, public_key_of
 from tidepool.node.create import complete, found_pool, node_key, server_address
 from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
@@ -40,8 +41,8 @@ def admin_config(broker: Folder) -> ClientConfig:
 def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:
     """May be repeated, whether or not it got through: the pool knows the folder by its key."""
     layout = Layout(path)
-    if layout.identity.exists():
-        _require_same_node(Folder.load(path), token, name)
+    if earlier := Folder.load(path) if layout.identity.exists() else None:
+        _require_same_node(earlier, token, name)
     address = server_address(token.role, settings)
     is_new = not layout.keys.exists()
     key = node_key(path)
@@ -57,6 +58,9 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
             )
             raise TidepoolError(error.code, f"{error.message} {advice}") from None
         raise
+    if earlier and token.role is Role.BROKER:  # the one that names no other leads from SQLite
+        others = tuple(each for each in enrolled.brokers if each != address)
+        enrolled = msgspec.structs.replace(enrolled, brokers=earlier.brokers and (others or earlier.brokers))
     return complete(path, settings, token.authority_pem, enrolled)
 
 

@@ -1,7 +1,9 @@
 """Writes a node's folder. Until the last step it is incomplete, and the same command may be run again."""
 
 import hashlib
+import os
 import secrets
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -98,7 +100,18 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
     write_settings(path, msgspec.structs.replace(settings, brokers=others))
     write_checked(layout.identity, enrolled.identity, 0o644)
     layout.spares.keep()
+    _leave_to_its_owner(layout)
     return Folder.load(path)
+
+
+def _leave_to_its_owner(layout: Layout) -> None:
+    """Root may repeat the join of a node that runs as another user."""
+    if os.geteuid() == 0 and (owner := layout.keys.stat()).st_uid:
+        files = layout.credentials
+        written = (files.authority, files.certificate, layout.pool_keys, layout.settings, layout.identity)
+        for path in (*written, layout.spares.store):
+            with suppress(FileNotFoundError):
+                os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
 
 
 def write_settings(path: Path, settings: NodeFile) -> None:

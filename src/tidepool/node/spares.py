@@ -37,7 +37,7 @@ class Spares:
     """
 
     def __init__(self, store: Path, settings: Path, keys: Iterable[Path]) -> None:
-        self._store, self._settings, self._files = store, settings, [settings, *keys]
+        self.store, self._settings, self._files = store, settings, [settings, *keys]
 
     def keep(self) -> None:
         """Call as the node's own user."""
@@ -52,8 +52,8 @@ class Spares:
                     found[path.name] = spare
         with suppress(OSError):
             lines = 3 * (encode_checked(_Kept(found)) + b"\n")
-            if not self._store.exists() or read_file(self._store) != lines:
-                write_file(self._store, lines, 0o600)
+            if not self.store.exists() or read_file(self.store) != lines:
+                write_file(self.store, lines, 0o600)
 
     def mend(self) -> None:
         """One bit may be an edit of the settings, but not of a key."""
@@ -81,7 +81,7 @@ class Spares:
     def _read(self) -> dict[str, _Spare]:
         """Each bit is what two of the lines say."""
         with suppress(OSError, ValueError):
-            size = len(lines := self._store.read_bytes()) // 3
+            size = len(lines := self.store.read_bytes()) // 3
             a, b, c = (int.from_bytes(lines[n * size : (n + 1) * size]) for n in range(3))
             return decode_checked((a & b | a & c | b & c).to_bytes(size), _Kept).files
         return {}
