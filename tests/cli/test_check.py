@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from tidepool.host import memory_folders
+
 OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"
 WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
@@ -61,6 +63,16 @@ def test_a_job_gets_the_verdict_that_it_deserves(check, job):
     script, code, words = JOBS[job]
     exit_code, said = check(script)
     assert (exit_code, words in said) == (code, True), said
+
+
+@pytest.mark.skipif(not memory_folders.size(), reason="/dev/shm cannot hold a job's directory")
+@pytest.mark.parametrize(("listing", "code"), [("ls -U cases", 1), ("ls cases", 0)])
+def test_a_job_that_counts_on_the_order_of_a_folder_is_caught(check, listing, code):
+    start = f"[ -d cases ] || {{ mkdir cases; (cd cases; touch $(seq 30)); }}; {LOAD}"
+    step = f"{listing} | sed -n ${{n}}p >>seen; sleep 0.05"
+    script = counting(step, start, until=30, end="sort seen")
+    exit_code, said = check(script, more='disk = "10MB"\nresults = ["n"]')
+    assert (exit_code, "sort the names" in said) == (code, bool(code)), said
 
 
 def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_path):

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from concurrent.futures import Future
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
+from itertools import cycle
 from pathlib import Path
 from typing import NamedTuple
 
@@ -96,7 +97,8 @@ class Runner:
         self._point = SafePoint()
         self._began = 0.0  # the present instance
 
-    async def undisturbed(self, seconds: float) -> Run:
+    async def undisturbed(self, seconds: float, directory: Path | None = None) -> Run:
+        self._directory = directory or self._directory
         await self._lay_inputs()
         async with self._instance() as sandbox:
             await self._let_run(sandbox, time.monotonic() + seconds)
@@ -117,7 +119,7 @@ class Runner:
             goes_back = run.outcome and run.outcome.signal_after  # as it would in a pool
             if not run.saves or (is_over and not goes_back):
                 return await self._finish()
-            await in_thread(self._restore, store)
+            await in_thread(self._restore, store, self._directory)
         async with self._instance() as sandbox:
             await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
         if len(run.saves) == 3:
@@ -126,10 +128,13 @@ class Runner:
         return await self._finish()
 
     async def disturbed_throughout(
-        self, store: CopyStore, gap: float, longest: float, deadline: float
+        self, store: CopyStore, gap: float, longest: float, deadline: float, elsewhere: Path | None
     ) -> Run:
-        """Loses it after each `gap` of work, up to its end, so that a later stage is restored too."""
-        run = self._run
+        """Loses it after each `gap` of work, up to its end, so that a later stage is restored too.
+
+        Every other restore is made `elsewhere`.
+        """
+        run, places = self._run, cycle((elsewhere or self._directory, self._directory))
         await self._lay_inputs()
         while len(run.restores) < MOST_RESTORES and time.monotonic() < deadline:
             saves = len(run.saves)
@@ -143,7 +148,7 @@ class Runner:
                 return await self._finish()
             for saved in run.saves[max(saves - 1, 0) : -1]:
                 await in_thread(store.drop, JOB, saved.sealed.checkpoint)
-            await in_thread(self._restore, store)
+            await in_thread(self._restore, store, next(places))
             if run.outcome or not is_new:
                 break
         async with self._instance() as sandbox:
@@ -167,7 +172,8 @@ class Runner:
         async def unpack_into(folder: Path) -> None:
             self._given = await in_thread(unpack, inputs.bundle, inputs.blob, folder)
 
-        self._directory.mkdir(parents=True)
+        self._run.folder.mkdir(parents=True)
+        self._directory.mkdir()
         await self._subject.runtime.lay_inputs(self._subject.spec, self._directory, unpack_into)
 
     def _launch(self) -> Launch:
@@ -285,10 +291,11 @@ class Runner:
                 await sandbox.resume()
         return sequel.result()
 
-    def _restore(self, store: CopyStore) -> None:
+    def _restore(self, store: CopyStore, directory: Path) -> None:
         run, saved = self._run, self._run.saves[-1]
         run.offers, run.all_seconds = saved.offers, saved.seconds
         remove_tree(self._directory)
+        self._directory = directory
         os.truncate(run.stdout, saved.positions.stdout)
         os.truncate(run.stderr, saved.positions.stderr)
         began = time.monotonic()

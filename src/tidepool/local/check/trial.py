@@ -1,10 +1,12 @@
 """The order of a check's runs, and the share of its time that each gets."""
 
+import os
 import shutil
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import nullcontext
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,6 +20,7 @@ from tidepool.client.job_file import JobFile
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import unpack
+from tidepool.host import memory_folders
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
@@ -28,7 +31,7 @@ from tidepool.local.check.runs import JOB, Run, Runner, Subject
 from tidepool.local.check.verdict import Answer, Verdict
 from tidepool.model.costs import describe_cost
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.spec import DATA_ENTRY, VM
+from tidepool.model.spec import DATA_ENTRY, VM, JobSpec
 from tidepool.model.units import counted, format_duration, format_size
 from tidepool.node.folder import writing_in
 
@@ -112,8 +115,9 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
         finally:
             await in_thread(store.drop_job, JOB)
 
-    def repeat() -> Awaitable[Run]:
-        return Runner(subject, folder / "again").undisturbed(max(deadline - time.monotonic(), kept_back))
+    def repeat(directory: Path | None = None) -> Awaitable[Run]:
+        left = max(deadline - time.monotonic(), kept_back)
+        return Runner(subject, folder / "again").undisturbed(left, directory)
 
     is_vm, until = subject.spec.runtime == VM, deadline - kept_back
     gap = plain.seconds * (0.4 if is_vm else 0.25)  # a guest first has to boot
@@ -127,13 +131,31 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
         return found
 
     runner, gap = Runner(subject, folder / "throughout"), plain.seconds / STAGES
-    later = await disturb(runner.disturbed_throughout(store, gap, longest, until))
+    with _in_memory(subject.spec) as elsewhere:
+        later = await disturb(runner.disturbed_throughout(store, gap, longest, until, elsewhere))
     say("Once more", f"with {counted(len(later.restores), 'restore')} along its way, {_describe(later)}")
-    if fault := verdict.failure_of(later, "after a restore from a later stage") or await _judge_difference(
-        subject, plain, await in_thread(compare, plain, later), repeat, say
-    ):
-        return verdict.with_causes(fault, later, subject.spec)
+    with _in_memory(subject.spec) as elsewhere:
+        fault = verdict.failure_of(later, "after a restore from a later stage") or await _judge_difference(
+            subject, plain, await in_thread(compare, plain, later), partial(repeat, elsewhere), say
+        )
+    if fault:
+        return verdict.with_causes(verdict.with_listings(fault) if elsewhere else fault, later, subject.spec)
     return verdict.with_later_stages(found, later, is_late=time.monotonic() >= until)
+
+
+@contextmanager
+def _in_memory(spec: JobSpec) -> Iterator[Path | None]:
+    """A name for the job's directory where folders are listed in another order, as on another host."""
+    if not memory_folders.size() or shutil.disk_usage(memory_folders.ROOT).free < spec.needs.disk:
+        yield None
+        return
+    memory_folders.sweep(os.geteuid())
+    folder = memory_folders.MemoryFolder()
+    try:
+        folder.directory.rmdir()
+        yield folder.directory
+    finally:
+        folder.remove()
 
 
 async def _judge(

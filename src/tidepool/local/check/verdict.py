@@ -106,6 +106,11 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     return Verdict(answer, lines)
 
 
+def with_listings(fault: Verdict) -> Verdict:
+    advice = "If it lists a folder, sort the names: their order differs from host to host."
+    return Verdict(fault.answer, [*fault.lines, advice])
+
+
 def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
     """`later` was restored all along its way, and nothing in it differed."""
     if later.outcome:

@@ -1,0 +1,15 @@
+# 996: a restore changes the order of a folder's listing, and `check` passed a job that counted on it
+
+State: partly fixed.
+
+**Found by** independent testing of clients. A job walked `glob.glob("case*.txt")` and saved its index. Restored from memory to disk, it succeeded with 46 of 60 cases, 14 of them twice.
+
+**Cause.** Each ext4 hashes names with its own seed, and tmpfs lists them by age. POSIX promises no order, but on one machine it stays the same, so the program works outside the pool. `check`, a local pool and the drills all restored on the file system that the job began on.
+
+**Fix.** `check` makes every other restore of its third run in `/dev/shm`, and its control run too. A job that counts on the order resumes wrongly there. One whose undisturbed output merely follows the order is called not deterministic, which on a pool it is not. Both are told to sort, and the manual says that the order does not survive.
+
+**Still open.** The pool itself does not keep the order. No order of creation can set it on ext4. The host would have to answer every `getdents64` itself through seccomp, for each job and each of its folders, with `seekdir` and concurrent changes right. That was not built: it would give all jobs a new way to be wrong, for the sake of those that count on what POSIX does not promise.
+
+**Cost.** `check` needs the job's `disk` free in `/dev/shm` to try this. A job that prints in the order of a listing now gets exit code 4.
+
+**Test.** `test_a_job_that_counts_on_the_order_of_a_folder_is_caught` in `tests/cli/test_check.py`. The rest is an expected failure in `tests/checkpoint/test_folder_order.py`.
