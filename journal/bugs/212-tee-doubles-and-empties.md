@@ -15,7 +15,7 @@ A finished one is emptied only at its first new byte. The list is put into the d
 | A program that leaves with 0 for its wrapper to exit with 85 has ended its `tee` first. | It counts as running if `TIDEPOOL_DUE` was found during its life, or a program had a handler when the signal came. |
 | Of two stages with one log, the silent first used up the second's mark. | The record says which of the start's `tee`s was cut. |
 
-Two cases look alike from outside, and follow the manual's table: a stage whose second run is rightly empty keeps its old file, and a finished stage that prints "skipping" replaces its log.
+Two cases look alike from outside, and follow the manual's table: a stage whose second run is rightly empty keeps its old file ([1055](1055-silent-tee-keeps-old-lines.md)), and a finished stage that prints "skipping" replaces its log.
 
 **Cost.** A few more short programs at each `tee`, and a start of Python for a file from before a save. Older hosts ignore the list's new kinds of line.
 

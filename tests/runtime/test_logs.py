@@ -324,6 +324,12 @@ async def test_a_file_stays_empty_that_a_much_briefer_run_leaves_so(start):
     assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, "")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1055: it looks like a finished stage")
+async def test_and_so_does_one_whose_tee_is_given_nothing_in_later_rounds(start):
+    job = await start(bash(f"{ROUND}([ $n != 1 ] || echo problem) | tee log; {AGAIN}; [ ! -s log ]"))
+    assert await job.finish() == SUCCESS
+
+
 @pytest.mark.skipif(os.geteuid(), reason="needs root, to mount a disk")
 async def test_a_script_may_read_its_log_on_a_disk_that_keeps_no_access_times(start, tmp_path):
     (work := tmp_path / "disk").mkdir()

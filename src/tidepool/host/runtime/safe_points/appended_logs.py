@@ -53,8 +53,8 @@ class _Log:
         """The kernel copies it, since touching a page that has just been cut off would kill us."""
         out, into = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         try:
-            with suppress(OSError):
-                return os.read(out, os.write(into, self._end))
+            with suppress(OSError), memoryview(self._end)[-HEAD_BYTES:] as end:
+                return os.read(out, os.write(into, end))
             return b""
         finally:
             os.close(out)
@@ -121,7 +121,11 @@ class AppendedLogs:
 
     def release_used(self, appended: Container[str]) -> set[str]:
         """A script may offer a safe point on its way to the place at which it empties the others."""
-        used = {name for name, log in self._logs.items() if log.is_used or name in appended}
+        used = {
+            name
+            for name, log in self._logs.items()
+            if log.is_used or name in appended or not self._is_in_place(name)
+        }
         for name in used:
             self._logs.pop(name).close()
         if not self._logs:
@@ -134,12 +138,16 @@ class AppendedLogs:
         while self._logs:
             self._logs.popitem()[1].close()
 
+    def _is_in_place(self, name: str) -> bool:
+        namesake = self._kept.status_of(name)
+        return bool(namesake and os.path.samestat(self._logs[name].status(), namesake))
+
     def _is_begun_anew(self, name: str, is_emptied: bool) -> bool:
         log = self._logs[name]
         if is_emptied or self._kept.is_replaced(name, log.file):
             return not (log.is_changed_after_read and self._was_whole_when_read(name))  # as by `sort -o`
         status, namesake = log.status(), self._kept.status_of(name)
-        if log.was_continued or (namesake and os.path.samestat(status, namesake)):
+        if log.was_continued or self._is_in_place(name):
             return False
         # It has gone, and what it lacked may have gone into a result, as by `mv` or `gzip`.
         if log.is_whole():
