@@ -42,3 +42,9 @@ async def test_a_file_that_the_script_has_read_may_be_replaced(prepare):
     step = STEP.replace("echo line", "ls")
     launch = await prepare(f"touch input; {step} >part; code=$?; cat part >>log; exit $code")
     assert await finish(launch) == Outcome(Cause.EXITED, 0)
+
+
+async def test_a_log_that_is_begun_anew_and_then_packed_fails_its_job(prepare):
+    step = STEP.replace("echo line", "ls")
+    outcome = await finish(await prepare(f"echo head >log; {step} >>log || exit; gzip log"))
+    assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
