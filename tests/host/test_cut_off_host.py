@@ -38,6 +38,33 @@ async def test_a_host_says_while_its_request_waits_that_no_broker_answers(monkey
     assert said[0] and not said[-1]
 
 
+async def test_so_it_does_while_its_route_carries_only_small_packets(monkeypatch):
+    monkeypatch.setattr(vault_line, "OVERDUE_SECONDS", 0.01)
+    monkeypatch.setattr(vault_line, "PING_SECONDS", 0.01)
+    monkeypatch.setattr(vault_line, "LAST_PING_SECONDS", 1.0)
+    said, most = [], 1400
+
+    class Narrow(ping.Answerer):
+        def data_received(self, data):
+            if len(data) <= most and data.startswith(b"GET"):
+                super().data_received(data)
+
+    async def watch():
+        nonlocal most
+        await until(lambda: said)
+        most = 65_536
+        await until(lambda: not said[-1])
+
+    broker = await asyncio.get_running_loop().create_server(lambda: Narrow(0, str.upper), "127.0.0.1", 0)
+    address = f"127.0.0.1:{broker.sockets[0].getsockname()[1]}"
+    async with aiohttp.ClientSession() as session, asyncio.timeout(30):
+        line = vault_line.VaultLine(session, lambda: [address], tuple, 60.0, Throttle())
+        line._ping_key = ping.Key("desk", "DESK")
+        await first_of(line.request("PUT", "/vault/x", bytes(100_000)), line.keep_watch(said.append), watch())
+    broker.close()
+    assert said[0] and not said[-1]
+
+
 @pytest.mark.parametrize(("secret_of", "is_believed"), [(str.upper, True), (str.title, False)])
 async def test_a_ping_is_believed_only_from_one_that_has_the_hosts_key(secret_of, is_believed):
     loop = asyncio.get_running_loop()

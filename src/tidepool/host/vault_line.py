@@ -28,6 +28,7 @@ LONGEST_PING_GAP_SECONDS = 8.0
 LAST_PING_SECONDS = 10.0
 WAKING_SECONDS = 4.0  # brokers that were silent together wake together, and the first to answer is no better
 SMALL_REQUESTS_A_CONNECTION = 8
+FULL_PACKET_BYTES = 1500  # a route with a wrong MTU carries a plain ping, and no upload
 OVERDUE_SECONDS = 10.0  # after a request has waited this long, the host asks whether it is cut off
 KEY_RETRY_SECONDS = 60.0  # a broker before 0.4.0 has no key for pings
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
@@ -66,7 +67,9 @@ class VaultLine:
     async def keep_watch(self, on_cut_off: Callable[[bool], None]) -> None:
         """Only the controller can tell whether the brokers are away, or just out of this host's reach."""
         while await self._overdue.wait():
-            is_cut_off = await self._first_to_answer(self._brokers(), LAST_PING_SECONDS) is None
+            is_cut_off = (
+                await self._first_to_answer(self._brokers(), LAST_PING_SECONDS, FULL_PACKET_BYTES) is None
+            )
             on_cut_off(is_cut_off)
             if not is_cut_off:
                 self._overdue.clear()
@@ -151,9 +154,11 @@ class VaultLine:
             [each for each in self._brokers() if each != address], PING_SECONDS
         )
 
-    async def _first_to_answer(self, brokers: Sequence[Address], seconds: float) -> Address | None:
+    async def _first_to_answer(
+        self, brokers: Sequence[Address], seconds: float, padding: int = 0
+    ) -> Address | None:
         async def ask(other: Address) -> Address | None:
-            return other if await self._answers(other, seconds) else None
+            return other if await self._answers(other, seconds, padding) else None
 
         pings = [self._in_background(ask(other)) for other in brokers]
         for answer in asyncio.as_completed(pings):
@@ -195,17 +200,17 @@ class VaultLine:
             if (uptime := _answer_of(own)) is not None and uptime < waited:
                 return address  # it lost power, and the request with it
 
-    async def _answers(self, address: Address, seconds: float) -> bool:
-        asking = self._in_background(self._uptime(address))
+    async def _answers(self, address: Address, seconds: float, padding: int = 0) -> bool:
+        asking = self._in_background(self._uptime(address, padding))
         await asyncio.wait([asking], timeout=seconds)
         return _answer_of(asking) is not None
 
-    async def _uptime(self, address: Address) -> float | None:
+    async def _uptime(self, address: Address, padding: int = 0) -> float | None:
         """None if it does not answer."""
         with suppress(TidepoolError, TimeoutError):
             async with asyncio.timeout(LAST_PING_SECONDS):
                 key = self._ping_key
-                uptime = await ping.uptime_of(self._session, address, key) if key else None
+                uptime = await ping.uptime_of(self._session, address, key, padding) if key else None
                 if uptime is not None or self._session.closed:
                     return uptime
                 answer = await self._exchange(address, "GET", ping.PATH, None, LAST_PING_SECONDS)

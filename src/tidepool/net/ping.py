@@ -105,10 +105,13 @@ def _is_ping(connection: socket.socket) -> bool:
         return False
 
 
-async def uptime_of(session: aiohttp.ClientSession, address: Address, key: Key) -> float | None:
+async def uptime_of(
+    session: aiohttp.ClientSession, address: Address, key: Key, padding: int = 0
+) -> float | None:
     """None if it refuses, hangs up, or is not shown to be a broker of this pool."""
     challenge = secrets.token_hex(16)
-    headers = {_HEADER: f"{key.host} {challenge}"}
+    headers = {"Padding": "0" * padding} if padding else {}
+    headers[_HEADER] = f"{key.host} {challenge}"
     with suppress(aiohttp.ClientError, OSError, ValueError):
         async with session.get(f"http://{address}{PATH}", headers=headers, allow_redirects=False) as response:
             if response.ok and 0 < (response.content_length or 0) <= _MOST_BYTES:
