@@ -223,6 +223,15 @@ def test_kills_and_failed_starts_fail_the_job_only_when_they_repeat(pool, job, f
     assert pool.record(job).state is JobState.FAILED
 
 
+def test_a_kill_does_not_count_as_a_failed_start(pool, job):
+    faults = [("b1", Cause.CANNOT_START), ("a1", Cause.KILLED), *[("b1", Cause.CANNOT_START)] * 2]
+    for host, cause in faults:
+        assert pool.record(job).state is not JobState.FAILED
+        assert not pool.claim(job, f"north-{host}")
+        pool.end(job, cause, None)
+    assert pool.record(job).state is JobState.FAILED
+
+
 def test_a_doubted_exit_is_no_evidence_against_a_job_that_is_then_killed(pool, job):
     exited = Ending(Outcome(Cause.EXITED, 1))
     assert not pool.change(job, site.End(pool.record(job).epoch, exited, 1.0, doubted=True))

@@ -9,7 +9,7 @@ from tidepool.model.site_messages import End
 from tidepool.model.units import format_duration, format_size
 
 OWN_FAILURES = (Cause.EXITED, Cause.MISSING_RESULT, Cause.KILLED, Cause.CANNOT_START)  # or a host's
-MAX_FAULTS = 3  # with no save between them. Only kills are evidence against a job that is killed.
+MAX_FAULTS = 3  # kills, or else failed starts, with no save between them
 SLOW_START_SECONDS = 10.0
 
 
@@ -45,7 +45,8 @@ def judge(
         case Cause.KILLED | Cause.CANNOT_START:
             is_kill = outcome.cause is Cause.KILLED
             killed_elsewhere = is_kill and any(other != host for other in killed_on)
-            repeats = killed_elsewhere or len(killed_on if is_kill else record.faults) + 1 >= MAX_FAULTS
+            failed_starts = record.failed_starts if record.faults else ()
+            repeats = killed_elsewhere or len(killed_on if is_kill else failed_starts) + 1 >= MAX_FAULTS
             return failure if repeats or end.last_resort else Verdict.BLAME_HOST
         case Cause.LOST | Cause.HOST_FAULT | Cause.NO_ROOM | Cause.BAD_COPY:
             return Verdict.RESTORE
