@@ -10,8 +10,8 @@ from tests.server.test_broker_faults import assert_refuses
 from tests.server.test_changing_brokers import files_of
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks, warnings_of
 from tidepool.broker.ledger.spare import sound_records
+from tidepool.broker.ledger.sqlite import create, unlink
 from tidepool.broker.ledger.sqlite import files_of as files_of_ledger
-from tidepool.broker.ledger.sqlite import unlink
 from tidepool.broker.recovery import start_without
 from tidepool.broker.replication.storage import SQLITE
 from tidepool.model.errors import TidepoolError
@@ -214,3 +214,21 @@ def test_either_of_two_brokers_finds_its_ledger_spoilt_and_copies_the_others(bro
     pool.pool.wipe(other)
     pool.pool.start(other)
     pool.check_nothing_is_lost()
+
+
+def test_an_empty_mirror_is_sent_all_of_a_ledger_that_has_no_checksum_yet(brokers):
+    pool = brokers(2)
+    pool.submit(2)
+    pool.pool.kill(*pool.names, *controllers(pool))
+    ledger, mirror = (pool.folder(name).data / SQLITE for name in pool.names)
+    as_of_030 = [(key.removesuffix("-checked"), value) for key, value in sound_records(ledger)]
+    create(ledger, [record for record in as_of_030 if record[0] != "checksum"])
+    ledger.with_name("last-stamp").unlink()
+    for file in files_of_ledger(mirror):
+        unlink(file)
+    pool.pool.start("broker2", "broker1")
+    pool.eventually(lambda: pool.status("broker1")["leader"])
+    pool.wait_until_ready()
+    assert "Check its disk" not in warnings_of(pool, "broker2")
+    pool.pool.kill(*pool.names)
+    assert "submission/2" in dict(sound_records(mirror))

@@ -113,7 +113,9 @@ class Mirrors:
         self._peers = peers
         self._may_send = may_send
         self._on_ahead = on_ahead
-        self._mirrors = {name: _Mirror((history.checksum,), True) for name in peers.keep_mirrors()}
+        # A ledger of 0.3.0 has no checksum, and an empty mirror must not pass for a copy of it.
+        follows = (history.checksum,) if history.checksum or not history.position else ()
+        self._mirrors = {name: _Mirror(follows, True) for name in peers.keep_mirrors()}
         self._writing = asyncio.Lock()
         self._written = 0
         self._has_taken = False
@@ -210,7 +212,8 @@ class Mirrors:
         records = await asyncio.to_thread(spare.sound_records, self._path)
         if sum(len(value) for _, value in records) > WRITE_BYTES:
             mirror.is_awaited = False
-        sent = Tip().after(records)
+        if not (sent := Tip().after(records)).checksum:  # this term's first write brings one
+            return
         if await self._line.send(name, Step((tip.checksum,), whole=records)) == sent:
             mirror.follows = (sent.checksum,)
             mirror.wake.set()
