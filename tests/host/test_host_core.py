@@ -480,3 +480,10 @@ def test_a_host_takes_no_job_whose_software_and_disk_pass_what_it_lends():
     host = Script(disk=GIB, spec=spec, needs=spec.needs)
     host.prepare()
     assert host.core.instance_bytes <= GIB
+
+
+def test_a_job_that_a_reclaim_has_killed_is_not_counted_while_no_controller_has_heard():
+    host = Script().run()
+    assert host.core.instances == 1
+    assert host.tell(events.Lending(False, serving=False)) == "Remove"
+    assert host.core.instances == 0

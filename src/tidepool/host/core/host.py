@@ -127,7 +127,8 @@ class HostCore:
 
     @property
     def instances(self) -> int:
-        return len(self._capacity.instances)
+        """An ended one is still listed until a controller has heard of it, but nothing of it is here."""
+        return sum(each.has_directory for each in self._capacity.instances.values())
 
     @property
     def reason(self) -> str:
