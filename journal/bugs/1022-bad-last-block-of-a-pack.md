@@ -6,9 +6,11 @@ State: fixed.
 
 **Cause.** To append to half a block, the kernel must read it. So every write of output failed, and no save could be committed.
 
-**Fix.** If an append gives EIO and that block cannot be read either, it is cut off and put back as zeros, which count as damage and are fetched from another broker. The same goes for `links`.
+**Fix.** When an append gives EIO, the blobs are stored as files beside the pack, as large ones are. The pack is left as it is.
 Writing at the next block would not do, since growing a file also reads its last block.
 
-**Cost.** On a lone broker, up to 4 KiB that could not be read are given up for good.
+**Wrong turn.** The first fix cut the bad block off and put zeros back. Independent testing showed that a read error which passed after 15 s then cost a lone broker confirmed output.
+
+**Cost.** A file and two syncs for each later segment of that job. Its `links` may stop growing in the same way.
 
 **Test.** The last of `tests/vault/test_vault_bad_blocks.py`.

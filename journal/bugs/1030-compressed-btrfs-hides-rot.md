@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** The file is first dropped from the cache, unless `statx` says that direct reads of it are real. Where the kernel does not say, as before Linux 6.1, it is dropped.
 
+The same testing found that btrfs also reads the cache without compression, if the buffer's pages are untouched. This mends that too.
+
 **Weighed.** Always dropping it would have slowed restores on ext4 and XFS for nothing.
 
 **Cost.** On other file systems and older kernels, a restore reads its copy from the disk.

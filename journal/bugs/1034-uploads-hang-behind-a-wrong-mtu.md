@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** That ping is padded to fill a packet. Brokers already answer only once they have all of it. The twelve jobs then succeeded.
 
+Independent testing then showed that a host stayed with the one broker of three behind such a route. After 20 s of a request, the pings that decide whether to leave a broker are padded too.
+
 **Weighed.** Counting uploads that time out would also bench hosts behind a busy uplink or a stalled vault, and nothing would tell when to trust them again. A padded ping over TLS would be slow just when brokers are overloaded.
 
 **Cost.** 1,500 bytes for each broker, once a request has waited 10 s. A route that drops only jumbo frames is still not noticed, nor is one to a broker before 0.4.0.

@@ -22,8 +22,10 @@ While another user waits, up to four jobs of a kind gather on a campus. Running 
 
 **Wrong turn.** Counting only what was given out in the same round left her 23 hosts of 30, against 29. Counting every job on its way, whoever's, could have kept a small job from its turn behind a stream of large ones.
 
+Independent testing of the fix then found that a third user's job of middling size starved behind a large one that could not start, while the smallest took its turns. So only the smallest kinds that wait are kept from gathering.
+
 **Weighed.** Giving nothing to users behind her would need no state, but would idle a whole pool for a job that may not fit for days.
 
 **Cost.** More slots stand idle while cores are gathered. She gains about four hosts on a campus in each lifetime of the others' jobs, so a large pool takes long to reach her share.
 
-**Test.** `test_a_user_whose_jobs_are_large_gets_her_share` and the next, in `tests/site/test_site_misfits.py`.
+**Test.** `test_a_user_whose_jobs_are_large_gets_her_share` and those after it, in `tests/site/test_site_misfits.py`.

@@ -65,6 +65,26 @@ async def test_so_it_does_while_its_route_carries_only_small_packets(monkeypatch
     assert said[0] and not said[-1]
 
 
+async def test_it_leaves_the_one_broker_that_only_small_packets_reach(monkeypatch):
+    monkeypatch.setattr(vault_line, "OVERDUE_SECONDS", 0.01)
+
+    class Narrow(ping.Answerer):
+        def data_received(self, data):
+            if len(data) <= 1400:
+                super().data_received(data)
+
+    loop = asyncio.get_running_loop()
+    async with (
+        await loop.create_server(lambda: Narrow(-1e6, str.upper), "127.0.0.1", 0) as narrow,
+        await loop.create_server(lambda: ping.Answerer(-1e6, str.upper), "127.0.0.1", 0) as wide,
+        aiohttp.ClientSession() as session,
+    ):
+        first, second = (f"127.0.0.1:{each.sockets[0].getsockname()[1]}" for each in (narrow, wide))
+        line = vault_line.VaultLine(session, lambda: [first, second], tuple, 60.0, Throttle())
+        line._ping_key = ping.Key("desk", "DESK")
+        assert await asyncio.wait_for(line._until_another_is_livelier(first, 1.0), 20) == second
+
+
 @pytest.mark.parametrize(("secret_of", "is_believed"), [(str.upper, True), (str.title, False)])
 async def test_a_ping_is_believed_only_from_one_that_has_the_hosts_key(secret_of, is_believed):
     loop = asyncio.get_running_loop()

@@ -124,3 +124,23 @@ def test_a_job_that_only_a_needed_copy_keeps_off_a_free_host_says_so():
     job = pool.submit()
     pool.until(lambda: "sound has a free slot, but copies take its disk" in pool.status(job).reason, 200)
     assert pool.machines["sound"] in pool.holders(held)
+
+
+def test_a_large_job_that_cannot_start_keeps_no_third_users_job_behind_smaller_ones():
+    def submit(user, program, **options):
+        return pool.call(lambda core: core.admission.submit(user, SubmitRequest(program.spec(**options))).id)
+
+    pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 3}", 4) for n in range(24)))
+    for user in ("carol", "dan"):
+        pool.call(lambda core, user=user: core.accounts.set_user(UserRequest(user)))
+    endless = replace(SMALL, steps=5000)
+    submit("dan", endless, array=24, memory=600 * MIB)
+    submit("carol", endless, array=5, memory=MIB)
+    for steps in range(20, 50, 3):
+        submit("dan", replace(SMALL, steps=steps), array=7, memory=MIB)
+    submit("dan", replace(SMALL, steps=23), array=3000, memory=MIB)
+    pool.run(30)
+    submit("ada", endless, array=10, cores=4)
+    pool.run(10)
+    job = submit("carol", endless, cores=3, memory=MIB)
+    pool.until(lambda: pool.leader.reports.status("carol", job).state == "running", 120)

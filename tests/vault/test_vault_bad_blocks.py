@@ -76,40 +76,20 @@ def test_a_part_that_cannot_be_read_is_asked_for_and_replaced(disk, tmp_path, mo
     assert (disk.vouch(UPLOAD, [DIGEST]), disk.get(UPLOAD, DIGEST)) == ([], BLOB)
 
 
-@pytest.mark.parametrize("is_readable", [False, True])
-def test_a_pack_grows_past_a_last_block_that_has_gone_bad(disk, tmp_path, monkeypatch, is_readable):
-    lines = dict(blobs.encode(random.Random(number).randbytes(100)) for number in range(50))
-    for line in lines.items():
+def test_output_goes_on_beside_a_pack_whose_last_block_is_bad_and_none_is_lost(disk, tmp_path, monkeypatch):
+    lines = dict(blobs.encode(random.Random(number).randbytes(100)) for number in range(51))
+    *earlier, last = lines.items()
+    for line in earlier:
         disk.put(JOB, *line)
-    size = (tmp_path / f"users/{JOB}/pack").stat().st_size
-    bad = [size - size % os.sysconf("SC_PAGE_SIZE")]
 
     class BadTail(io.FileIO):
-        def write(self, content):
-            if bad:
-                raise OSError(errno.EIO, "Input/output error")
-            return super().write(content)
+        def write(self, _):
+            raise OSError(errno.EIO, "Input/output error")
 
-        def read(self, length):
-            if bad and not is_readable:
-                raise OSError(errno.EIO, "Input/output error")
-            return super().read(length)
+        read = write
 
-        def truncate(self, length):
-            bad[:] = [start for start in bad if start < length]
-            return super().truncate(length)
-
-    digest, blob = blobs.encode(b"the next line")
     with monkeypatch.context() as patch:
         patch.setattr(pack, "open", lambda path, mode, **_: BadTail(path, mode), raising=False)
-        if is_readable:
-            with pytest.raises(OSError, match="Input/output error"):
-                disk.put(JOB, digest, blob)
-        else:
-            disk.put(JOB, digest, blob)
-    found = disk.get_small(JOB, [*lines, digest])
-    if is_readable:
-        assert found == lines
-    else:
-        assert found.pop(digest) == blob and found.items() < lines.items()
-        assert disk.damage_in_pack(JOB)
+        disk.put(JOB, *last)
+    restarted = Disk(tmp_path, reserve=0)
+    assert {digest: restarted.get(JOB, digest) for digest in restarted.digests(JOB)} == lines

@@ -188,7 +188,9 @@ class VaultLine:
             is_doubted, self._is_doubted = self._is_doubted, False
             await asyncio.sleep(0 if is_doubted else wait)
             wait = min(2 * wait, LONGEST_PING_GAP_SECONDS)  # a crowd may be waiting its turn there
-            waited, own = time.monotonic() - began, self._in_background(self._uptime(address))
+            waited = time.monotonic() - began
+            padding = FULL_PACKET_BYTES * (waited > 2 * OVERDUE_SECONDS)
+            own = self._in_background(self._uptime(address, padding))
             await asyncio.wait([own], timeout=ping_seconds)
             if _answer_of(own) is None:
                 other = await self._first_to_answer_besides(address)

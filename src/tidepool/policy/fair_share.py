@@ -57,6 +57,9 @@ class FairQueue(Generic[Kind]):
     def kinds(self, user: UserName) -> Collection[Kind]:
         return self._lines.get(user, {})
 
+    def all_kinds(self) -> Iterator[Kind]:
+        return (kind for lines in self._lines.values() for kind in lines)
+
     def slots(self, user: UserName) -> int:
         return self._standing(user).slots
 

@@ -179,6 +179,8 @@ class Dispatcher:
             return False
         # A campus serves those that wait there in the order of their coming, whatever their shares.
         ahead = [each for each in self._queue.passed_over if each.home in (None, campus)]
+        if ahead and any(each.displaced_by(demand) for each in self._queue.all_kinds()):
+            ahead = []  # it must gather all the same, or yet smaller jobs would take its turns
         return hosts.could_make_room(demand, ahead) and next(hosts.places_for(demand), None) is None
 
     def _can_take_one(self, campus: CampusName) -> bool:

@@ -196,12 +196,27 @@ class Disk:
                 with suppress(OSError):
                     self._note_shrinking(namespace)
         unpacked = self.packer.put(small) if small else {}
+        for namespace in [each for each, error in unpacked.items() if isinstance(error, pack.CannotGrow)]:
+            with suppress(OSError):
+                self._put_beside_pack(namespace, small[namespace])
+                del unpacked[namespace]
         for namespace in small:
             self.census.note_write(namespace, self._pack_bytes(namespace))
         for write in () if is_short else writes:
             with suppress(OSError):
                 self._links(write.namespace).add(write.blobs.values())
         return [own or unpacked.get(write.namespace) for write, own in zip(writes, failures, strict=True)]
+
+    def _put_beside_pack(self, namespace: Namespace, its: list[bytes]) -> None:
+        """The pack is left as it is, since the disk's trouble may pass."""
+        folder = self._folder(namespace)
+        if self.space.spare_inodes() < INODES_FOR_A_WRITE + len(its):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        for blob in its:
+            is_new = not folder.has(digest := blobs.name_of(blob[: blobs.HEADER_BYTES]))
+            folder.put(digest, blob)
+            self.census.note_write(namespace, new_files=is_new)
+        self.packer.settle(namespace)
 
     def get_small(self, namespace: Namespace, digests: Iterable[Digest]) -> dict[Digest, bytes]:
         """Those that are in its pack, verified."""

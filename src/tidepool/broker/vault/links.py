@@ -35,8 +35,8 @@ class Links:
     def add(self, its_blobs: Iterable[bytes], *, sync: bool = False) -> None:
         """Their headers are enough."""
         if new := b"".join(records.framed(blob[: blobs.HEADER_BYTES]) for blob in its_blobs if is_link(blob)):
-            with open(self._path, "a+b", buffering=0, opener=records.private) as file:
-                records.append(file, new)
+            with open(self._path, "ab", buffering=0, opener=records.private) as file:
+                records.write_all(file, new)
                 if sync:
                     os.fsync(file.fileno())
 

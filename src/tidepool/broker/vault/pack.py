@@ -28,6 +28,10 @@ REMEMBERED_RECORDS = 100_000  # about 35 MB
 _RECORDS_FOR_A_PACK = 5  # as much memory as it takes itself
 
 
+class CannotGrow(OSError):
+    """A disk reads a block to add to it, so a pack whose last one has gone bad takes nothing."""
+
+
 class _Place(NamedTuple):
     offset: int
     length: int
@@ -53,8 +57,7 @@ class Pack:
             if not (end := file.tell()):
                 self._forget()
             try:
-                if records.append(file, b"".join(map(records.framed, blobs))):
-                    self._forget()
+                _add_to(file, b"".join(map(records.framed, blobs)))
                 if sync:
                     os.fsync(file.fileno())
             except OSError:
@@ -233,6 +236,15 @@ class Packs:
                 self._last_read.put(pack, None, count + _RECORDS_FOR_A_PACK)
             else:
                 self._last_read.discard(pack)
+
+
+def _add_to(file: BinaryIO, content: bytes) -> None:
+    try:
+        records.write_all(file, content)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        raise CannotGrow(*error.args) from None
 
 
 def _read_into(

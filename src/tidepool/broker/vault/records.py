@@ -4,7 +4,6 @@ One that is torn or rotten is stepped over, so it harms no other.
 """
 
 import errno
-import mmap
 import os
 import struct
 import zlib
@@ -69,25 +68,6 @@ def read(file: BinaryIO, offset: int, length: int) -> bytes:
 def write_all(file: BinaryIO, content: bytes) -> None:
     while content:
         content = content[file.write(content) :]
-
-
-def append(file: BinaryIO, content: bytes) -> bool:
-    """To an unbuffered file. Returns whether its last block had to be given up, and now has zeros.
-
-    A disk reads a block to add to it. If that one has gone bad, the file could never grow again.
-    """
-    end = os.fstat(file.fileno()).st_size
-    try:
-        write_all(file, content)
-    except OSError as error:
-        tail = end % mmap.PAGESIZE
-        if error.errno != errno.EIO or not tail or read(file, end - tail, tail):
-            raise
-        file.truncate(end - tail)
-        file.truncate(end)  # so that it still shows as damage, and is fetched again
-        write_all(file, content)
-        return True
-    return False
 
 
 def private(path: str, flags: int) -> int:
