@@ -95,3 +95,14 @@ def test_nor_do_two_that_each_end_just_after_the_first_wait_would(monkeypatch):
         clock.now = back_at
         care.note(2)
     assert care.behind({1, 2}) == {2}
+
+
+def test_nor_does_one_that_two_ranks_share(monkeypatch):
+    monkeypatch.setattr(ranks, "rank_of", int)
+    care = ranks.Ranks({1: 9, 2: 5, 3: 5}, {})
+    care.sent_on({2, 3})
+    care.give_up()
+    care.answered()
+    care.note(2)
+    care.note(3)
+    assert care.behind({1, 2, 3}) == {2, 3}

@@ -14,7 +14,7 @@ PATIENT_STEPS = 10  # of its own, for a rank that has been sent on
 LONGEST_SECONDS = 300.0  # of catching up
 SOON_STEPS, SOON_SECONDS = 3, 0.5
 MAX_MISSES = 2  # in a row, since a slow step may end just then by chance
-MOST_EXTRA_SECONDS = 30.0  # by which the second wait outlasts the first
+LEAST_EXTRA_SECONDS, MOST_EXTRA_SECONDS = 2.0, 30.0  # by which the second wait outlasts the first
 
 
 class Ranks:
@@ -26,17 +26,16 @@ class Ranks:
         self._began_at: float | None = None
         self._offer_in_step = True
         self._misses = 0
-        self._missed: dict[
-            int, tuple[float, float]
-        ] = {}  # with when it was sent on, and by when it is back soon
-        self._second_waits: dict[int, float] = {}  # so that another such step would end well within them
+        self._missed: dict[int, tuple[float, float]] = {}  # with when it was sent on, and what is soon
+        self._least_wait = 0.0  # after a miss, so that another such step would end well within it
 
     def note(self, pid: int) -> None:
         """One that was missed, and is back soon after the others were let go, had been waiting for them."""
-        if missed := self._missed.pop(rank := rank_of(pid), None):
+        if missed := self._missed.pop(rank_of(pid), None):
             (sent_at, soon), now = missed, time.monotonic()
             if now <= soon:
-                self._second_waits[rank] = now - sent_at + min(now - sent_at, MOST_EXTRA_SECONDS)
+                took, self._missed = now - sent_at, {}  # its fellows may have shared one slow step
+                self._least_wait = took + min(max(took, LEAST_EXTRA_SECONDS), MOST_EXTRA_SECONDS)
                 self._misses += 1
                 self._offer_in_step &= self._misses < MAX_MISSES
 
@@ -57,8 +56,7 @@ class Ranks:
     def awaited_until(self) -> float:
         """When the last that was sent on should be back."""
         waits = (
-            at + max(self._patience(rank, at), self._second_waits.get(rank, 0.0))
-            for rank, at in list(self._sent_on.items())
+            at + max(self._patience(rank, at), self._least_wait) for rank, at in list(self._sent_on.items())
         )
         return max(waits, default=0.0)
 
@@ -66,13 +64,11 @@ class Ranks:
         """One that is not back is in a slow step, or needs a held rank, if their counts differ for good."""
         now = time.monotonic()
         for rank, at in list(self._sent_on.items()):
-            self._missed[rank] = (
-                at,
-                now + max(self._patience(rank, at) * SOON_STEPS / PATIENT_STEPS, SOON_SECONDS),
-            )
+            usual = max(self._patience(rank, at) * SOON_STEPS / PATIENT_STEPS, SOON_SECONDS)
+            self._missed[rank] = at, now + usual
 
     def came_together(self) -> None:
-        self._misses, self._second_waits = 0, {}
+        self._misses, self._least_wait = 0, 0.0
 
     def answered(self) -> None:
         self._sent_on, self._began_at = {}, None

@@ -114,8 +114,7 @@ class Settling:
                 nearest, progress_at = obstacle.distance, now
             progress_at = max(progress_at, history.ranks.awaited_until())
             if now - progress_at > patience:
-                if is_patient:  # many a step outlasts a brief wait
-                    history.ranks.give_up()
+                history.ranks.give_up()
                 # Those that are awaited may have passed their offer, and now need the held ones to go on.
                 if obstacle and obstacle.distance[0] and not first_try and offers.gather_anew():
                     first_try, nearest, progress_at = obstacle, None, now
