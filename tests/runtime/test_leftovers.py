@@ -40,6 +40,18 @@ async def test_a_helper_that_never_reads_its_stdin_does_not_fail_the_job(start, 
     assert await (await start(["sh", "-c", 'seq 100 | python3 -c "$0"', program])).finish() == SUCCESS
 
 
+@pytest.mark.parametrize("wait", ["socket.create_server(('127.0.0.1', 0)).accept()", "time.sleep(600)"])
+async def test_nor_does_one_that_is_wholly_still_beside_unread_input(start, impatient, monkeypatch, wait):
+    monkeypatch.setattr("tidepool.host.runtime.safe_points.lingering.LONGEST_SECONDS", 4.0)
+    helper = f"import os, socket, time\nif os.fork(): time.sleep(1)\nelse: {wait}"
+    assert await (await start(["sh", "-c", 'seq 100 | python3 -c "$0"', helper])).finish() == SUCCESS
+
+
+async def test_a_filter_that_sleeps_before_it_reads_is_no_such_helper(start, impatient):
+    job = await start(["bash", "-c", "exec > >(sleep 3; cat); seq 25"])
+    assert (await job.finish(), len(job.stdout.split())) == (SUCCESS, 25)
+
+
 async def test_a_slow_filter_that_takes_little_cpu_is_no_such_helper(start, impatient):
     job = await start(["bash", "-c", 'exec > >(while read n; do sleep 0.1; echo "$n"; done); seq 25'])
     assert (await job.finish(), len(job.stdout.split())) == (SUCCESS, 25)

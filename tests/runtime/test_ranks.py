@@ -14,7 +14,10 @@ import multiprocessing, os, sys, time
 from tidepool import guest
 offer = guest.safe_point if "guest" in sys.argv else lambda: open(os.environ["TIDEPOOL_SAFE_POINT"]).read()
 sent, received = multiprocessing.RawValue("i"), multiprocessing.RawValue("i")
+launched, launching = os.pipe()
 def rank(mine, name, pause):
+    os.close(launching); os.read(launched, 1)
+    while not open(f"/proc/{os.getppid()}/cmdline").read(): time.sleep(0.001)
     if mine is sent and "extra" in sys.argv: offer()
     while True:
         time.sleep(pause)
@@ -40,6 +43,15 @@ os.execvp("cat", ["cat"])
 """
 
 
+async def apart(start, *words):
+    """The sender and the receiver, once both are under way, which a busy machine may take long over."""
+    job = await start(["python3", "-c", IN_FLIGHT, *words])
+    async with asyncio.timeout(60):
+        while not (received := job.work / "received").exists() or int(received.read_text() or 0) < 5:
+            await asyncio.sleep(0.01)
+    return job
+
+
 async def captures(job, look):
     """What `look` gives at each of five safe points that is not declined."""
     await asyncio.sleep(1)
@@ -58,13 +70,13 @@ NO_RANKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 810
 
 @pytest.mark.parametrize("how", ["mpirun guest", "mpirun path", pytest.param("sleep guest", marks=NO_RANKS)])
 async def test_no_checkpoint_has_a_message_that_was_sent_and_not_received(start, how):
-    job = await start(["python3", "-c", IN_FLIGHT, *how.split()])
+    job = await apart(start, *how.split())
     seen = await captures(job, lambda: {file.read_text() for file in job.work.iterdir()})
     assert seen and all(len(counts) == 1 for counts in seen)
 
 
 async def test_ranks_that_count_their_offers_differently_are_still_saved(start):
-    assert await captures(await start(["python3", "-c", IN_FLIGHT, "mpirun", "guest", "extra"]), bool)
+    assert await captures(await apart(start, "mpirun", "guest", "extra"), bool)
 
 
 @pytest.mark.parametrize("leaks", ["0", "1"])
@@ -73,7 +85,7 @@ async def test_a_rank_that_never_reads_anothers_stdout_is_no_filter(start, leaks
 
 
 async def test_one_slow_step_while_a_rank_catches_up_does_not_end_the_care(start):
-    job = await start(["python3", "-c", IN_FLIGHT, "mpirun", "guest"])
+    job = await apart(start, "mpirun", "guest")
     await asyncio.sleep(2)
     await job.reach_safe_point()
     (job.launch.scratch / "tmp/slow").touch()
