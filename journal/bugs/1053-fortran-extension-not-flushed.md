@@ -6,8 +6,10 @@ State: fixed.
 
 **Cause.** gfortran buffers its stdout if that is a file, and only jobs with restart files had this turned off.
 
-**Fix.** Every job gets `GFORTRAN_UNBUFFERED_PRECONNECTED`. Calling the library's flush would mean finding each copy that a wheel has brought under a name of its own.
+**Fix.** `safe_point()` flushes unit 6 in each copy of that library which the process has loaded.
 
-**Cost.** A write for each line that such a program prints to a file, as it makes for a pipe anyway.
+**Wrong turn, found by independent testing of this fix.** Setting the variable for every job mixed the records of programs that append side by side, and stopped the saves of one with a banner behind `>out`.
 
-**Test.** The last of `tests/runtime/test_flushing.py`.
+**Cost.** A read of the process's mappings at each save, and otherwise at most once a second.
+
+**Test.** `test_and_what_a_fortran_extension_has_printed_to_a_log` in `tests/runtime/test_flushing.py`.

@@ -10,6 +10,7 @@ State: partly fixed.
 Neither fact will do alone: a program may choose its way to save by an option, and one may resume by `TIDEPOOL_CHECKPOINT` with no file at all.
 
 A file that takes the job's output, as by `>>log` or `tee`, does not count as written. It had put the guard out of action for every job with a log.
+Inputs that were handed to the job's user in the same tick of the coarse clock counted too, in a third of all starts. The start is now timed by the fine clock.
 
 **Open.** Any other file, such as a log that the program opens, passes for the state. It can be the state: a program that counts its lines to resume, with background saves switched off, makes the same calls and is right. Declining both would never save that one.
 Programs in other languages are not recognised, nor is a call in a module that is not on the stack.

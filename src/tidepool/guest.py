@@ -18,6 +18,12 @@ from functools import lru_cache, partial
 from pathlib import Path
 from types import CodeType, FrameType
 
+TYPE_CHECKING = False  # `typing` is slow to import
+if TYPE_CHECKING:
+    from typing import TypeVar
+
+    _Kind = TypeVar("_Kind")
+
 _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
 _OFFERS_TO_BE_KNOWN = 2  # as a worker, whose next offer the host must wait for
@@ -132,6 +138,41 @@ def _flush(is_thorough: bool = True) -> None:
             getattr(stream, "flush", int)()
     if is_thorough:
         _c_flusher()()
+        for flush in _fortran_flushers(int(time.monotonic()), _due_since()):
+            flush()
+
+
+def _due_since() -> int:
+    """0 if no checkpoint is due. This does not count as a look."""
+    with suppress(OSError):
+        return os.lstat(f"{_CONTROL}/due").st_ctime_ns
+    return 0
+
+
+def _all_of(kind: type[_Kind]) -> list[_Kind]:
+    """In one call of C, as a thread fails that finishes a tuple while a list of all objects holds it."""
+    import gc
+    from itertools import chain, compress, starmap, tee
+
+    def search() -> Iterator[_Kind]:
+        objects, again = tee(chain.from_iterable(starmap(gc.get_objects, [()])))
+        return compress(objects, map(partial(type.__subclasscheck__, kind), map(type, again)))
+
+    return list(search())
+
+
+@lru_cache(1)
+def _fortran_flushers(second: int, due_since: int) -> list[Callable[[], object]]:
+    """For each copy of gfortran's library, which buffers for a file. The arguments renew the search."""
+    with suppress(ImportError, OSError, AttributeError):
+        lines = Path("/proc/self/maps").read_bytes().splitlines()
+        paths = {os.fsdecode(line.split(maxsplit=5)[-1]) for line in lines if b"/libgfortran" in line}
+        if paths:
+            import ctypes
+
+            stdout = ctypes.byref(ctypes.c_int32(6))
+            return [partial(ctypes.CDLL(path, os.RTLD_NOLOAD)._gfortran_flush_i4, stdout) for path in paths]
+    return []
 
 
 class _Streams:
@@ -145,9 +186,7 @@ class _Streams:
 
     @classmethod
     def on_output(cls) -> Iterable[object]:
-        began, due_since = time.monotonic(), 0
-        with suppress(OSError):
-            due_since = os.lstat(f"{_CONTROL}/due").st_ctime_ns  # which does not count as a look
+        began, due_since = time.monotonic(), _due_since()
         if began >= cls.stale_at or due_since not in (0, cls.due_since):
             cls.found, cls.due_since = _streams_on_output(), due_since
             cls.stale_at = began + (time.monotonic() - began) / _SEARCH_SHARE
@@ -155,15 +194,13 @@ class _Streams:
 
 
 def _streams_on_output() -> Iterable[object]:
-    import gc
     import weakref
 
     found: weakref.WeakSet[object] = weakref.WeakSet()
-    for each in gc.get_objects():
-        if issubclass(type(each), io.TextIOWrapper):
-            with suppress(Exception):  # it may wrap anything
-                if any(os.path.sameopenfile(each.fileno(), number) for number in (1, 2)):
-                    found.add(each)
+    for each in _all_of(io.TextIOWrapper):
+        with suppress(Exception):  # it may wrap anything
+            if any(os.path.sameopenfile(each.fileno(), number) for number in (1, 2)):
+                found.add(each)
     return found
 
 
@@ -359,9 +396,7 @@ def _files_to_unshare() -> Iterator[tuple[int, int, bool]]:
 
 def _objects_of(numbers: set[int]) -> list[io.FileIO]:
     """Before the fork, after which a search would copy the job's pages."""
-    import gc
-
-    files = (each for each in (gc.get_objects() if numbers else ()) if type(each) is io.FileIO)
+    files = _all_of(io.FileIO) if numbers else []
     return [each for each in files if not each.closed and each.fileno() in numbers]
 
 

@@ -2,11 +2,13 @@
 
 import asyncio
 import shlex
+from types import SimpleNamespace
 
 import pytest
 
 from tidepool import guest
 from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.safe_points.background import Background
 from tidepool.model.job import Cause, Outcome
 
 MIB = 1 << 20
@@ -335,3 +337,11 @@ async def test_the_child_writes_over_none_of_the_jobs_lines(start, mode):
     await folder
     steps = [line for line in (job.work / "log").read_text().split() if line.isdecimal()]
     assert steps[:6] == list("123456")
+
+
+def test_a_file_that_was_laid_out_just_before_the_start_is_not_that_state(tmp_path):
+    for _ in range(5):
+        background = Background(SimpleNamespace(directory=tmp_path))
+        (tmp_path / "input").touch()
+        background.started()
+        assert background.objection(set(), True, list)

@@ -68,3 +68,14 @@ async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path
     await job.reach_safe_point()
     assert await job.sandbox.freeze()
     assert (work / "log").read_text() == "line\n"
+
+
+async def test_the_search_for_streams_does_not_upset_a_thread_that_builds_tuples(start):
+    source = """import threading, time
+def build():
+    while True: tuple(time.sleep(0) for _ in range(25))
+(thread := threading.Thread(target=build, daemon=True)).start(); sys.setswitchinterval(1e-5)
+table = [[] for _ in range(10**5)]
+for _ in range(20): guest._streams_on_output()
+exit(not thread.is_alive())"""
+    assert (await (await start(["python3", "-c", PROGRAM.format(source)])).finish()).exit_code == 0

@@ -97,6 +97,11 @@ async def test_whatever_its_programs_arguments_are(start, words):
     assert await (await start(["sh", "-c", f"python3 {words}", source], **RESTART)).finish() == SUCCESS
 
 
+async def test_and_if_it_is_given_no_variables(start):
+    job = await start(["env", "-i", "/usr/bin/python3", "-c", f"import os{COUNT_WRITES}"], **RESTART)
+    assert await job.finish() == SUCCESS
+
+
 async def test_and_if_it_is_spawned(start):
     source = f"""from multiprocessing import get_context
 worker = get_context("spawn").Process(target=exec, args=[{"import os" + COUNT_WRITES!r}, {{}}])

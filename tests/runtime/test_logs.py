@@ -167,20 +167,27 @@ async def test_tee_goes_on_with_the_log_of_a_program_that_left_before_its_wrappe
 
 
 @pytest.mark.parametrize(
-    ("script", "code"),
+    ("script", "is_set_aside"),
     [
-        ("echo head >log; {}", 1),
-        ("[ -e log ] || echo head >log; {}", 0),
-        (": >log; {} cat log >>all;", 0),
-        (": >log; {} mv log log.$n;", 0),
+        ("echo head >log; {}", True),
+        ("[ -e log ] || echo head >log; {}", False),
+        (": >log; {} cat log >>all;", False),
+        (": >log; {} mv log log.$n;", False),
     ],
 )
 async def test_the_log_to_which_a_program_appended_until_its_wrapper_stopped_it_is_watched(
-    start, monkeypatch, script, code
+    start, monkeypatch, script, is_set_aside
 ):
     monkeypatch.setitem(WRAPPERS, "signal", script.format(WRAPPERS["signal"]))
-    _, outcome, saves = await answer_requests(start, "signal", ">>log")
-    assert (outcome.exit_code, "emptied" in outcome.detail, saves) == (code, bool(code), 2 - code)
+    job, outcome, saves = await answer_requests(start, "signal", ">>log")
+    assert (outcome, saves, (job.work / EARLIER).exists()) == (SUCCESS, 2, is_set_aside)
+
+
+async def test_a_list_that_the_programs_last_start_leaves_empty_stays_so(start, monkeypatch):
+    own = "log = open('log', 'w'); sys.argv[1] == '3' or print(sys.argv[1], file=log,"
+    monkeypatch.setitem(globals(), "LEAVER", LEAVER.replace("print(sys.argv[1],", own))
+    job, outcome, _ = await answer_requests(start, "signal", "")
+    assert (outcome, (job.work / "log").read_text()) == (SUCCESS, "")
 
 
 async def test_and_the_lines_of_a_log_of_its_own_are_kept(start, monkeypatch):

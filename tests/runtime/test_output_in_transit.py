@@ -217,3 +217,21 @@ async def test_grep_succeeds_after_a_restore_if_it_had_matched_before(start, tmp
     await job.sandbox.freeze()
     job = await start(script, work=shutil.copytree(job.work, tmp_path / "saved"), checkpoint=1)
     assert await job.finish() == SUCCESS
+
+
+async def test_a_relay_is_awaited_beside_an_idle_event_loop(start):
+    loop = "import asyncio, threading\nthreading.Thread(target=asyncio.new_event_loop().run_forever).start()"
+    job = await start(["python3", "-c", loop + OWN_RELAY])
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("1\n2\n3\n")
+
+
+@pytest.mark.parametrize("work", ["threading.Event().wait", "lambda: time.sleep(600)"])
+async def test_a_job_is_saved_whose_own_pipe_is_empty_and_has_no_relay(start, work):
+    source = f"""import os, threading, time
+from tidepool import guest
+taken, given = os.pipe(); os.dup2(given, 2)
+threading.Thread(target={work}, daemon=True).start(); guest.safe_point()"""
+    job = await start(["python3", "-c", source])
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()

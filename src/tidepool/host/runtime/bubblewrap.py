@@ -62,7 +62,6 @@ def environment(launch: Launch) -> dict[str, str]:
         "USER": "job",
         "LANG": "C.UTF-8",
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
-        "GFORTRAN_UNBUFFERED_PRECONNECTED": "y",  # or it buffers for a file, out of a safe point's reach
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]

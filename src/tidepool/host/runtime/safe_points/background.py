@@ -88,8 +88,8 @@ class Background:
         return self._answer, done
 
     def started(self) -> None:
-        """At each start of the command."""
-        self._started_at, self._laid = file_time(), None
+        """At each start of the command. By the fine clock, or files that were just laid out would count."""
+        self._started_at, self._laid = time.time_ns(), None
 
     def objection(self, owners: set[int], means_to: bool, pids: Callable[[], list[int]]) -> str:
         """To a plain safe point, if a process that saves in the background may have no fresh state.

@@ -25,7 +25,7 @@ _STREAM_MARK = re.compile(rb"(?=..\xad\xfb)", re.DOTALL)
 
 def unbuffered_environment(given: Mapping[str, str]) -> dict[str, str]:
     """This does what `stdbuf` does."""
-    defaults = {"PYTHONUNBUFFERED": "tidepool", "_STDBUF_O": "L"}
+    defaults = {"PYTHONUNBUFFERED": "tidepool", "GFORTRAN_UNBUFFERED_PRECONNECTED": "y", "_STDBUF_O": "L"}
     additions = {
         "LD_PRELOAD": next(filter(os.path.exists, _STDBUF_LIBRARIES), ""),
         "ASAN_OPTIONS": "verify_asan_link_order=0",  # or it refuses to run behind any preloaded library
@@ -59,7 +59,7 @@ def _is_python_that_buffers(command: Sequence[str]) -> bool:
 
 
 def _is_python_that_was_not_told(thread: int, command: Sequence[str]) -> bool:
-    """Debian's own imports `whole_writes` without any variable, which then turns its buffers off."""
+    """Debian's own imports `whole_writes` without any variable, which then has it write by lines."""
     if (options := _options_of_python(command)) is None or "-u" in options:
         return False
     if b"\0PYTHONUNBUFFERED=" in b"\0" + Path(f"/proc/{thread}/environ").read_bytes():

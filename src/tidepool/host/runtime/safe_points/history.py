@@ -58,6 +58,7 @@ class Offerers:
         self.threads: dict[int, Threads] = {}
         self.background_callers: set[int] = set()  # whose programs have a call of `save_in_background`
         self.queue_locks: dict[int, set[int]] = {}  # by their addresses, as `tidepool.guest` gives them
+        self.relays: set[Channel] = set()  # outputs that a thread of their writer was seen waiting to read
         self.ranks = Ranks(self.counts, self.first_at)
         self.has_ranks = False  # whose every offer must be counted
         self._workers: set[int] = set()  # without their tools

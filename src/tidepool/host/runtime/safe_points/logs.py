@@ -32,6 +32,7 @@ LONGEST_IDLE_STAGE = 100  # in tenths of a second, as all ages here
 # Besides the states of `tee_records`: the output of a program that exited with 85, that of any other, a
 # file that a program was itself writing at the save, and output that was then being appended.
 _LOGS = INTERRUPTED, SEEN, OWN, APPENDED = "interrupted", "seen", "own", "appended"
+AT_SIGNAL = 2  # as an own file's number: its program may have finished with it, so it is never filled again
 _LISTED = re.compile(rf"^(?:(\w+) (\d{{1,9}}) )?({WORK}/.+)$", re.MULTILINE)  # a bare path is `cut 1`
 
 
@@ -53,6 +54,7 @@ class Logs:
         self._heeding: Heeding | None = None
         self._interrupted: set[str] = set()
         self._own: set[str] = set()
+        self._unfilled: set[str] = set()
         self._appended = AppendedLogs(self._kept)
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
@@ -88,6 +90,7 @@ class Logs:
         self._writers, self._ages, self._while_asked = {}, {}, set()
         self._heed(None)
         self._own = {path for state, _, path in listed if state == OWN}
+        self._unfilled = {path for state, number, path in listed if (state, number) == (OWN, str(AT_SIGNAL))}
         appended = [path for state, _, path in listed if state == APPENDED and self._kept.status_of(path)]
         self._kept.keep(
             [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen), *appended]
@@ -125,7 +128,7 @@ class Logs:
             in_use = {path for pid in pids[1:] for path in processes.written_by(pid)}
             meant = in_use | self._appended.names | set(filter(self._has_worked_again, self._seen))
             self._appended.hear()  # before our own reads
-            emptied = self._kept.mend(meant)
+            emptied = self._kept.mend(meant | self._unfilled)
             begun_anew = self._appended.begun_anew(emptied)
             done_with = self._appended.release_used(_appended_by(pids))
             self._kept.forget(done_with - self._interrupted - self._on_trial - self._own - self._seen.keys())
@@ -179,7 +182,8 @@ class Logs:
         entries = [(each.state, each.cut_at, each.path) for each in carried]
         appended = self.noted_at_exit("appended")
         appended -= {log for log in appended if (file := self._kept.status_of(log)) and file.st_atime_ns}
-        entries += self._still_appended(appended | cut.appended, running) + self._own_texts(cut.own)
+        entries += self._still_appended(appended, running)
+        entries += self._own_texts(cut.own | (cut.appended - appended), AT_SIGNAL)
         self._list(entries, unread)
         return min(filled, default="")
 
@@ -211,8 +215,8 @@ class Logs:
         logs = set(filter(self._kept.status_of, logs)) | self._appended.names
         return [(APPENDED, 1, log) for log in sorted(logs)]
 
-    def _own_texts(self, files: Set[str]) -> list[tuple[str, int, str]]:
-        return [(OWN, 1, log) for log in sorted(files - self._writers.keys()) if self._kept.is_text(log)]
+    def _own_texts(self, files: Set[str], when: int = 1) -> list[tuple[str, int, str]]:
+        return [(OWN, when, log) for log in sorted(files - self._writers.keys()) if self._kept.is_text(log)]
 
     def _has_worked_again(self, log: str) -> bool:
         """Its writer has run too long for one that only finds its work done, so it may rightly be empty."""

@@ -21,7 +21,7 @@ from tidepool.host.runtime.safe_points.processes import (
     Channel,
     Job,
     Process,
-    is_passive,
+    is_at_work,
     polls,
     reads_from,
     traffic,
@@ -170,7 +170,7 @@ def _look(
             reason = f"{job[pid].name} has yet to read the last output of a worker that has ended."
             return Obstacle(reason, (0, waiting), is_lasting=pid in offerers), Rest()
     for pid in offerers | ancestors | twins | workers:
-        if obstacle := _judge_own_relay(job, job[pid], drain):
+        if obstacle := _judge_own_relay(job, job[pid], drain, history.relays, wary.of_helpers):
             return obstacle, Rest()
     inputs = {each for pid in offerers | ancestors | twins | workers for each in left.get(pid, ())}
     last = {pid: left[pid] for pid in left if job[pid].reading().get(0) in left[pid] - inputs}
@@ -204,22 +204,25 @@ def _descriptors(process: Process, channels: set[Channel]) -> list[int]:
     return [number for number, channel in process.reading().items() if channel in channels]
 
 
-def _judge_own_relay(job: Job, process: Process, drain: Callable[[], object]) -> Obstacle | None:
-    """A thread that passes its process's output on must have read it all, and be waiting for more."""
+def _judge_own_relay(
+    job: Job, process: Process, drain: Callable[[], object], relays: set[Channel], is_early: bool
+) -> Obstacle | None:
+    """A thread that passes its process's output on must have read it all, and be waiting for more.
+
+    Unless one has been seen to wait on that very pipe, there may be none, and it is awaited only briefly.
+    """
     if not (descriptors := filters.own_outputs(job, process)):
         return None
     drain()
-    unread, threads = sum(map(process.unread, descriptors)), process.threads()
-    reading = process.reading()
+    unread, threads, reading = sum(map(process.unread, descriptors)), process.threads(), process.reading()
     awaited = {reading[each.call.arguments[0]] for each in threads if reads_from(each, descriptors)}
-    are_read = awaited.issuperset(reading[number] for number in descriptors)
-    is_polled = any(polls(each) or (each.call.name == "resumed" and is_passive(each)) for each in threads)
-    is_polled &= all(each.is_asleep for each in threads)
-    if len(threads) < 2 or (not unread and (are_read or is_polled)):
+    relays |= awaited
+    others = {reading[number] for number in descriptors} - awaited
+    is_busy = bool(others & relays) or (is_early and bool(others) and any(map(is_at_work, threads)))
+    if len(threads) < 2 or not (unread or is_busy):
         return None
-    return Obstacle(
-        f"Its output goes through a thread of {process.name}, which is not waiting for more.", (0, unread)
-    )
+    reason = f"Its output goes through a thread of {process.name}, which is not waiting for more."
+    return Obstacle(reason, (0, unread))
 
 
 def _judge(

@@ -18,21 +18,8 @@ def _finish_writes(raw: "io.FileIO") -> None:
     vars(raw)["write"] = write
 
 
-def _unbuffer(name: str) -> None:
-    """As the variable would have, had this Python been given it."""
-    old = getattr(sys, name)
-    if isinstance(getattr(old, "buffer", None), io.BufferedWriter):
-        raw = io.FileIO(old.fileno(), "w", closefd=False)
-        raw.name = old.name
-        new = io.TextIOWrapper(raw, old.encoding, old.errors, "\n", write_through=True)
-        vars(new)["mode"] = "w"
-        setattr(sys, name, new)
-        setattr(sys, "__" + name + "__", new)
-
-
-if "PYTHONUNBUFFERED" not in os.environ:
-    _unbuffer("stdout")
-    _unbuffer("stderr")
+if "PYTHONUNBUFFERED" not in os.environ and hasattr(sys.stdout, "reconfigure"):  # it was not given ours
+    sys.stdout.reconfigure(line_buffering=True)
 for _raw in (getattr(sys.stdout, "buffer", None), getattr(sys.stderr, "buffer", None)):
     if isinstance(_raw, io.FileIO):
         _finish_writes(_raw)
@@ -61,7 +48,7 @@ def _has_asked_for_no_buffer() -> bool:
 def _join_words() -> None:
     """Or those of one `print` would mix with another worker's."""
     try:
-        if os.environ.get("PYTHONUNBUFFERED", "tidepool") == "tidepool" and not _has_asked_for_no_buffer():
+        if os.environ.get("PYTHONUNBUFFERED") == "tidepool" and not _has_asked_for_no_buffer():
             sys.__stdout__.reconfigure(write_through=False, line_buffering=True)  # type: ignore[union-attr]
     except (AttributeError, OSError, ValueError):
         return
