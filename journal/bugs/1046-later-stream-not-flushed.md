@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** It is made again for each checkpoint that falls due, and otherwise in up to 1% of the time. Searching at every offer would slow workers, whose offers are all thorough, whenever a library has replaced `sys.stdout`.
 
-**Wrong turn, found by independent testing of this fix.** A loop in Python over all objects held another thread's half-built tuple, which then raised `SystemError`. The search is now one call of C.
+**Wrong turn, found by independent testing of this fix.** A loop in Python over all objects held another thread's half-built tuple, which then raised `SystemError`. The search is now one call of C. A first try with `itertools.tee` found its own buffers among the objects, and so kept them all.
 
 **Cost.** One such walk at each save of a program that has replaced a stream.
 

@@ -152,13 +152,12 @@ def _due_since() -> int:
 def _all_of(kind: type[_Kind]) -> list[_Kind]:
     """In one call of C, as a thread fails that finishes a tuple while a list of all objects holds it."""
     import gc
-    from itertools import chain, compress, starmap, tee
+    from itertools import chain, compress, starmap
 
-    def search() -> Iterator[_Kind]:
-        objects, again = tee(chain.from_iterable(starmap(gc.get_objects, [()])))
-        return compress(objects, map(partial(type.__subclasscheck__, kind), map(type, again)))
-
-    return list(search())
+    objects: list[_Kind] = []
+    fill = filter(None, map(objects.extend, starmap(gc.get_objects, [()])))
+    pick = compress(objects, map(partial(type.__subclasscheck__, kind), map(type, objects)))
+    return list(chain(fill, pick, filter(None, starmap(objects.clear, [()]))))
 
 
 @lru_cache(1)
