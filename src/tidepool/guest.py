@@ -155,7 +155,7 @@ def _all_of(kind: type[_Kind]) -> list[_Kind]:
     from itertools import chain, compress, starmap
 
     objects: list[_Kind] = []
-    fill = filter(None, map(objects.extend, starmap(gc.get_objects, [()])))
+    fill: Iterator[_Kind] = filter(None, map(objects.extend, starmap(gc.get_objects, [()])))
     pick = compress(objects, map(partial(type.__subclasscheck__, kind), map(type, objects)))
     return list(chain(fill, pick, filter(None, starmap(objects.clear, [()]))))
 
