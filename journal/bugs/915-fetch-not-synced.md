@@ -6,8 +6,10 @@ State: fixed.
 
 **Cause.** `fetch` synced nothing, and the manual's first example removes the job straight after it.
 
-**Fix.** It syncs the file system before it reports success.
+**Fix.** It syncs each file and folder before it reports success, or the whole file system if there are over 200, or if it may not open one.
 
-**Cost.** It also waits for other programs' unwritten data on that disk: beside a busy writer, a fetch of 200 jobs took 8.7 s, against 2.3 s. A sync of each file would take minutes for 100,000 small ones.
+**Wrong turn.** At first it always synced the file system. In a pool on one machine, each fetch then wrote out every running job's state. Their hosts counted that as rewriting, and restarted the jobs to move them into memory: 233 of 521 jobs in one drill.
 
-**Test.** The last of `tests/files/test_unpacking_beside_others.py`.
+**Cost.** A sync for each file. A sync of the file system also waits for other programs' unwritten data: beside a busy writer, 200 of them took 8.7 s, against 2.3 s with none. A sync of each file would take minutes for 100,000 small ones.
+
+**Test.** The last two of `tests/files/test_unpacking_beside_others.py`.

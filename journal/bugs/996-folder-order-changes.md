@@ -8,6 +8,8 @@ State: partly fixed.
 
 **Fix.** `check` makes every other restore of its third run in `/dev/shm`, and its control run too. A job that counts on the order resumes wrongly there. One whose undisturbed output merely follows the order is called not deterministic, which on a pool it is not. Both are told to sort, and the manual says that the order does not survive.
 
+**Wrong turn.** The first version did not tell the sandbox that its directory was in memory. Independent testing found that a mapped state then counted as `memory`, and failed a sound job.
+
 **Still open.** The pool itself does not keep the order. No order of creation can set it on ext4. The host would have to answer every `getdents64` itself through seccomp, for each job and each of its folders, with `seekdir` and concurrent changes right. That was not built: it would give all jobs a new way to be wrong, for the sake of those that count on what POSIX does not promise.
 
 **Cost.** `check` needs the job's `disk` free in `/dev/shm` to try this. A job that prints in the order of a listing now gets exit code 4.

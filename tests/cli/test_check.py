@@ -75,6 +75,14 @@ def test_a_job_that_counts_on_the_order_of_a_folder_is_caught(check, listing, co
     assert (exit_code, "sort the names" in said) == (code, bool(code)), said
 
 
+def test_a_mapped_state_counts_as_disk_wherever_the_job_is_restored(check):
+    touch = "import mmap, time; m = mmap.mmap(3, 0); sum(m[::4096]); time.sleep(1.2)"
+    start = f"[ -e big ] || head -c 120M /dev/zero >big; {LOAD}"
+    script = counting(f"echo $n; python3 -c '{touch}' 3<>big", start, until=3)
+    exit_code, said = check(script, more='memory = "60MB"\ndisk = "200MB"\nresults = ["n"]')
+    assert exit_code == 0, said
+
+
 def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_path):
     (tmp_path / "tools").mkdir()
     (tmp_path / "tools/word").write_text("step\n")

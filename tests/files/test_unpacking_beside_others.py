@@ -1,15 +1,18 @@
 """Whatever else is at work in its folder, unpacking puts only whole files in place, under their own names."""
 
+import errno
 import fcntl
 import os
 import subprocess
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
 from tests.files.test_bundles import contents_of, write
 from tidepool import linux
 from tidepool.client import vault
+from tidepool.files import syncing
 from tidepool.files import unpack as module
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
@@ -121,8 +124,26 @@ def test_a_script_of_submit_wait_and_fetch_can_be_run_again(pool, tidepool, tmp_
     assert script() == script() != ""
 
 
-def test_a_fetch_ends_only_once_its_files_are_on_the_disk(tmp_path, monkeypatch):
+@pytest.mark.parametrize("trouble", ["many files", "a disk that syncs no folder"])
+def test_a_fetch_ends_only_once_its_files_are_on_the_disk(tmp_path, monkeypatch, trouble):
+    def refuse(folder):
+        raise OSError(errno.EINVAL, "Invalid argument")
+
     packed, synced = contents_of(write(tmp_path / "source", {"model": b"1"})), []
     monkeypatch.setattr(linux, "sync_file_system", lambda folder: synced.append(os.listdir(folder)))
+    if trouble == "many files":
+        monkeypatch.setattr(syncing, "MOST_SINGLY", 0)
+    else:
+        monkeypatch.setattr(syncing, "durable", SimpleNamespace(sync_directory=refuse))
     vault._fetch(packed.blob, {}, packed.bundle, tmp_path / "here", lambda *_: None, False)
     assert synced == [["model"]]
+
+
+def test_a_fetch_of_a_few_files_syncs_those_and_their_folders_and_nobody_elses(tmp_path, monkeypatch):
+    packed, synced = contents_of(write(tmp_path / "source", {"out/model": b"1"})), []
+    monkeypatch.setattr(linux, "sync_file_system", pytest.fail)
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.readlink(f"/proc/self/fd/{file}")))
+    vault._fetch(packed.blob, {}, packed.bundle, tmp_path / "new/here", lambda *_: None, False)
+    assert {
+        str(tmp_path / each) for each in ("new/here/out/model", "new/here/out", "new/here", "new", "")
+    } <= set(synced)

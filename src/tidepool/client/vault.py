@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from tidepool import linux
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
@@ -17,6 +16,7 @@ from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import BundleManifest, read_index, read_manifest
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed, pack_inputs
+from tidepool.files.syncing import sync_unpacked
 from tidepool.files.unpack import survey, taking_turns, unpack
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
@@ -109,7 +109,7 @@ def _fetch(
             entries = unpack(bundle, source, directory, overwrite=overwrite)
             if spool.path.exists():
                 shutil.rmtree(spool.path)
-            linux.sync_file_system(directory)  # the next command may well be `remove`
+            sync_unpacked(directory, entries)  # the next command may well be `remove`
     except OSError as error:
         message = f"Cannot write the files in {directory}: {error.strerror}. Fix that and fetch again."
         raise TidepoolError(Code.INVALID, message) from error

@@ -20,6 +20,7 @@ from tidepool.files.bundle import Entry, Kind, read_index
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
+from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.saving import lay_over
 from tidepool.host.runtime.host_disk import HostDisk
@@ -191,6 +192,9 @@ class Runner:
             stderr=run.stderr,
             software=subject.software,
             data=subject.data,
+            memory_room=0
+            if self._directory.parent == run.folder
+            else most_room(subject.spec.needs, subject.spec),
             gives_way=False,  # its time is short, and whoever asked for it is waiting
         )
 

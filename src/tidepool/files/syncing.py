@@ -1,0 +1,37 @@
+"""Makes unpacked files outlast a power cut."""
+
+import errno
+import os
+from pathlib import Path
+
+from tidepool import durable, linux
+from tidepool.files.bundle import Entry, Kind
+from tidepool.files.cursor import Cursor, Place
+
+MOST_SINGLY = 200
+
+
+def sync_unpacked(directory: Path, entries: list[Entry]) -> None:
+    """Syncing the whole disk also writes out the files of every job that runs on it, so that comes last."""
+    if len(entries) <= MOST_SINGLY:
+        try:
+            return _sync_each(directory.resolve(), entries)
+        except OSError as error:
+            if error.errno not in (errno.EACCES, errno.EINVAL):
+                raise
+    return linux.sync_file_system(directory)
+
+
+def _sync_each(directory: Path, entries: list[Entry]) -> None:
+    with Cursor() as cursor:
+        for entry in entries:
+            place = Place(directory, entry.path)
+            if entry.kind is Kind.DIRECTORY:
+                os.fsync(cursor.directory(place))
+            elif entry.kind in (Kind.FILE, Kind.HARD_LINK):
+                with cursor.file(place) as descriptor:
+                    os.fsync(descriptor)
+    device = directory.stat().st_dev
+    for folder in (directory, *directory.parents):
+        if folder.stat().st_dev == device:
+            durable.sync_directory(folder)
