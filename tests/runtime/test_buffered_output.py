@@ -116,3 +116,10 @@ async def test_a_restart_file_has_the_mode_that_the_jobs_umask_gives(start):
     job = await start("umask 002; echo >state; stat -c %a state", restart_files=("state",))
     await job.finish()
     assert job.stdout == "664\n"
+
+
+@ON_DEBIAN
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1052: it writes by lines")
+async def test_half_a_line_is_saved_of_a_python_without_the_jobs_variables(freeze):
+    program = PYTHON.replace("'line'", "end='half'")
+    assert await freeze(f'env -i /usr/bin/python3 -c "{program}"; :') == "half"

@@ -1,6 +1,7 @@
 """Output on its way between a job's own processes is in the checkpoint, or there is no checkpoint."""
 
 import asyncio
+import contextlib
 import gzip
 import shutil
 
@@ -235,3 +236,12 @@ threading.Thread(target={work}, daemon=True).start(); guest.safe_point()"""
     job = await start(["python3", "-c", source])
     await job.reach_safe_point()
     assert await job.sandbox.freeze()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1050: a relay that polls is not known")
+async def test_a_relay_that_polls_is_awaited_however_long_it_keeps_a_line(start):
+    source = OWN_RELAY.replace("2); time.sleep(0.1)", "99); time.sleep(600)").replace("print(", "print(end=")
+    job = await start(["python3", "-c", source, "select"])
+    await job.reach_safe_point()
+    with contextlib.suppress(Declined):
+        assert (await job.sandbox.freeze()).stdout
