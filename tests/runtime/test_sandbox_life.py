@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import os
 import signal
 import subprocess
@@ -451,3 +452,18 @@ async def test_a_process_1_that_is_only_stopped_and_continued_spoils_no_capture(
         os.kill(init, signal.SIGSTOP)
         wake([init])
         assert freezer.is_still()
+
+
+async def test_nor_does_one_that_wakes_again_after_it_was_seen_asleep(start, monkeypatch):
+    job = await start(OFFER)
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    read, states = process_tree.read_fields, itertools.cycle("SR")
+    witness = f"/proc/{job.sandbox._init()}/status"
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            process_tree,
+            "read_fields",
+            lambda path: read(path) | ({"State": next(states)} if path == witness else {}),
+        )
+        assert job.sandbox._freezer.is_still()

@@ -51,10 +51,8 @@ class Freezer:
         """Whether nothing has run since `freeze`, and nothing has come to end the job."""
         if self._stillness is None:
             return False
-        self._await_witness()
-        return (
-            self._hold.run(lambda: self._look(may_hold=False)) == self._stillness and self._is_witness_calm()
-        )
+        has_stirred = self._hold.run(lambda: self._look(may_hold=False)) != self._stillness
+        return not has_stirred and _is_calm(self._await_witness())
 
     def thaw(self) -> None:
         self._stillness = None
@@ -72,7 +70,7 @@ class Freezer:
             current = self._look(may_hold=True)
             if current == {} or self._is_ended:
                 return None
-            if current is None or not self._is_witness_calm():
+            if current is None or not _is_calm(self._witness()):
                 time.sleep(pause)
                 pause = min(pause * 1.5, 0.02)
             elif current == previous:  # one pass can miss an orphan on its way to a new parent
@@ -131,19 +129,23 @@ class Freezer:
         self._fragile[thread] = now, count
         return True
 
-    def _await_witness(self) -> None:
+    def _witness(self) -> dict[str, str]:
+        return process_tree.read_fields(f"/proc/{self._init}/status")
+
+    def _await_witness(self) -> dict[str, str]:
         """A harmless signal wakes it too, and on a busy machine it is slow to show which it was."""
         deadline = time.monotonic() + process_tree.STOP_SECONDS
-        while time.monotonic() < deadline and not self._hold.is_released:
-            if process_tree.read_fields(f"/proc/{self._init}/status").get("State", "X")[0] not in "RD":
-                return
+        while (status := self._witness()).get("State", "X")[0] in "RD":
+            if time.monotonic() > deadline or self._hold.is_released:
+                break
             time.sleep(0.001)
+        return status
 
-    def _is_witness_calm(self) -> bool:
-        """Process 1 is never held. A job that was signalled along with it may have offered half-done work."""
-        status = process_tree.read_fields(f"/proc/{self._init}/status")
-        is_alive = "VmRSS" in status and status["State"][0] in "ST"
-        return is_alive and not int(status["ShdPnd"], 16) & _TERMINATIONS
+
+def _is_calm(witness: dict[str, str]) -> bool:
+    """Process 1 is never held. A job that was signalled along with it may have offered half-done work."""
+    is_alive = "VmRSS" in witness and witness["State"][0] in "ST"
+    return is_alive and not int(witness["ShdPnd"], 16) & _TERMINATIONS
 
 
 def can_hold() -> bool:
