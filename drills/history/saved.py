@@ -48,12 +48,15 @@ def _span_two_labs(run: Evidence, hosts: set[str]) -> bool:
 
 
 def _took_over(run: Evidence, first: Status) -> bool:
-    """Whether a holder of the save before now runs the job, and the saver is named in its place."""
+    """Whether a holder now runs the job, and the saver is named in its place.
+
+    It held the save before, or is named for this one by an earlier read whose answer came later.
+    """
     saver, epoch = run.saver(first.job, _number(first))
     earlier = [each for each in run.saves[first.job].values() if _number(each) < _number(first)]
-    if not (earlier and first.view["epoch"] > epoch):
-        return False
-    return saver in holders_of(first) and first.view["host"] in holders_of(earlier[-1]) - holders_of(first)
+    overtaken = [e for e in run.statuses[first.job] if _number(e) == _number(first) and e.sent < first.sent]
+    held = {host for each in (*earlier[-1:], *overtaken) for host in holders_of(each)} - holders_of(first)
+    return first.view["epoch"] > epoch and saver in holders_of(first) and first.view["host"] in held
 
 
 def holders_have_their_copies(run: Evidence) -> Iterator[str]:

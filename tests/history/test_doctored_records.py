@@ -151,6 +151,14 @@ def test_a_save_that_is_first_seen_after_its_holder_took_the_job_over(runner, ho
     assert is_sound != any(saved.two_labs_hold_each_save(evidence({"second save": late})))
 
 
+@pytest.mark.parametrize(("sent", "is_sound"), [(21.5, True), (22.1, False)])
+def test_a_holder_that_took_over_may_be_named_only_by_an_earlier_read_that_came_late(sent, is_sound):
+    first = status(22, 2, epoch=2, holders=[{"host": "a1"}, {"host": "c1"}])
+    slow = status(22.5, 2, epoch=2, holders=[{"host": "d1"}, {"host": "c1"}])
+    changes = {"second save": first, "slow read": structs.replace(slow, sent=sent)}
+    assert is_sound != any(saved.two_labs_hold_each_save(evidence(changes)))
+
+
 def test_a_takeover_does_not_excuse_holders_in_one_lab():
     late = status(22, 2, epoch=2, host="c1", holders=[{"host": "b1"}, {"host": "b2"}])
     changes = {
