@@ -11,6 +11,6 @@ Reading slowly at the host was the first idea, but the kernel's buffers would ta
 
 **Still open.** Results and output still go up whole, once the vault has given leave. Sending them in pieces at the controller's rate was looked at and not built: that rate falls to 8 KiB/s
 when the upload makes way, a blob would then outlast the vault's 300 s for a body, and it would be sent again for ever. The leave would have to carry a rate. Inputs from a nearby host come
-whole too. The storms of 200 agents were not run again.
+whole too. With 325 agents, `promises-power-off` had a budget of 25 Mbit/s carry 103% and 104% for 10 s, in two runs. That was not traced.
 
 **Test.** The last of `tests/vault/test_vault_uplinks.py`. Results are an expected failure in `tests/site/test_site_open_bugs.py`.

@@ -3,6 +3,9 @@
 import pytest
 
 from tests.vault.test_vault_service import refused
+from tidepool.broker.ledger.checksum import with_checksum
+from tidepool.broker.replication.cold_start import Disk
+from tidepool.broker.replication.storage import Salvage, _write
 from tidepool.broker.vault.catch_up import PUSHES_AT_ONCE
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
@@ -53,5 +56,18 @@ async def test_a_file_is_collected_only_by_a_ledger_that_is_believed(one):
     await vault.collector.round()
     assert DIGEST in one.blobs("b1")
     one.core.trust.accept()
+    await vault.collector.round()
+    assert not one.blobs("b1")
+
+
+async def test_a_file_stays_while_a_ledger_that_was_set_aside_names_it(one):
+    vault, aside = one.running["b1"], one.path / "ledger/set-aside-9-term"
+    await vault.write_ledger_file(FILE, BLOB, one.members)
+    aside.parent.mkdir()
+    _write(aside, Salvage(Disk(1, 9, {}, True), with_checksum([(f"cold/{FILE.name}", b"1")])))
+    one.core.file_is_unused = lambda *_: True
+    await vault.collector.round()
+    assert DIGEST in one.blobs("b1")
+    aside.unlink()
     await vault.collector.round()
     assert not one.blobs("b1")

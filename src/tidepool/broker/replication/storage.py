@@ -22,7 +22,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from tidepool.broker.ledger import spare
+from tidepool.broker.ledger import cold, spare
 from tidepool.broker.ledger.checksum import position, verify
 from tidepool.broker.ledger.etcd import record_pages
 from tidepool.broker.ledger.gateway import Gateway
@@ -264,6 +264,15 @@ def read_salvage(path: Path) -> Salvage:
         if kept.checksum in (None, _checksum_of(kept.disk)):
             return kept
     raise LedgerDamaged("it does not match its checksum")
+
+
+def cold_files_set_aside(data: Path) -> set[str]:
+    """Those without which a ledger that was set aside cannot be read."""
+    names = set[str]()
+    for path in data.glob("ledger/set-aside-*"):
+        with suppress(FileNotFoundError, LedgerDamaged):
+            names |= cold.files_in(read_salvage(path).records)
+    return names
 
 
 def seated_in(data: Path) -> set[str]:

@@ -71,6 +71,7 @@ class _Folder(BlobFolder):
 class Disk:
     def __init__(self, directory: Path, reserve: int | None = None) -> None:
         durable.open_versioned_directory(directory, Format.VAULT)
+        self.directory = directory
         self._users = directory / "users"
         durable.make_directory(self._users)
         if reserve is None:

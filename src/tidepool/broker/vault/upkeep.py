@@ -8,6 +8,7 @@ from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple, NoReturn, TypeVar
 
+from tidepool.broker.replication.storage import cold_files_set_aside
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Damage, Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
@@ -45,6 +46,8 @@ class Collector:
         namespaces = await self._replicas.off_loop(
             lambda: tuple(self._replicas.disk.namespaces(_log_unlisted))
         )
+        kept = await self._replicas.off_loop(self._set_aside)
+        namespaces = tuple(each for each in namespaces if each not in kept)
         for start in range(0, len(namespaces), NAMESPACES_IN_A_QUESTION):
             batch = namespaces[start : start + NAMESPACES_IN_A_QUESTION]
             answer = await self._leader_client.ask(AskVerdicts(batch))
@@ -55,6 +58,9 @@ class Collector:
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", namespace, error)
         self._replicas.disk.space.collections += 1
+
+    def _set_aside(self) -> set[Namespace]:
+        return set(map(Namespace.of_ledger_file, cold_files_set_aside(self._replicas.disk.directory.parent)))
 
     def _due(self, verdicts: dict[Namespace, CollectionVerdict]) -> Iterator[Namespace | None]:
         """One finding for each."""
