@@ -11,6 +11,8 @@ Writing at the next block would not do, since growing a file also reads its last
 
 **Wrong turn.** The first fix cut the bad block off and put zeros back. Independent testing showed that a read error which passed after 15 s then cost a lone broker confirmed output.
 
+The second worked only on btrfs, as independent testing showed: ext4 and XFS read that block even to truncate a file to its own length, which the failed append then did. It now truncates only a pack that has grown.
+
 **Cost.** A file and two syncs for each later segment of that job. Its `links` may stop growing in the same way.
 
 **Test.** The last of `tests/vault/test_vault_bad_blocks.py`.

@@ -86,7 +86,7 @@ def test_output_goes_on_beside_a_pack_whose_last_block_is_bad_and_none_is_lost(d
         def write(self, _):
             raise OSError(errno.EIO, "Input/output error")
 
-        read = write
+        read = truncate = write
 
     with monkeypatch.context() as patch:
         patch.setattr(pack, "open", lambda path, mode, **_: BadTail(path, mode), raising=False)

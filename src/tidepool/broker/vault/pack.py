@@ -61,7 +61,8 @@ class Pack:
                 if sync:
                     os.fsync(file.fileno())
             except OSError:
-                file.truncate(end)  # after a failed sync, the cache shows what the disk may never have
+                if os.fstat(file.fileno()).st_size > end:  # truncating reads the last block, too
+                    file.truncate(end)  # after a failed sync, the cache shows what the disk may never have
                 raise
 
     def sync(self) -> None:
