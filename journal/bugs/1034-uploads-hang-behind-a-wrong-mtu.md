@@ -12,6 +12,8 @@ Independent testing then showed that a host stayed with the one broker of three 
 
 **Weighed.** Counting uploads that time out would also bench hosts behind a busy uplink or a stalled vault, and nothing would tell when to trust them again. A padded ping over TLS would be slow just when brokers are overloaded.
 
+Independent testing also found that the host then went back to its campus's broker every 35 s, on the strength of a small ping. That ping is padded too.
+
 **Cost.** 1,500 bytes for each broker, once a request has waited 10 s. A route that drops only jumbo frames is still not noticed, nor is one to a broker before 0.4.0.
 
 **Not a bug.** A hung upload keeps its booking on the lab's link, but drops a band each time that it outlasts its size. In the simulation, its neighbour's work at risk was 22 s at most, against 20.

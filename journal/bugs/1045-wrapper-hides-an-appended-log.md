@@ -11,6 +11,8 @@ State: partly fixed. After `checkpoint_signal` the lines are kept aside, and the
 **Wrong turns, found by independent testing of this fix.** At first such a job failed. So did a sound loop that does the interrupted case again with a new log, and makes the same calls.
 And a list of unfinished cases, which the last start rightly left empty, got its old lines back. A file that is noted at a signal is now never filled again.
 
+A second reader found that the test only looked for the file. Once it read the file, every other start's lines were missing: the host's own look at the log had passed for the script's. It now hears of the job's reads first.
+
 **Weighed.** A trial start, as for `>`, would send such a job back and not fail it. But it would signal every sound job of this kind again just as it starts, when its program has no handler yet.
 
 **Open.** With `TIDEPOOL_DUE`, the host does not learn who looked. `: >log; round >>log; [ -e $TIDEPOOL_DUE ] && exit 85` makes the same calls, is right, and would fail.

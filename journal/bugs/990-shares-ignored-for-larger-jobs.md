@@ -1,6 +1,6 @@
 # 990: a user whose jobs are larger than the others' does not get her share
 
-State: fixed.
+State: partly fixed.
 
 **Found by** independent testing of every promise. With 20 shares to 1 and jobs of four cores, she ran 4 jobs against 19.
 
@@ -24,8 +24,11 @@ While another user waits, up to four jobs of a kind gather on a campus. Running 
 
 Independent testing of the fix then found that a third user's job of middling size starved behind a large one that could not start, while the smallest took its turns. So only the smallest kinds that wait are kept from gathering.
 
+**Still open.** More testing showed what that costs: with any yet smaller job in the queue, she runs 4 jobs against 19 again. Counting only other users' smaller jobs would let a user's own small jobs starve her middling one,
+and would not help a pool with a third user. The campus would have to serve those that gather by their users' shares, which it does not know.
+
 **Weighed.** Giving nothing to users behind her would need no state, but would idle a whole pool for a job that may not fit for days.
 
-**Cost.** More slots stand idle while cores are gathered. She gains about four hosts on a campus in each lifetime of the others' jobs, so a large pool takes long to reach her share.
+**Cost.** More slots stand idle while cores are gathered: 31 of 48 in one run, whose large jobs waited for long ones. She gains about four hosts on a campus in each lifetime of the others' jobs, so a large pool takes long to reach her share.
 
 **Test.** `test_a_user_whose_jobs_are_large_gets_her_share` and those after it, in `tests/site/test_site_misfits.py`.

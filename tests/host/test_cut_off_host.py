@@ -83,6 +83,8 @@ async def test_it_leaves_the_one_broker_that_only_small_packets_reach(monkeypatc
         line = vault_line.VaultLine(session, lambda: [first, second], tuple, 60.0, Throttle())
         line._ping_key = ping.Key("desk", "DESK")
         assert await asyncio.wait_for(line._until_another_is_livelier(first, 1.0), 20) == second
+        await line._return_to(first)
+        assert line._favourite is None
 
 
 @pytest.mark.parametrize(("secret_of", "is_believed"), [(str.upper, True), (str.title, False)])

@@ -181,6 +181,8 @@ async def test_the_log_to_which_a_program_appended_until_its_wrapper_stopped_it_
     monkeypatch.setitem(WRAPPERS, "signal", script.format(WRAPPERS["signal"]))
     job, outcome, saves = await answer_requests(start, "signal", ">>log")
     assert (outcome, saves, (job.work / EARLIER).exists()) == (SUCCESS, 2, is_set_aside)
+    if is_set_aside:
+        assert {"1", "2"} <= set((job.work / EARLIER).read_text().split("\n"))
 
 
 async def test_a_list_that_the_programs_last_start_leaves_empty_stays_so(start, monkeypatch):

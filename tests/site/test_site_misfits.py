@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
-from drills.chaos.program import Program
+from drills.chaos.program import SLOT, Program
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import start_on_north
 from tests.site.test_site_turns import STORES, large_hosts
@@ -81,12 +81,14 @@ def test_a_host_that_empties_at_once_goes_to_another_campuss_restore_before_the_
     pool.until(lambda: pool.status(job).epoch == 2, 20)
 
 
-def contest(shares, **size):
+def contest(shares, also=None, **size):
     """Nine hosts of four slots, which bob has filled. Returns how many jobs ada and bob come to run."""
     pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 3}", 4) for n in range(9)))
     pool.call(lambda core: core.accounts.set_user(UserRequest("ada", shares=shares)))
     program = Program(steps=20, safe_every=0, size=MIB)
     small = pool.call(lambda core: core.admission.submit("bob", SubmitRequest(program.spec(array=2000))).id)
+    if also:
+        pool.call(lambda core: core.admission.submit("bob", SubmitRequest(program.spec(**also))))
     pool.run(10)
     large = pool.submit(program, array=500, **size)
     pool.run(200)
@@ -101,6 +103,12 @@ def contest(shares, **size):
 @pytest.mark.parametrize("size", [{"cores": 4}, {"memory": 600 * MIB}], ids=["cores", "memory"])
 def test_a_user_whose_jobs_are_large_gets_her_share(size):
     ada, _ = contest(20, **size)
+    assert ada >= 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 990: only the smallest kind is held back")
+def test_and_when_the_other_has_queued_a_yet_smaller_job():
+    ada, _ = contest(20, {"memory": SLOT.memory - MIB, "array": 2000}, cores=4)
     assert ada >= 7
 
 

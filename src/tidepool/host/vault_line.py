@@ -134,7 +134,7 @@ class VaultLine:
         return self._favourite
 
     async def _return_to(self, address: Address) -> None:
-        if await self._answers(address, PING_SECONDS):
+        if await self._answers(address, PING_SECONDS, FULL_PACKET_BYTES):
             self._favourite = address
 
     def _in_background(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:

@@ -62,10 +62,15 @@ class Heeding:
         for log in self._appended:
             self._reads.watch(log, f"{folders[0]}{log.removeprefix(WORK)}", with_changes=False)
 
+    def hear(self) -> None:
+        """Of the job's reads, before the host makes any of its own."""
+        self._appended -= self._reads.read_first()
+
     def cut(self, logs: Set[str], ended_at: float) -> Cut:
         """`logs` are the files of the `tee`s, and `ended_at` is when the last of those ended."""
+        self.hear()
         if (logs or self._appended or self._own) and (self._has_handler or self._may_be_told(logs, ended_at)):
-            return Cut(self._pipes, self._appended - self._reads.read_first(), self._own)
+            return Cut(self._pipes, self._appended, self._own)
         return Cut()
 
     def close(self) -> None:

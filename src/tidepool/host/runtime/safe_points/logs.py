@@ -128,6 +128,8 @@ class Logs:
             in_use = {path for pid in pids[1:] for path in processes.written_by(pid)}
             meant = in_use | self._appended.names | set(filter(self._has_worked_again, self._seen))
             self._appended.hear()  # before our own reads
+            if self._heeding:
+                self._heeding.hear()
             emptied = self._kept.mend(meant | self._unfilled)
             begun_anew = self._appended.begun_anew(emptied)
             done_with = self._appended.release_used(_appended_by(pids))
