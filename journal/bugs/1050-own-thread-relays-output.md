@@ -15,3 +15,5 @@ State: fixed for the pipe. What a relay holds in its memory is awaited as far as
 **Cost.** Up to a second at each save of such a job. One that leaves output unread in its own pipe is declined.
 
 **Test.** `test_output_that_a_thread_of_its_own_passes_on_is_awaited` in `tests/runtime/test_output_in_transit.py`.
+
+**Still open,** by more independent testing. A job whose relay has ended is not saved again while it has another thread, as the host does not note which thread it saw. A relay that waits for a command of its own, with a line in hand, lost that line. The first is the last expected failure there.

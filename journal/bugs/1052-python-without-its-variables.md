@@ -12,6 +12,6 @@ State: fixed for whole lines. A stream that the program wraps round its stdout s
 
 **Weighed,** for the wrapped stream. Assignments to `sys.stdout` can be seen only by giving `sys` another class, and Python makes every module from `type(sys)`.
 
-**Cost.** Half a line, and what goes to `sys.stdout.buffer`, is still lost. Such another Python is declined even if it flushes.
+**Cost.** Such Pythons that append to one file side by side now mix their lines, as those with the job's variables do. Losing lines was worse. Half a line, and what goes to `sys.stdout.buffer`, is still lost. Such another Python is declined even if it flushes.
 
 **Tests.** `test_a_python_that_is_started_without_the_jobs_variables_is_unbuffered_too` and the next, in `tests/runtime/test_buffered_output.py`.

@@ -31,6 +31,7 @@ _offers_made: dict[int, int] = {}  # by the kernel's id of the thread, which a f
 _KNOWS_THREADS = hasattr(_thread, "get_native_id")  # before Python 3.8 the host finds them itself
 _MOST_DESCRIBED = 128  # threads, in one offer
 _SEARCH_SHARE = 0.01  # of the time
+_FORTRAN_UNITS, _LONGEST_FLUSH_SECONDS = {1: 6, 2: 0}, 2.0  # by descriptor
 _savers: set[int] = set()
 _THREAD_POOLS = ("threading", "concurrent.futures.thread", "multiprocessing.pool", "queue", __name__)
 _READ_ONLY = (b"/usr/", b"/lib", b"/etc/", b"/data/", b"/software/")
@@ -139,7 +140,17 @@ def _flush(is_thorough: bool = True) -> None:
     if is_thorough:
         _c_flusher()()
         for flush in _fortran_flushers(int(time.monotonic()), _due_since()):
-            flush()
+            _call_briefly(flush)
+
+
+def _call_briefly(flush: Callable[[], object]) -> None:
+    """On a thread, as a `print` that has called back into Python holds its unit's lock."""
+    from threading import Thread
+
+    thread = Thread(target=flush, daemon=True)
+    with suppress(RuntimeError):  # Python is shutting down, and the library will flush by itself
+        thread.start()
+        thread.join(_LONGEST_FLUSH_SECONDS)
 
 
 def _due_since() -> int:
@@ -162,15 +173,18 @@ def _all_of(kind: type[_Kind]) -> list[_Kind]:
 
 @lru_cache(1)
 def _fortran_flushers(second: int, due_since: int) -> list[Callable[[], object]]:
-    """For each copy of gfortran's library, which buffers for a file. The arguments renew the search."""
+    """For each copy of gfortran's library, which buffers for a log. The arguments renew the search."""
+    import fcntl
+
     with suppress(ImportError, OSError, AttributeError):
-        lines = Path("/proc/self/maps").read_bytes().splitlines()
+        units = [unit for at, unit in _FORTRAN_UNITS.items() if fcntl.fcntl(at, fcntl.F_GETFL) & os.O_APPEND]
+        lines = Path("/proc/self/maps").read_bytes().splitlines() if units else []
         paths = {os.fsdecode(line.split(maxsplit=5)[-1]) for line in lines if b"/libgfortran" in line}
         if paths:
             import ctypes
 
-            stdout = ctypes.byref(ctypes.c_int32(6))
-            return [partial(ctypes.CDLL(path, os.RTLD_NOLOAD)._gfortran_flush_i4, stdout) for path in paths]
+            calls = [ctypes.CDLL(path, os.RTLD_NOLOAD)._gfortran_flush_i4 for path in paths]
+            return [partial(call, ctypes.byref(ctypes.c_int32(unit))) for call in calls for unit in units]
     return []
 
 

@@ -1,5 +1,6 @@
 """`guest.safe_point()` flushes the job's output, whatever stands in for its streams."""
 
+import asyncio
 import shutil
 import subprocess
 
@@ -58,16 +59,32 @@ async def test_it_has_the_lines_of_a_stream_that_was_opened_since_the_last_offer
     assert (await job.sandbox.freeze()).stdout == len("line\n")
 
 
-@pytest.mark.skipif(not shutil.which("gfortran"), reason="needs gfortran")
-async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path):
-    (work := tmp_path / "built").mkdir()
-    (work / "solve.f90").write_text("subroutine solve() bind(c)\nprint '(a)', 'line'\nend\n")
+async def frozen_beside_fortran(start, work, statement, redirection):
+    """The extension's `offer()` is a safe point."""
+    if not shutil.which("gfortran"):
+        pytest.skip("needs gfortran")
+    work.mkdir()
+    offer = "interface\ninteger function offer() bind(c)\nend\nend interface"
+    (work / "solve.f90").write_text(f"subroutine solve(offer) bind(c)\n{offer}\n{statement}\nend\n")
     subprocess.run(["gfortran", "-shared", "-fPIC", "-o", "solve.so", "solve.f90"], cwd=work, check=True)
-    program = PROGRAM.format("ctypes.CDLL('./solve.so').solve(); guest.safe_point()")
-    job = await start(["sh", "-c", 'python3 -c "$0" >>log', program], work=work)
-    await job.reach_safe_point()
+    call = "ctypes.CDLL('./solve.so').solve(ctypes.CFUNCTYPE(ctypes.c_int)(lambda: guest.safe_point() or 0))"
+    job = await start(["sh", "-c", f'python3 -c "$0" {redirection}', PROGRAM.format(call)], work=work)
+    await asyncio.wait_for(job.reach_safe_point(), 30)
     assert await job.sandbox.freeze()
-    assert (work / "log").read_text() == "line\n"
+    return (work / "log").read_text()
+
+
+@pytest.mark.parametrize(("unit", "redirection"), [(6, ">>log"), (0, "2>>log")])
+async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path, unit, redirection):
+    statement = f"write({unit}, '(a)') 'line'; k = offer()"
+    assert await frozen_beside_fortran(start, tmp_path / "built", statement, redirection) == "line\n"
+
+
+@pytest.mark.parametrize(
+    ("statement", "redirection"), [("print *, 'banner'; k = offer()", ">log"), ("print *, offer()", ">>log")]
+)
+async def test_that_flush_neither_stops_a_jobs_saves_nor_hangs_it(start, tmp_path, statement, redirection):
+    assert await frozen_beside_fortran(start, tmp_path / "built", statement, redirection) == ""
 
 
 async def test_the_search_for_streams_does_not_upset_a_thread_that_builds_tuples(start):

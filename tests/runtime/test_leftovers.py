@@ -52,6 +52,12 @@ async def test_a_filter_that_sleeps_before_it_reads_is_no_such_helper(start, imp
     assert (await job.finish(), len(job.stdout.split())) == (SUCCESS, 25)
 
 
+async def test_nor_is_one_that_waits_for_its_alarm(start, impatient):
+    late = "import signal as s; s.signal(s.SIGALRM, lambda *_: 0); s.alarm(3); s.pause(); print(input())"
+    job = await start(["bash", "-c", 'exec > >(python3 -c "$0"); echo line', late])
+    assert (await job.finish(), job.stdout) == (SUCCESS, "line\n")
+
+
 async def test_a_slow_filter_that_takes_little_cpu_is_no_such_helper(start, impatient):
     job = await start(["bash", "-c", 'exec > >(while read n; do sleep 0.1; echo "$n"; done); seq 25'])
     assert (await job.finish(), len(job.stdout.split())) == (SUCCESS, 25)

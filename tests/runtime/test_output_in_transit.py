@@ -245,3 +245,20 @@ async def test_a_relay_that_polls_is_awaited_however_long_it_keeps_a_line(start)
     await job.reach_safe_point()
     with contextlib.suppress(Declined):
         assert (await job.sandbox.freeze()).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1050: a relay that has ended is awaited")
+async def test_a_job_is_saved_whose_relay_has_ended(start):
+    source = """import os, threading, time
+from tidepool import guest
+taken, given = os.pipe(); os.dup2(given, 2)
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+(relay := threading.Thread(target=os.read, args=(taken, 1))).start(); time.sleep(0.2)
+guest.safe_point(); os.write(2, b"x"); relay.join(); guest.safe_point()"""
+    job, frozen = await start(["python3", "-c", source]), []
+    for _ in range(2):
+        await job.reach_safe_point()
+        with contextlib.suppress(Declined):
+            frozen.append(await job.sandbox.freeze())
+        await job.sandbox.resume()
+    assert len(frozen) == 2

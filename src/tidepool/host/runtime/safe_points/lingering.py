@@ -14,14 +14,7 @@ from pathlib import Path
 
 from tidepool import process_tree
 from tidepool.host.runtime.folders import walk
-from tidepool.host.runtime.safe_points.processes import (
-    Job,
-    Process,
-    Thread,
-    is_in_background,
-    is_passive,
-    reads_from,
-)
+from tidepool.host.runtime.safe_points.processes import Job, Process, is_in_background, reads_from
 from tidepool.model.job_paths import TMP, WORK
 
 STARTING_SECONDS = 1.0  # for a process that is running: it may be a filter that has no input open yet
@@ -71,9 +64,8 @@ class Lingering:
             if self._readers & spared or not 0 <= uses - worked < TICKING_SHARE * IDLE_SECONDS:
                 worked, worked_at = uses, now
             if all(each.is_asleep for pid in spared for each in threads[pid]):
-                still_enough = IDLE_SECONDS
-                if any(unread.values()):
-                    still_enough = _before_reading([each for pid in spared for each in threads[pid]])
+                # A timer may end any wait, and a filter would then read what it has left.
+                still_enough = LONGEST_SECONDS - IDLE_SECONDS if any(unread.values()) else IDLE_SECONDS
                 is_idle = now - active_at > still_enough and not (
                     any(unread.values()) and self._readers & spared
                 )
@@ -99,12 +91,6 @@ class Lingering:
         self._filters |= {pid for pid in fed if _has_input(job[pid], but_own_pipes=True)}
         self._filters |= {pid for pid in job if _names_a_fifo(job[pid])} | set(filter(_could_be_fed, closed))
         return self._filters | fed
-
-
-def _before_reading(threads: list[Thread]) -> float:
-    """For how long those that have left their input unread may be still, and yet be a filter."""
-    may_wake = not all(is_passive(each) or each.call.name == "other wait" for each in threads)
-    return LONGEST_SECONDS - IDLE_SECONDS if may_wake else IDLE_SECONDS
 
 
 def _cpu_seconds(pid: int) -> float:
