@@ -13,6 +13,8 @@ And a list of unfinished cases, which the last start rightly left empty, got its
 
 A second reader found that the test only looked for the file. Once it read the file, every other start's lines were missing: the host's own look at the log had passed for the script's. It now hears of the job's reads first.
 
+More testing showed that a table of 5 MB, rewritten at each start, piled up there until no holder took the checkpoint of a job with 16 MB of `disk`. The lines now take a quarter of `disk` at most. Such a job's results still grow by up to 32 MB.
+
 **Weighed.** A trial start, as for `>`, would send such a job back and not fail it. But it would signal every sound job of this kind again just as it starts, when its program has no handler yet.
 
 **Open.** With `TIDEPOOL_DUE`, the host does not learn who looked. `: >log; round >>log; [ -e $TIDEPOOL_DUE ] && exit 85` makes the same calls, is right, and would fail.

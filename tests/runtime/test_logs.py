@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import subprocess
+from functools import partial
 
 import pytest
 
@@ -616,3 +617,10 @@ async def test_a_list_of_logs_among_the_inputs_is_not_believed(start, tmp_path):
     (work / ".tidepool-tee").write_text("/work/log\n")
     assert await (await start("echo new | tee log", work=work)).finish() == SUCCESS
     assert {path.name: path.read_text() for path in work.iterdir()} == {"log": "new\n"}
+
+
+async def test_earlier_lines_take_no_more_than_a_quarter_of_the_jobs_disk(start, monkeypatch):
+    table = "log = open('log', 'w'); print(sys.argv[1] * 3_000_000, file=log,"
+    monkeypatch.setitem(globals(), "LEAVER", LEAVER.replace("print(sys.argv[1],", table))
+    job, outcome, _ = await answer_requests(partial(start, disk=16 << 20), "signal", "")
+    assert (outcome, 3_000_000 < (job.work / EARLIER).stat().st_size <= 4 << 20) == (SUCCESS, True)

@@ -47,7 +47,9 @@ class ProcessSandbox:
         self._due_file: DueFile | None = None
         self._is_gathering = False  # other workers must then see that a checkpoint is due
         self._background = Background(launch)
-        self._logs = Logs(launch.directory, launch.scratch, launch.epoch, bubblewrap.give_to_jobs)
+        self._logs = Logs(
+            launch.directory, launch.scratch, launch.epoch, bubblewrap.give_to_jobs, launch.limits.disk
+        )
         self._due = self._wanted = self._signalled = False
         self._safe_point: SafePoint | None = None
         self._given: SafePoint | None = None  # the one that the caller is working on

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Container, Set
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
@@ -40,8 +41,14 @@ class Logs:
     """One instance's. Paths are as the job sees them."""
 
     def __init__(
-        self, directory: Path, scratch: Path, epoch: int, give_to_job: Callable[[Path], None]
+        self,
+        directory: Path,
+        scratch: Path,
+        epoch: int,
+        give_to_job: Callable[[Path], None],
+        disk: float = inf,
     ) -> None:
+        self._most_earlier = min(MAX_LOG_BYTES, disk / 4)  # or no holder would take the checkpoint
         self._directory, self._scratch, self._tmp = directory, scratch, scratch / "tmp"
         self._epoch, self._give_to_job = epoch, give_to_job
         self._kept = KeptLogs(directory, scratch / COPIES)
@@ -226,7 +233,7 @@ class Logs:
 
     def _set_aside(self, log: str) -> None:
         heading = os.fsencode(f"==> {log.removeprefix(f'{WORK}/')}, before epoch {self._epoch} <==\n")
-        if (text := self._kept.give_up(log)) and len(self._earlier + heading + text) <= MAX_LOG_BYTES:
+        if (text := self._kept.give_up(log)) and len(self._earlier + heading + text) <= self._most_earlier:
             self._earlier += heading + text
 
     def _try_out(self, logs: set[str]) -> None:
