@@ -6,12 +6,13 @@ State: fixed.
 
 **Cause.** gfortran buffers its stdout if that is a file, and only jobs with restart files had this turned off.
 
-**Fix.** `safe_point()` flushes stdout and stderr in each copy of that library which the process has loaded, if they are appended to a file.
+**Fix.** `safe_point()` flushes stdout and stderr in each copy of that library which the process has loaded, if they are files.
 
 **Wrong turn, found by independent testing of this fix.** Setting the variable for every job mixed the records of programs that append side by side, and stopped the saves of one with a banner behind `>out`.
 
-Flushing whatever stdout was stopped those saves too, as more testing showed. It also hung a job whose `print *, f(i)` offered inside `f`, as the unit was locked. The flush now runs on a thread, and is awaited for 2 s. Lines that it has not flushed by then are still lost at a restore.
+The flush stops those saves too. Flushing only logs that are appended to kept them, but further testing showed that a job which prints its steps behind `>log` was then saved with an empty log, and lost them. So the banner's job goes unsaved, as one in C does ([228](228-ordinary-jobs-never-saved.md)).
+The flush also hung a job whose `print *, f(i)` offered inside `f`, as the unit was locked. The flush now runs on a thread, and is awaited for 2 s. Lines that it has not flushed by then are still lost at a restore.
 
 **Cost.** Those 2 s at such an offer. A read of the process's mappings at each save, and otherwise at most once a second.
 
-**Test.** `test_and_what_a_fortran_extension_has_printed_to_a_log` and the next, in `tests/runtime/test_flushing.py`.
+**Test.** `test_and_what_a_fortran_extension_has_printed_to_a_log` and the next two, in `tests/runtime/test_flushing.py`.

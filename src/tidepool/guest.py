@@ -173,11 +173,9 @@ def _all_of(kind: type[_Kind]) -> list[_Kind]:
 
 @lru_cache(1)
 def _fortran_flushers(second: int, due_since: int) -> list[Callable[[], object]]:
-    """For each copy of gfortran's library, which buffers for a log. The arguments renew the search."""
-    import fcntl
-
+    """For each copy of gfortran's library, which buffers for a file. The arguments renew the search."""
     with suppress(ImportError, OSError, AttributeError):
-        units = [unit for at, unit in _FORTRAN_UNITS.items() if fcntl.fcntl(at, fcntl.F_GETFL) & os.O_APPEND]
+        units = [unit for at, unit in _FORTRAN_UNITS.items() if os.path.isfile(f"/proc/self/fd/{at}")]
         lines = Path("/proc/self/maps").read_bytes().splitlines() if units else []
         paths = {os.fsdecode(line.split(maxsplit=5)[-1]) for line in lines if b"/libgfortran" in line}
         if paths:

@@ -6,6 +6,8 @@ import subprocess
 
 import pytest
 
+from tidepool.host.runtime.safe_points import Declined
+
 PROGRAM = "import contextlib, ctypes, io, sys\nfrom tidepool import guest\n{}\n"
 ELSEWHERE = "with contextlib.redirect_stdout(io.StringIO()): guest.safe_point()"
 BARE = "class Bare:\n    write = sys.stdout.write\n"
@@ -80,11 +82,13 @@ async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path
     assert await frozen_beside_fortran(start, tmp_path / "built", statement, redirection) == "line\n"
 
 
-@pytest.mark.parametrize(
-    ("statement", "redirection"), [("print *, 'banner'; k = offer()", ">log"), ("print *, offer()", ">>log")]
-)
-async def test_that_flush_neither_stops_a_jobs_saves_nor_hangs_it(start, tmp_path, statement, redirection):
-    assert await frozen_beside_fortran(start, tmp_path / "built", statement, redirection) == ""
+async def test_that_flush_does_not_hang_an_offer_from_within_a_print(start, tmp_path):
+    assert await frozen_beside_fortran(start, tmp_path / "built", "print *, offer()", ">>log") == ""
+
+
+async def test_and_it_shows_the_lines_that_a_restart_would_empty_from_a_log(start, tmp_path):
+    with pytest.raises(Declined, match="log"):
+        await frozen_beside_fortran(start, tmp_path / "built", "print *, 'line'; k = offer()", ">log")
 
 
 async def test_the_search_for_streams_does_not_upset_a_thread_that_builds_tuples(start):
