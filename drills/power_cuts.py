@@ -21,6 +21,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import cycle
+from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -31,11 +32,12 @@ from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
 from tidepool.local import processes
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
 USERS = 20
 PATIENCE_SECONDS = 240
+NOTICE_SECONDS = 5  # in which a broker must see that its disk has room again
 DISK_BYTES = 1500 << 20
 SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)  # the same for ext4 and XFS
 COUNT = """n=$(cat n 2>/dev/null || echo 0)
@@ -92,6 +94,7 @@ class Drill:
         self.volumes: dict[str, Volume] = {}
         self._folder, self._kind = folder, kind
         self._over = threading.Event()
+        self._may_refuse_until = -inf
         self._finished: dict[str, int] = {}  # with their steps
         self._cancelled: dict[str, JobSpec] = {}
 
@@ -126,6 +129,7 @@ class Drill:
 
     def cut_all_and_start_on_full_disks(self) -> None:
         self._cut(*self.names)
+        self._may_refuse_until = inf
         for volume in self.volumes.values():
             volume.fill()
         with suppress(TidepoolError, OSError):
@@ -133,6 +137,7 @@ class Drill:
         time.sleep(5)
         for volume in self.volumes.values():
             (volume.folder / "filler").unlink()
+        self._may_refuse_until = time.monotonic() + NOTICE_SECONDS
         self.pool.start(*self.names)
 
     def wipe_the_leader(self) -> None:
@@ -177,12 +182,22 @@ class Drill:
     def _client(self) -> Client:
         return Client(self.pool.client_file, patience=PATIENCE_SECONDS)
 
+    def _submit(self, client: Client, spec: JobSpec) -> str:
+        """A full disk is a reason to refuse. The last check sees that a refusal made no job."""
+        while True:
+            try:
+                return client.submit(spec)
+            except TidepoolError as error:
+                if error.code is not Code.OVERLOADED or time.monotonic() > self._may_refuse_until:
+                    raise
+                time.sleep(0.2)
+
     def _keep_computing(self) -> None:
         with self._client() as client:
             while not self._over.is_set():
                 steps = random.choice([1, 20, 60])
-                job = client.submit(
-                    JobSpec(("sh", "-c", COUNT), env={"STEPS": str(steps)}, checkpoint_every=1)
+                job = self._submit(
+                    client, JobSpec(("sh", "-c", COUNT), env={"STEPS": str(steps)}, checkpoint_every=1)
                 )
                 client.wait(job, timeout=PATIENCE_SECONDS)
                 _check_job(client, job, steps)
@@ -193,7 +208,7 @@ class Drill:
         with self._client() as client:
             while not self._over.wait(0.05):
                 spec = JobSpec(("true",), env={"NOISE": secrets.token_hex(15_000)})
-                self._cancelled[job := client.submit(spec)] = spec
+                self._cancelled[job := self._submit(client, spec)] = spec
                 client.cancel(job)
                 if random.random() < 0.03:
                     del self._cancelled[job := random.choice(list(self._cancelled))]
