@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -164,3 +165,24 @@ def test_an_interrupted_demo_leaves_nothing_behind(tmp_path):
         assert demo.wait() == 128 + signal.SIGTERM
     assert not any(process.is_alive for process in processes)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_node_that_a_full_disk_cannot_record_is_not_left_running(tidepool, tmp_path, mount):
+    folder = mount(tmp_path / "small", "-t", "tmpfs", "-o", "size=300m", "small") / "pool"
+    tidepool("local", "up", folder, "--campuses", 1, "--labs", 1, "--hosts-per-lab", 1)
+    tidepool("local", "down", folder)
+    (folder / "nodes/broker1/process.json").unlink()
+    subprocess.run(["cp", "/dev/zero", folder / "filler"], check=False)
+    done = tidepool("local", "start", folder, "broker1", check=False)
+    lock = os.fsencode(folder / "launch.lock")
+    strays = [pid for pid in map(int, filter(str.isdigit, os.listdir("/proc"))) if lock in command_of(pid)]
+    for pid in strays:
+        process_tree.send_signal(pid, signal.SIGKILL)
+    assert not strays
+    assert done.returncode and "No space left" in done.stderr and "Traceback" not in done.stderr
+
+
+def command_of(pid):
+    with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb") as file:
+        return file.read()
+    return b""

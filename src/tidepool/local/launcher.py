@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.local.processes import Process
+from tidepool.local.processes import Process, kill
 from tidepool.model.errors import Code, TidepoolError
 
 LOG_FILE = "node.log"
@@ -63,7 +63,12 @@ def _fork_node(folder: Path) -> bool:
     """True in the node."""
     if pid := os.fork():
         if process := Process.find(pid):
-            process.record_as_node(folder)
+            try:
+                process.record_as_node(folder)
+            except OSError as error:
+                kill([process])  # or no command could find it again
+                problem = f"{folder.name} was not started: cannot write in {folder}: {error.strerror}."
+                raise TidepoolError(Code.UNFIT_MACHINE, problem) from None
         return False
     os.setsid()
     with open(os.devnull) as nothing, (folder / LOG_FILE).open("a") as log:
