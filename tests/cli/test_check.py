@@ -8,6 +8,7 @@ from tidepool.host import memory_folders
 
 OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"
+WITHIN = "--within=24s"  # of the clock, in which a busy machine must fit four starts and three saves
 WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
 
 
@@ -87,7 +88,7 @@ def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_pa
     (tmp_path / "tools").mkdir()
     (tmp_path / "tools/word").write_text("step\n")
     script = counting("cat /software/word || exit 9; echo $n; sleep 0.02", until=10**9)
-    exit_code, said = check(script, "--within=6s", more='software = "tools"')
+    exit_code, said = check(script, WITHIN, more='software = "tools"')
     assert exit_code == 0, said
     for words in (
         "checkpoint 2: pause",
@@ -117,7 +118,7 @@ SLIPS = {
 @pytest.mark.parametrize("slip", SLIPS)
 def test_a_wrappers_slip_is_found_though_the_job_is_too_long_to_have_results(check, slip):
     script, words = SLIPS[slip]
-    exit_code, said = check(script, "--within=6s")
+    exit_code, said = check(script, WITHIN)
     assert (exit_code, words in said) == (1, True), said
 
 
