@@ -219,6 +219,9 @@ class CommittedSave(Struct, frozen=True):
 
     saved: Saved
     output: Output
+    # A release may have raised these. Earlier releases do not say.
+    needs: Resources | None = None
+    time_limit: float | None = None
 
 
 class Placement(Struct, frozen=True, array_like=True):

@@ -115,7 +115,7 @@ class ControllerCore:
         return tuple(
             KnownSave(
                 each.id,
-                CommittedSave(each.saved, each.output),
+                CommittedSave(each.saved, each.output, each.needs, each.time_limit),
                 each.holders,
                 {host.name: (host.lab.campus, host.lab.name) for host in campus.state.named(each.holders)},
             )

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
+from tidepool.broker.core.family import raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
@@ -18,6 +19,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import CommittedSave, Gap, JobRecord, JobState, Output, Stream
 from tidepool.model.reasons import Reason
+from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
 
@@ -41,6 +43,10 @@ class LostSaves:
         new = replace(
             old, saved=save.saved, output=save.output, gaps=gaps, holders=tuple(each.name for each in holders)
         )
+        if kept := save.needs:  # or the work that it saved may be past its old limits
+            limits = ReleaseRequest(kept.memory, kept.disk, kept.cores, save.time_limit)
+            needs, time_limit = raised(old.needs, old.time_limit, limits)
+            new = replace(new, needs=needs, time_limit=time_limit)
         if old.state is JobState.HELD and not old.has_no_copy_left:
             new = replace(new, version=old.version + 1)
         else:

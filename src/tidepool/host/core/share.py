@@ -78,7 +78,7 @@ class Share:
     def advance(self, now: float) -> None:
         record, state = self.record, None
         if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:
-            self.save = CommittedSave(record.saved, record.output)
+            self.save = CommittedSave(record.saved, record.output, record.needs, record.time_limit)
         if instance := self.instance:
             assert self.record is not None
             instance.advance(self.record, now)

@@ -1,0 +1,15 @@
+# 1093: a restore undid `release --time-limit`, and the job failed on its old limit
+
+State: fixed.
+
+**Found by** independent testing of backups. A job with 12 s was released with an hour, and saved after 15 s more. After the restore it failed at once.
+
+**Cause.** The job's latest save came back with its running time, but without the limits under which it was made.
+
+**Fix.** Controllers and holders keep the record's limits with the save, and the ledger raises its own to them. That covers memory, disk and cores too. Like the running time, they are not signed, and they can only rise.
+
+**Limits.** A release with no save since the backup is lost, as other changes are. So is one that only nodes of earlier releases kept.
+
+**Cost.** About 60 bytes for each job in a controller's greeting, and in the notes of controllers and holders. Earlier releases ignore the fields.
+
+**Test.** `test_a_job_keeps_the_limits_that_it_was_released_with` in `tests/acceptance/test_after_a_restore.py`.
