@@ -145,6 +145,13 @@ def test_a_revocation_that_no_controller_or_client_knows_of_outlives_a_restore()
     assert pool.core.trust.explain() or not is_admin(pool, "bob-token")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1090: nobody vouches for admin")
+def test_admin_cannot_end_a_review_before_the_administrator_who_may_have_revoked_it_is_heard():
+    pool, _ = revoke_unheard_and_restore(was_away=True)
+    pool.core.trust.hear_administrator(None, 0, may_end=pool.core.accounts.may_end_review("admin-token"))
+    assert pool.core.trust.explain()
+
+
 def test_revoking_an_unknown_join_token_is_refused_and_a_repeat_is_not():
     members = Witnessed().core.members
     assert "Nothing was revoked" in refused(Code.NOT_FOUND, members.revoke_join_token, "joim")

@@ -65,6 +65,19 @@ def test_two_brokers_outlive_the_first_ones_disk(brokers, tmp_path, fate):
     pool.check_nothing_is_lost()
 
 
+@pytest.mark.xfail(strict=True, raises=TidepoolError, reason="bug 1092: the vault counts one given up")
+def test_the_second_broker_takes_uploads_once_the_first_is_given_up(brokers, tmp_path):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.submit(1)
+    pool.pool.kill("broker1")
+    start_without(pool.folder("broker2"), ["broker1"])
+    pool.wait_until_ready("broker2")
+    (tmp_path / "data").write_text("precious")
+    with pool.client("broker2", patience=10) as client:
+        client.upload([tmp_path / "data"])
+
+
 @pytest.mark.parametrize("fault", ["paused", "wiped"])
 def test_the_first_of_two_brokers_goes_on_alone_and_says_so(brokers, tmp_path, fault):
     pool = brokers(2)

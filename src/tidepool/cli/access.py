@@ -96,10 +96,13 @@ def revoke(node: str | None, user: str | None, join_token: str | None) -> None:
     admin = connect().admin
     if node is not None:
         member = admin.revoke_member(node)
-        unknown = (
-            f"No machine is enrolled as {node}. In case the recovery forgot one, the name is now barred."
-        )
-        click.echo(f"Revoked {member.role} {node}." if member.campus else unknown)
+        if not member.campus:
+            raise TidepoolError(
+                Code.NOT_FOUND,
+                f"No machine is enrolled as {node}. Check the name, and for a user give --user. "
+                "In case the recovery forgot such a machine, the name is now barred.",
+            )
+        click.echo(f"Revoked {member.role} {node}.")
     elif user is not None:
         click.echo(f"Revoked the client files of {admin.revoke_user(user).name}.")
     elif join_token is not None:

@@ -94,5 +94,6 @@ class Call:
             core.sites.witness(self.stamp)
             core.require_running()
         if core.trust.has_recovered and core.accounts.is_witness(self.token):
-            core.trust.hear_administrator(self.stamp, self.last_withdrawal)
+            may_end = core.accounts.may_end_review(self.token)
+            core.trust.hear_administrator(self.stamp, self.last_withdrawal, may_end=may_end)
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

@@ -73,6 +73,11 @@ class Accounts:
             return True
         return doubt.review.is_covered and not doubt.review.awaited and self.rescue_token is not None
 
+    def may_end_review(self, token: str) -> bool:
+        """Of a witness. One who is not ADMIN may have been revoked by another, whose client alone knows."""
+        user = self._bearers[hash_token(token)]
+        return user == ADMIN or self._admins() <= {ADMIN, user}
+
     def acting_user(self, token: str, as_user: UserName | None, needs_admin: bool = False) -> UserName:
         """The token's user, or the one for whom an administrator acts."""
         account = self.authenticate(token)

@@ -119,7 +119,8 @@ class Doubt(Struct, frozen=True):
                 return (
                     "The ledger has gone back in time, and may lack cancellations and revocations that were "
                     "made while its controllers were away. Run `tidepool brokers` as the user admin, with "
-                    "the client file that was used last."
+                    "the client file that was used last. If admin was retired, run it with each "
+                    "administrator's file, and then with `admin.toml` from the leading broker's folder."
                 )
             held = "" if self.review.is_covered else " Unfinished jobs are then held for their owners."
             return (

@@ -212,7 +212,7 @@ class LedgerTrust:
             doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, has_all, hello.was_away))
         self._settle(doubt)
 
-    def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int) -> None:
+    def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int, *, may_end: bool = True) -> None:
         """A client is the one witness of what it withdrew while no controller listened."""
         doubt = self._outbox.doubt
         is_earlier = (
@@ -221,7 +221,7 @@ class LedgerTrust:
         number, review = last_withdrawal if is_earlier else 0, doubt.review
         if not review and self._outbox.lacks_withdrawal(number):
             review = Review(self.last_withdrawal, None, tuple(sorted(self._enrolled(Role.SITE))))
-        if review:
+        if review and (may_end or self._outbox.lacks_withdrawal(number)):
             number = max(number, review.shown_by_admin or 0)
             self._settle(replace(doubt, review=replace(review, shown_by_admin=number)))
 
