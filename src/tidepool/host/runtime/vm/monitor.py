@@ -20,11 +20,13 @@ import ctypes
 import json
 import os
 import re
+import select
 import signal
 import socket
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +35,7 @@ from tidepool import guest
 LOOK_SECONDS = 0.1
 REST_SECONDS = 1.0  # after a safe point, in case it was let pass and one is still due
 RECOVERY_SECONDS = 60.0  # for a guest that has run out of memory, to free some
+ANSWER_SECONDS = 300.0  # for QEMU, as `Patience` counts them
 FULL_SHARE = 0.9  # of a drive, if its guest tells nothing
 READ_BYTES = 1 << 20
 PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
@@ -74,6 +77,34 @@ class Stream:
             self._freed = whole
 
 
+class Patience:
+    """For one wait. It counts only the time in which QEMU ran, or slept of its own accord.
+
+    So none passes while QEMU waits for a processor or a disk, or while it or the monitor is paused.
+    """
+
+    def __init__(self, pid: int) -> None:
+        self._pid, self._left = pid, ANSWER_SECONDS
+        self._looked_at, self._ticks = time.monotonic(), 0
+
+    def spend(self) -> None:
+        if time.monotonic() - self._looked_at < LOOK_SECONDS:
+            return
+        states, before = set(), self._ticks
+        for thread in os.listdir(f"/proc/{self._pid}/task"):
+            with suppress(OSError):  # it has ended
+                states.add(self._facts(f"task/{thread}/stat")[0])
+        self._looked_at, self._ticks = time.monotonic(), sum(map(int, self._facts("stat")[11:13]))
+        if states.isdisjoint("DTt"):
+            ran = (self._ticks - before) / os.sysconf("SC_CLK_TCK")
+            self._left -= min(ran, LOOK_SECONDS) if "R" in states else LOOK_SECONDS
+        if self._left <= 0:
+            raise Failure(f"QEMU has not answered for {ANSWER_SECONDS:g} s")
+
+    def _facts(self, file: str) -> "list[str]":
+        return Path(f"/proc/{self._pid}/{file}").read_text().rpartition(")")[2].split()
+
+
 class Qemu:
     def __init__(self, command: "list[str]") -> None:
         self._socket, theirs = socket.socketpair()
@@ -82,7 +113,7 @@ class Qemu:
             self.process = subprocess.Popen(
                 [*command, *control], stdout=log, stderr=log, pass_fds=[theirs.fileno()]
             )
-        self._answers = self._socket.makefile("rb")
+        self._unread = b""
 
     def greet(self) -> None:
         self.ask("qmp_capabilities")
@@ -91,29 +122,36 @@ class Qemu:
         self.ask("migrate-set-parameters", **{"max-bandwidth": 1 << 40})  # type: ignore[arg-type]
 
     def ask(self, command: str, descriptors: "tuple[int, ...]" = (), **arguments: object) -> Any:
-        request = json.dumps({"execute": command, "arguments": arguments}).encode()
-        socket.send_fds(self._socket, [request], descriptors)
-        for line in self._answers:
-            answer = json.loads(line)
-            if "error" in answer:
-                raise Failure(f"{command}: {answer['error']['desc']}")
-            if "return" in answer:
-                return answer["return"]
-        raise ConnectionError("QEMU has gone")
+        self._send(command, descriptors, **arguments)
+        while not (answers := self._receive(command)):
+            pass
+        return answers[0]
 
     def save_devices(self) -> None:
-        """In place, because emptying a file waits for the disk, and ext4 writes such a file out at once."""
+        """In place, because emptying a file waits for the disk, and ext4 writes such a file out at once.
+
+        QEMU may fill the stream before it answers, and then holds the lock that its answer needs.
+        """
         devices = os.open("devices", os.O_WRONLY | os.O_CREAT, 0o644)
-        with open(devices, "wb") as file, self._migration("migrate") as stream:
-            while state := stream.recv(READ_BYTES):
-                file.write(state)
+        with open(devices, "wb") as file, self._new_stream() as stream:
+            self._send("migrate", uri="fd:devices")
+            awaited = [stream, self._socket]
+            while awaited:
+                if self._await(awaited, []) is self._socket:
+                    if self._receive("migrate"):
+                        awaited.remove(self._socket)
+                elif not file.write(stream.recv(READ_BYTES)):
+                    awaited.remove(stream)
             if file.tell() < os.fstat(devices).st_size:
                 file.truncate()
         self._await_migration()
 
     def load_devices(self) -> None:
-        with self._migration("migrate-incoming") as stream, open("devices", "rb") as file:
-            stream.sendfile(file)
+        with self._new_stream() as stream:
+            self.ask("migrate-incoming", uri="fd:devices")
+            state = memoryview(Path("devices").read_bytes())
+            while state:
+                state = state[self._await([], [stream]).send(state, socket.MSG_DONTWAIT) :]
         self._await_migration()
 
     def require(self, expected: str) -> None:
@@ -125,20 +163,51 @@ class Qemu:
         self.process.kill()
         self.process.wait()
 
-    def _migration(self, command: str) -> socket.socket:
+    def await_exit(self) -> None:
+        patience = Patience(self.process.pid)
+        while self.process.poll() is None:
+            patience.spend()
+            time.sleep(0.01)
+
+    def _send(self, command: str, descriptors: "tuple[int, ...]" = (), **arguments: object) -> None:
+        request = json.dumps({"execute": command, "arguments": arguments}).encode()
+        socket.send_fds(self._socket, [request], descriptors)
+
+    def _receive(self, command: str) -> "list[Any]":
+        """Its answer, unless only events have come."""
+        if not (data := self._await([self._socket], []).recv(1 << 16)):
+            raise ConnectionError("QEMU has gone")
+        *lines, self._unread = (self._unread + data).split(b"\n")
+        messages = [json.loads(line) for line in lines]
+        for message in messages:
+            if "error" in message:
+                raise Failure(f"{command}: {message['error']['desc']}")
+        return [message["return"] for message in messages if "return" in message]
+
+    def _await(self, readable: "list[socket.socket]", writable: "list[socket.socket]") -> socket.socket:
+        patience = Patience(self.process.pid)
+        while True:
+            can_read, can_write, _ = select.select(readable, writable, [], LOOK_SECONDS)
+            if ready := can_read + can_write:
+                return ready[0]
+            patience.spend()
+
+    def _new_stream(self) -> socket.socket:
         """`fd:` is deprecated for a file from QEMU 9.1, and `file:` needs 8.2. A socket suits them all."""
         ours, theirs = socket.socketpair()
         with theirs:
             self.ask("getfd", (theirs.fileno(),), fdname="devices")
-        self.ask(command, uri="fd:devices")
         return ours
 
     def _await_migration(self) -> None:
+        patience = Patience(self.process.pid)
         while (progress := self.ask("query-migrate")).get("status") != "completed":
             if progress.get("status") in ("failed", "cancelled"):
                 raise Failure(f"migration: {progress.get('error-desc', 'failed')}")
+            patience.spend()
             time.sleep(0.001)
         while self.ask("query-status")["status"] in ("finish-migrate", "inmigrate"):
+            patience.spend()
             time.sleep(0.001)
 
 
@@ -302,7 +371,7 @@ def live(order: "dict[str, Any]") -> Ending:
         qemu.ask("cont")
         ending = watch(qemu, streams, order["disk_limit"])
     except ConnectionError:
-        qemu.process.wait()
+        qemu.await_exit()
         ending = None
     finally:
         qemu.end()
