@@ -1,8 +1,11 @@
 """Virtual machines and software through a real pool. Its hosts emulate their guests, as by default."""
 
 import json
+import os
+import pwd
 import random
 import time
+from pathlib import Path
 
 import pytest
 
@@ -23,6 +26,20 @@ open("total", "w").write(str(total))
 assert not any(os.access(path, os.W_OK) for path in ("/data/code", "/data", "/software/bin"))
 os.execvp("leave", ["leave"])
 """
+IMAGE = os.environ.get("TIDEPOOL_TEST_IMAGE")
+
+
+def may_build_images():
+    """It takes root, or a range of user ids."""
+    if (user := os.geteuid()) == 0:
+        return True
+    ranges = Path("/etc/subuid")
+    owners = (
+        {line.partition(":")[0] for line in ranges.read_text().splitlines()} if ranges.exists() else set()
+    )
+    return not owners.isdisjoint(
+        [str(user), *(each.pw_name for each in pwd.getpwall() if each.pw_uid == user)]
+    )
 
 
 def saved_with_output(client, job):
@@ -32,6 +49,9 @@ def saved_with_output(client, job):
     return view
 
 
+@pytest.mark.skipif(
+    not (may_build_images() or IMAGE), reason="no image, and no line in /etc/subuid to build one"
+)
 @pytest.mark.timeout(500)
 def test_a_program_with_no_checkpoint_code_outlives_its_host(start_pool, tidepool, tmp_path):
     labs = [LabEntry(f"lab{number}", hosts=1) for number in range(3)]
@@ -50,8 +70,10 @@ def test_a_program_with_no_checkpoint_code_outlives_its_host(start_pool, tidepoo
         'runtime = "vm"\nmemory = "256MB"\ncheckpoint_every = "2s"\n'
         'software = "tools"\ndata = ["steps, all", "code"]\n'
     )
+    if not may_build_images():
+        tidepool("image", "default", IMAGE, config=pool.client_file)
     submitted = tidepool("submit", tmp_path / "job.toml", config=pool.client_file)
-    assert "no default image yet" in submitted.stderr
+    assert ("no default image yet" in submitted.stderr) == may_build_images()
     job = submitted.stdout.strip()
     with Client(pool.client_file) as client:
         view = saved_with_output(client, job)
