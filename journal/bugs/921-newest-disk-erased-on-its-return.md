@@ -32,7 +32,7 @@ Its first version fetched the files from running brokers. A run of the manual's 
 Independent testing then showed that removing one old job let the vault delete a cold file that the set-aside ledger named, after which no backup could be made. A vault now keeps those.
 Grafting the lost jobs on was weighed: their ids are free, but their users, keys, uploads, quotas and volumes may all clash.
 
-**Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it, and the files of its jobs stay for good. Each round of collection reads it.
+**Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it, and the files of its jobs stay for good. Collection reads it (1061).
 If the generation that gave way had changed anything while in doubt, its stamps halt the pool again, now with every job, which is right: that change is lost.
 
 **Tests.** `tests/server/test_newest_disk.py`, whose last is an expected failure for what is open, and the last of `tests/vault/test_vault_ledger_files.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.

@@ -15,7 +15,8 @@ from tests.broker_core.harness import Pool
 from tests.server import test_restore
 from tests.server.test_restore import back_up
 from tidepool import durable
-from tidepool.broker.backup import take
+from tidepool.broker.backup import restore, take
+from tidepool.broker.backup.files import Reader
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import restore_backup, verify_backup
 from tidepool.broker.backup.take import take_backup
@@ -252,3 +253,35 @@ def test_a_backup_is_not_replaced_by_one_that_hides_output_which_it_has(broker, 
     with pytest.raises(TidepoolError, match="left as it was"):
         asyncio.run(take_backup(broker, backup))
     assert asyncio.run(verify_backup(backup)).vault_bytes == len(blob)
+
+
+@pytest.mark.parametrize("command", ["verify", "restore"])
+def test_a_backup_that_is_taken_again_meanwhile_is_not_called_damaged(broker, tmp_path, monkeypatch, command):
+    pool, (head, blob) = Pool(), segments.extend(Head(), b"of a job that is then removed")
+    job = pool.running()
+    pool.core.members.add(Member(broker.name, Role.BROKER, "north"))
+    pool.flush()
+    without = list(pool.ledger.items())
+    pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(replace(pool.record(job), output=Output(head)))
+    backup, real = back_up(pool, broker, tmp_path / "backup"), Reader.read
+    Disk(backup.vault).put(Namespace.of_job("ada", job), head.digest, blob)
+
+    async def read_ledger(_):
+        return without
+
+    async def take_first(*arguments):
+        monkeypatch.setattr(Reader, "read", real)
+        await take_backup(broker, backup)
+        return await real(*arguments)
+
+    async def is_stopped(_):
+        pass
+
+    monkeypatch.setattr(take, "_read_ledger", read_ledger)
+    monkeypatch.setattr(restore, "_require_stopped", is_stopped)
+    monkeypatch.setattr(Reader, "read", take_first)
+    if command == "verify":
+        assert asyncio.run(verify_backup(backup)).taken_at == backup.read().taken_at
+    else:
+        with pytest.raises(TidepoolError, match="taken again"):
+            asyncio.run(restore_backup(backup, tmp_path / "new"))

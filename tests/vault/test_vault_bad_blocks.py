@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.broker.vault import pack, rechecks
+from tidepool.broker.vault import pack, rechecks, records
 from tidepool.broker.vault.disk import Disk
-from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.files import blobs
 
 UPLOAD, NEXT_UPLOAD = (Namespace.of_inputs("ada", "0" * 64, number) for number in (1, 2))
@@ -93,3 +93,45 @@ def test_output_goes_on_beside_a_pack_whose_last_block_is_bad_and_none_is_lost(d
         disk.put(JOB, *last)
     restarted = Disk(tmp_path, reserve=0)
     assert {digest: restarted.get(JOB, digest) for digest in restarted.digests(JOB)} == lines
+
+
+@pytest.mark.parametrize("since", ["before the start", "after the start"])
+def test_output_that_only_the_log_has_is_served_beside_such_a_pack(disk, tmp_path, monkeypatch, since):
+    disk.put(JOB, *blobs.encode(b"early"))
+    before = (path := tmp_path / f"users/{JOB}/pack").read_bytes()
+    digest, blob = blobs.encode(b"confirmed")
+    assert not any(
+        disk.put_many([Write(each, {digest: blob}) for each in (JOB, Namespace.of_job("ada", "2"))])
+    )
+    path.write_bytes(before)  # the rest never reached the disk
+
+    def add_to(file, content, real=pack._add_to):
+        if Path(file.name) == path:
+            raise pack.CannotGrow(errno.EIO, "Input/output error")
+        real(file, content)
+
+    monkeypatch.setattr(pack, "_add_to", add_to)
+    if since == "before the start":
+        disk = Disk(tmp_path, reserve=0)
+        assert disk.get(JOB, digest) == blob
+    list(disk.packer.empty_log())
+    assert disk.get(JOB, digest) == blob
+    assert not list((tmp_path / "log").iterdir())
+    assert Disk(tmp_path, reserve=0).get(JOB, digest) == blob
+
+
+def test_trimming_drops_nothing_that_a_scrub_has_just_failed_to_read(disk, monkeypatch):
+    wanted, unwanted = blobs.encode(b"wanted"), blobs.encode(b"unwanted")
+    for line in (wanted, unwanted):
+        disk.put(JOB, *line)
+
+    def scrub_first(its_pack, digests, real=pack.Pack.keep_only):
+        with monkeypatch.context() as patch:
+            patch.setattr(records, "read", lambda *_: b"")  # as on EIO
+            assert its_pack.damaged_bytes()
+        real(its_pack, digests)
+
+    monkeypatch.setattr(pack.Pack, "keep_only", scrub_first)
+    disk.trim(JOB, {wanted[0]})
+    assert not disk.damage_in_pack(JOB)
+    assert disk.get(JOB, wanted[0]) == wanted[1]

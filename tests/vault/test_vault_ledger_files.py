@@ -1,8 +1,10 @@
 """No broker can lead without the ledger's cold files, so they are copied more surely than any other."""
 
+import msgspec
 import pytest
 
 from tests.vault.test_vault_service import refused
+from tidepool.broker.core.schema import Inputs, Table
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.replication.cold_start import Disk
 from tidepool.broker.replication.storage import Salvage, _write
@@ -10,9 +12,13 @@ from tidepool.broker.vault.catch_up import PUSHES_AT_ONCE
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 from tidepool.model.errors import Code
+from tidepool.model.spec import Bundle
 
 DIGEST, BLOB = blobs.encode(b"finished jobs")
 FILE = Namespace.of_ledger_file(f"7-{DIGEST}")
+INPUTS = Table.INPUTS.key(f"ada/{DIGEST}"), msgspec.msgpack.encode(Inputs(1, Bundle(DIGEST, 1), True))
+COLD_DIGEST, COLD_BLOB = blobs.encode(msgspec.msgpack.encode([INPUTS]))
+COLD = Namespace.of_ledger_file(f"8-{COLD_DIGEST}")
 
 
 def note_puts(vaults):
@@ -71,3 +77,45 @@ async def test_a_file_stays_while_a_ledger_that_was_set_aside_names_it(one):
     aside.unlink()
     await vault.collector.round()
     assert not one.blobs("b1")
+
+
+async def set_aside_with_files(one):
+    """The running ledger has let go of a cold file and two uploads. One set aside names all but the last."""
+    vault, aside = one.running["b1"], one.path / "ledger/set-aside-9-term"
+    named, other = (Namespace.of_inputs("ada", DIGEST, number) for number in (1, 2))
+    vault.replicas.disk.put(COLD, COLD_DIGEST, COLD_BLOB)
+    for namespace in (named, other):
+        vault.replicas.disk.put(namespace, DIGEST, BLOB)
+    aside.parent.mkdir()
+    records = with_checksum([("format", b"2"), (f"cold/{COLD.name}", b"1")])
+    _write(aside, Salvage(Disk(1, 9, {}, True), records))
+    one.core.file_is_unused = one.core.storage.inputs_dropped = lambda *_: True
+    return aside, named, other
+
+
+async def left_by_a_round(one):
+    await one.running["b1"].collector.round()
+    return set(one.running["b1"].replicas.disk.namespaces())
+
+
+async def test_so_do_its_inputs(one):
+    aside, named, _ = await set_aside_with_files(one)
+    assert await left_by_a_round(one) == {COLD, named}
+    aside.unlink()
+    assert not await left_by_a_round(one)
+
+
+async def test_all_that_it_may_name_stays_while_it_cannot_be_verified(one):
+    aside, named, other = await set_aside_with_files(one)
+    sound = aside.read_bytes()
+    aside.write_bytes(sound[:-1])
+    assert await left_by_a_round(one) == {COLD, named, other}
+    aside.write_bytes(sound)
+    assert await left_by_a_round(one) == {COLD, named}
+
+
+async def test_a_folder_of_such_a_name_is_no_ledger(one):
+    aside, *_ = await set_aside_with_files(one)
+    aside.unlink()
+    aside.mkdir()
+    assert not await left_by_a_round(one)

@@ -8,7 +8,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
 
 import aiohttp
@@ -45,11 +45,16 @@ from tidepool.node.folder import Layout
 KNOCK_SECONDS = 3.0
 
 
+class _TakenAgain(TidepoolError):
+    """A `take` has replaced the ledger, and then deletes what only the earlier one needed."""
+
+
 async def verify_backup(source: BackupFolder) -> Summary:
     """Reads every byte that a restore would need."""
-    backup = source.read()
-    with source.left_to_its_owner():
-        return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
+    while True:
+        backup = source.read()
+        with suppress(_TakenAgain), source.left_to_its_owner():
+            return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
 
 
 async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Path] = ()) -> Summary:
@@ -101,6 +106,17 @@ async def _restore(
 
 async def _read_whole(
     source: BackupFolder, backup: Backup, inventory: Inventory, copy_to: Disk | None = None
+) -> Summary:
+    try:
+        return await _read_files(source, backup, inventory, copy_to)
+    except TidepoolError:
+        if source.read() == backup:
+            raise
+    raise _TakenAgain(Code.CONFLICT, f"{source.path} was taken again while it was being read. Try again.")
+
+
+async def _read_files(
+    source: BackupFolder, backup: Backup, inventory: Inventory, copy_to: Disk | None
 ) -> Summary:
     async with aiohttp.ClientSession() as session, aclosing(Reader(source.vault, session, {}, {})) as reader:
         for error in (await reader.read(inventory.needs, copy_to)).values():

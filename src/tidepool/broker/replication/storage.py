@@ -6,11 +6,13 @@ etcd/           the member's data; with a file `learner` in it until the member 
                 found damaged, and files `generation` and `cluster`
 etcd/spare/     the same ledger in SQLite, named after its generation, while the pool has no other broker
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks
-set-aside-*     as `salvaged`, but with a write that the running ledger lacks, and kept until it has that
+set-aside-*     as `salvaged`, but with a write that the running ledger lacks, and kept until it has that;
+                or one that the disk could not read when it was to be deleted
 """
 
 import asyncio
 import logging
+import os
 import secrets
 import shutil
 import socket
@@ -22,7 +24,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from tidepool.broker.ledger import cold, spare
+from tidepool.broker.ledger import spare
 from tidepool.broker.ledger.checksum import position, verify
 from tidepool.broker.ledger.etcd import record_pages
 from tidepool.broker.ledger.gateway import Gateway
@@ -55,6 +57,10 @@ class Salvage(msgspec.Struct, frozen=True):
     disk: Disk
     records: list[Record]
     checksum: bytes | None = None  # of `disk`, since the records have their own
+
+
+class _Unreadable(LedgerDamaged):
+    """The disk's trouble may pass."""
 
 
 class Storage:
@@ -101,10 +107,10 @@ class Storage:
         return self._has_sqlite() or (self.etcd.exists() and not self._learner.exists())
 
     def set_aside(self) -> dict[Path, Salvage]:
-        return {path: kept for path in self.directory.glob("set-aside-*") if (kept := self._kept(path))}
+        return {path: kept for path in set_aside_in(self.directory.parent) if (kept := self._kept(path))}
 
     def has_set_aside(self) -> bool:
-        return any(self.directory.glob("set-aside-*"))
+        return bool(set_aside_in(self.directory.parent))
 
     async def discard_member(self) -> None:
         """Renames it first, so that a crash leaves no half of it to be read."""
@@ -142,7 +148,8 @@ class Storage:
         for path, kept in self.set_aside().items():
             if has(running, last_write(kept.records)):
                 path.unlink()
-        self.set_salvage_aside(running)
+        if salvaged := self._salvage_to_give_up():
+            self._set_aside_if_lacked(salvaged, running)
         self._salvaged.unlink(missing_ok=True)
         for path in self.directory.glob(f"{self.sqlite.name}*"):
             path.unlink()
@@ -181,17 +188,29 @@ class Storage:
         self.on_damage("its ledger was damaged in both its files, and counted as an empty disk")
         return []
 
-    def _kept(self, path: Path) -> Salvage | None:
+    def _salvage_to_give_up(self) -> Salvage | None:
+        """One that cannot be read may have any write, so it is set aside."""
+
+        def keep_unread() -> None:
+            self._salvaged.rename(path := self.directory / f"set-aside-unread-{secrets.token_hex(8)}")
+            sync_directory(self.directory)
+            log.warning("This disk could not read a ledger, which is kept in %s", path)
+
+        return self._kept(self._salvaged, keep_unread)
+
+    def _kept(self, path: Path, if_unreadable: Callable[[], None] = lambda: None) -> Salvage | None:
         try:
             return read_salvage(path)
         except FileNotFoundError:
             return None
-        except LedgerDamaged:
+        except LedgerDamaged as damage:
             self.on_damage(f"{path} was damaged, and counts as an empty disk")
+            if isinstance(damage, _Unreadable):
+                if_unreadable()
             return None
 
     def _keep(self, found: Salvage) -> None:
-        kept = self._kept(self._salvaged)
+        kept = self._salvage_to_give_up()
         if kept and (found.disk.generation, found.disk.revision) < (kept.disk.generation, kept.disk.revision):
             self._set_aside_if_lacked(found, kept.records)
             return
@@ -258,21 +277,18 @@ class Storage:
 
 
 def read_salvage(path: Path) -> Salvage:
+    if not (content := read_file(path)) and path.stat().st_size:
+        raise _Unreadable("the disk cannot read it")
     with suppress(ValueError):
-        kept = msgspec.msgpack.decode(read_file(path), type=Salvage)
+        kept = msgspec.msgpack.decode(content, type=Salvage)
         verify(kept.records)
         if kept.checksum in (None, _checksum_of(kept.disk)):
             return kept
     raise LedgerDamaged("it does not match its checksum")
 
 
-def cold_files_set_aside(data: Path) -> set[str]:
-    """Those without which a ledger that was set aside cannot be read."""
-    names = set[str]()
-    for path in data.glob("ledger/set-aside-*"):
-        with suppress(FileNotFoundError, LedgerDamaged):
-            names |= cold.files_in(read_salvage(path).records)
-    return names
+def set_aside_in(data: Path) -> set[Path]:
+    return {path for path in data.glob("ledger/set-aside-*") if not os.path.isdir(path)}
 
 
 def seated_in(data: Path) -> set[str]:

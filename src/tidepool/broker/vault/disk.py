@@ -81,7 +81,6 @@ class Disk:
             )
         self.reserve = reserve
         self._packs = pack.Packs(self._users)
-        self.packer = Packer(directory, self._packs)
         self.condition = Condition(self._users, self._fullness)
         self.space = Space(self._users)
         self._rechecks = Rechecks()
@@ -90,6 +89,7 @@ class Disk:
         self.damaged: set[Damage] = set()  # until it is mended, or known to be on no other broker
         self.lost: set[Damage] = set()  # the latter
         self.searched: set[Damage] = set()  # those of `damaged` whose other names have been checked
+        self.packer = Packer(directory, self._packs, self._put_beside_pack)
 
     def get(self, namespace: Namespace, digest: Digest) -> bytes:
         """The verified blob. A damaged one is not found, and counts as lacking from then on."""
@@ -200,6 +200,7 @@ class Disk:
         for namespace in [each for each, error in unpacked.items() if isinstance(error, pack.CannotGrow)]:
             with suppress(OSError):
                 self._put_beside_pack(namespace, small[namespace])
+                self.packer.settle(namespace)
                 del unpacked[namespace]
         for namespace in small:
             self.census.note_write(namespace, self._pack_bytes(namespace))
@@ -217,7 +218,6 @@ class Disk:
             is_new = not folder.has(digest := blobs.name_of(blob[: blobs.HEADER_BYTES]))
             folder.put(digest, blob)
             self.census.note_write(namespace, new_files=is_new)
-        self.packer.settle(namespace)
 
     def get_small(self, namespace: Namespace, digests: Iterable[Digest]) -> dict[Digest, bytes]:
         """Those that are in its pack, verified."""
@@ -410,7 +410,8 @@ class Disk:
 
     def trim(self, namespace: Namespace, keep: Collection[Digest]) -> None:
         """Delete all but those blobs, and any damaged copy of one that is still to be replaced."""
-        path, present = self._folder(namespace).path, set(self.digests(namespace))
+        path, packed = self._folder(namespace).path, set(self._packs.of(namespace).digests())
+        present = packed.union(self.unpacked(namespace))
         self._note_shrinking(namespace)
         with self.census.collecting(namespace):
             for name in _names(path):
@@ -419,7 +420,7 @@ class Disk:
                 if is_unwanted and name not in (pack.NAME, links.NAME):
                     (path / name).unlink(missing_ok=True)
             if present.issuperset(keep):
-                self._packs.of(namespace).keep_only(keep)
+                self._packs.of(namespace).keep_only(packed.intersection(keep))
         self._links(namespace).keep_only(keep)
         self._forget_losses(namespace, keep)
         self.has_shrunk(namespace)

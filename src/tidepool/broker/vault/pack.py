@@ -124,8 +124,11 @@ class Pack:
         return found
 
     def keep_only(self, digests: Collection[Digest]) -> None:
+        """Does nothing if one of them is not in sight, as after a read error, which may pass."""
         with self._reading() as file:
             places = [place for digest, place in self._places.items() if digest in digests]
+            if len(places) < len(digests):
+                return
             if file and sum(records.FRAME_BYTES + place.length for place in places) < self._scanned:
                 self._forget()
                 try:

@@ -2,13 +2,13 @@
 
 import functools
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tidepool import durable, linux
 from tidepool.broker.vault.namespace import Namespace
-from tidepool.broker.vault.pack import Packs
+from tidepool.broker.vault.pack import CannotGrow, Packs
 from tidepool.broker.vault.write_log import WriteLog, blobs_in, is_readable
 from tidepool.model.formats import Format
 
@@ -20,9 +20,12 @@ log = logging.getLogger(__name__)
 class Packer:
     """Every method blocks, and threads may call them at once. Making it replays what a crash left."""
 
-    def __init__(self, directory: Path, packs: Packs) -> None:
+    def __init__(
+        self, directory: Path, packs: Packs, put_beside: Callable[[Namespace, list[bytes]], None]
+    ) -> None:
         self._users = directory / "users"
         self._packs = packs
+        self._put_beside = put_beside
         self._settle = functools.lru_cache(SETTLED_FOLDERS)(self._sync_above)
         # Not at once, so that merely reading an older vault, such as a backup's, leaves it as it is.
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
@@ -43,7 +46,7 @@ class Packer:
     def replay(self, namespace: Namespace) -> bool:
         """Adds to its pack what a crash left in the log, unless that is done. False if it left nothing."""
         if blobs := self._unreplayed.get(namespace):
-            self._append(namespace, blobs, sync=False)
+            self._put_back(namespace, blobs, sync=False)
             self._unreplayed[namespace] = []  # a reader that has just missed them must still look again
         return blobs is not None
 
@@ -92,7 +95,7 @@ class Packer:
                     self.sync(namespace)
                     lacking = self._packs.of(namespace).not_on_disk(blobs)
                 if lacking or namespace in self._suspect:
-                    self._append(namespace, blobs, sync=True)
+                    self._put_back(namespace, blobs, sync=True)
                     self.sync_folder(namespace)
             except OSError as error:
                 log.error("Cannot sync %s, so it stays in the log: %s", namespace, error)
@@ -108,6 +111,14 @@ class Packer:
         for namespace, failure in earlier.items():  # a later failure may have hit what a later file has
             if self._suspect.get(namespace) is failure:
                 del self._suspect[namespace]
+
+    def _put_back(self, namespace: Namespace, blobs: list[bytes], *, sync: bool) -> None:
+        """From the log, which nobody reads from. So they must not wait there for a pack that cannot grow."""
+        try:
+            self._append(namespace, blobs, sync=sync)
+        except CannotGrow:
+            self._put_beside(namespace, blobs)
+            self.settle(namespace)
 
     def _append(self, namespace: Namespace, blobs: list[bytes], *, sync: bool) -> None:
         with self._watching(namespace):

@@ -8,7 +8,6 @@ from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple, NoReturn, TypeVar
 
-from tidepool.broker.replication.storage import cold_files_set_aside
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Damage, Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
@@ -16,6 +15,7 @@ from tidepool.broker.vault.leader_client import LeaderClient
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts, CollectionVerdict
 from tidepool.broker.vault.replicas import Replicas
+from tidepool.broker.vault.set_aside import SetAside
 from tidepool.model.errors import Code, TidepoolError
 
 NAMESPACES_IN_A_QUESTION = 500
@@ -40,14 +40,14 @@ class Collector:
         self._replicas = replicas
         self._contents = contents
         self._leader_client = leader_client
+        self._set_aside = SetAside(replicas.disk)
         self._trimmed: dict[Namespace, int] = {}  # and the extent that each had then
 
     async def round(self) -> None:
         namespaces = await self._replicas.off_loop(
             lambda: tuple(self._replicas.disk.namespaces(_log_unlisted))
         )
-        kept = await self._replicas.off_loop(self._set_aside)
-        namespaces = tuple(each for each in namespaces if each not in kept)
+        namespaces = await self._replicas.off_loop(self._set_aside.all_but_theirs, namespaces)
         for start in range(0, len(namespaces), NAMESPACES_IN_A_QUESTION):
             batch = namespaces[start : start + NAMESPACES_IN_A_QUESTION]
             answer = await self._leader_client.ask(AskVerdicts(batch))
@@ -58,9 +58,6 @@ class Collector:
                 except TidepoolError as error:
                     log.warning("Keeping all of %s for now: %s", namespace, error)
         self._replicas.disk.space.collections += 1
-
-    def _set_aside(self) -> set[Namespace]:
-        return set(map(Namespace.of_ledger_file, cold_files_set_aside(self._replicas.disk.directory.parent)))
 
     def _due(self, verdicts: dict[Namespace, CollectionVerdict]) -> Iterator[Namespace | None]:
         """One finding for each."""
