@@ -69,3 +69,28 @@ def test_a_link_through_one_that_becomes_a_copy_stays_a_link_however_it_sorts(tm
     links = {"project/runs": "../scratch", f"project/{name}": "runs/7"}
     job = sent(tmp_path, {"scratch/7/model": b"1", "project/a": b""}, links, [(".", "project")])
     assert (job / name).is_symlink() and (job / name / "model").read_bytes() == b"1"
+
+
+@pytest.mark.parametrize(
+    ("patterns", "chosen", "missing"),
+    [
+        (["latest/a"], "latest runs runs/b runs/b/a", ()),
+        (["latest/**/a"], "latest runs runs/b runs/b/a", ()),
+        (["out/*/a"], "latest out out/b out/c out/own out/own/a runs runs/b runs/b/a", ()),
+        (["out/**/a"], "out out/own out/own/a", ()),
+        (["*/own/a"], "out out/own out/own/a", ()),
+        (["self/self/latest/a"], "latest runs runs/b runs/b/a self", ()),
+        (["latest/absent"], None, ("latest/absent",)),
+        (["self/" * 2000 + "latest"], None, ("self/" * 2000 + "latest",)),
+    ],
+    ids=range(8),
+)
+def test_a_pattern_passes_through_a_link_to_a_folder_of_the_job(tmp_path, patterns, chosen, missing):
+    job = write(tmp_path / "job", {"runs/b/a": b"2", "runs/b/large": b"", "out/own/a": b"1"})
+    link_up(job, {"latest": "runs/b", "out/b": "/work/runs/b", "out/c": "../latest", "self": "."})
+    results = pack_results(job, patterns)
+    assert results.missing == missing
+    if chosen:
+        assert paths_in(results.packed) == chosen.split()
+        unpack(results.packed.bundle, results.packed.blob, here := tmp_path / "here")
+        assert all(path.exists() for path in here.rglob("*"))

@@ -4,13 +4,14 @@ import stat
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, parent_of
 from tidepool.files.cursor import Cursor
-from tidepool.files.links import Links, is_link
+from tidepool.files.links import MAX_HOPS, Links, is_link
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
 from tidepool.model.job_paths import SCRATCH, WORK
@@ -21,6 +22,11 @@ _ANY_DEPTH = b"**"
 class Results(NamedTuple):
     packed: Packed
     missing: tuple[str, ...]  # the patterns that matched nothing, or only links that will lead nowhere
+
+
+class _Matches(NamedTuple):
+    paths: set[bytes]
+    passed: set[bytes]  # the links and directories by which the pattern got to them
 
 
 def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
@@ -41,7 +47,7 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
                     if path not in chosen and not _is_as_given(cursor, found, before.get(path))
                 ]
             )
-            behind, _ = _behind_links(links, everything, chosen)
+            behind |= _behind_links(links, everything, chosen)[0]
         chosen |= behind
         targets = {path: links.relative_target(path) for path in chosen if is_link(everything[path])}
     for path in list(chosen):
@@ -60,10 +66,19 @@ def _choose(
     links: Links, everything: Mapping[bytes, Found], patterns: Sequence[str]
 ) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
     """What matches, what lies behind its links, and the patterns that are missing."""
-    matches = {pattern: _matching(pattern, everything) for pattern in patterns}
-    chosen = {path for paths in matches.values() for path in paths if path}
+    children = _children(everything if patterns else ())
+    matches = {pattern: _matching(pattern, links, everything, children) for pattern in patterns}
+    chosen = {path for each in matches.values() for path in each.paths if path}
     behind, dangling = _behind_links(links, everything, chosen)
-    return chosen, behind, tuple(pattern for pattern, paths in matches.items() if dangling.issuperset(paths))
+    behind.update(*(each.passed for each in matches.values()))
+    return chosen, behind, tuple(pattern for pattern, each in matches.items() if dangling >= each.paths)
+
+
+def _children(paths: Iterable[bytes]) -> dict[bytes, list[bytes]]:
+    children = defaultdict(list)
+    for path in paths:
+        children[parent_of(path)].append(path)
+    return children
 
 
 def _behind_links(
@@ -71,9 +86,7 @@ def _behind_links(
 ) -> tuple[set[bytes], set[bytes]]:
     """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
     waiting = sorted(path for path in chosen if is_link(everything[path]))
-    children = defaultdict(list)
-    for path in everything if waiting else ():
-        children[parent_of(path)].append(path)
+    children = _children(everything if waiting else ())
     passed, reached, dangling = set(), set(), set()
     for path in waiting:
         if path in reached:
@@ -114,17 +127,43 @@ def _is_as_given(cursor: Cursor, found: Found, given: Entry | None) -> bool:
             return tree.scan(descriptor).is_that_of(given)
 
 
-def _matching(pattern: str, paths: Iterable[bytes]) -> list[bytes]:
-    """Each path inherits the positions in the pattern that its directory reached, so none is tried twice."""
+def _matching(
+    pattern: str, links: Links, everything: Mapping[bytes, Found], children: Mapping[bytes, list[bytes]]
+) -> _Matches:
+    """Each path inherits the positions in the pattern that its directory reached.
+
+    As in a shell, any step but `**` passes through a link to a directory.
+    """
     if pattern.startswith("/"):
-        return []
+        return _Matches(set(), set())
     steps = [step for step in pattern.encode().split(b"/") if step not in (b"", b".")]
-    reached = {b"": _skipping_any_depth(steps, {0})}
-    for path in paths:
-        parent, _, name = path.rpartition(b"/")
-        if positions := _advance(steps, reached.get(parent, set()), name):
-            reached[path] = positions
-    return [path for path, positions in reached.items() if len(steps) in positions]
+    end = len(steps)
+
+    @cache
+    def under(top: bytes, start: frozenset[int], hops: int) -> _Matches:
+        found, waiting = _Matches(set(), set()), [(top, set(start))]
+        passed = defaultdict[tuple[bytes, frozenset[int]], set[bytes]](set)
+        while waiting:
+            folder, positions = waiting.pop()
+            if end in positions:
+                found.paths.add(folder)
+            for path in children.get(folder, ()):
+                name = path.rpartition(b"/")[2]
+                if not (after := _advance(steps, positions, name)):
+                    continue
+                waiting.append((path, after))
+                if end in after or hops == MAX_HOPS or not is_link(everything[path]):
+                    continue  # a link that matches brings all that is behind it
+                onward = _advance(steps, {each for each in positions if steps[each] != _ANY_DEPTH}, name)
+                if onward and (way := links.way_from(path)).inside is not None:
+                    passed[way.inside, frozenset(onward)].update(way.passed)
+        for (target, rest), way_there in passed.items():
+            if (behind := under(target, rest, hops + 1)).paths:
+                found.paths.update(behind.paths)
+                found.passed.update(way_there, behind.passed)
+        return found
+
+    return under(b"", frozenset(_skipping_any_depth(steps, {0})), 0)
 
 
 def _advance(steps: list[bytes], positions: set[int], name: bytes) -> set[int]:
