@@ -130,8 +130,15 @@ def damage_guard(pool, follower):
 
     def has_struck():
         """Values that etcd has just replaced in its memory may be all that is in the file."""
-        flip(database_of(pool, follower), term + b" ", 3)
-        return not all(pair.value.startswith(term) for pair in asyncio.run(guards_of(pool, follower)))
+        if "damaged" in warnings_of(pool, follower):  # its audit was quicker than the last look
+            return True
+        pool.pool.pause(follower)  # or etcd may reuse a page between the search and the flip
+        with suppress(FileNotFoundError):
+            flip(database_of(pool, follower), term + b" ", 3)
+        pool.pool.resume(follower)
+        with suppress(Unanswered):
+            return not all(pair.value.startswith(term) for pair in asyncio.run(guards_of(pool, follower)))
+        return False
 
     def was_overwritten():
         """A member that has refused even one write is a revision behind for good."""
