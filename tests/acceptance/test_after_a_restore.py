@@ -1,11 +1,19 @@
 """What administrators and owners did since a backup, and what they are told, once it is restored."""
 
 import shutil
+from datetime import timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from tidepool.client import Client
+from tidepool.client.deployment import join_pool
+from tidepool.local.plan import regular_fleet
 from tidepool.model.errors import TidepoolError
+from tidepool.node.authority import public_key_of
+from tidepool.node.create import certify
+from tidepool.node.folder import Folder
+from tidepool.node.tokens import JoinToken
 
 BROKER, SITE = "broker1", "campus1-site"
 
@@ -30,13 +38,18 @@ def refusal(client_file):
     return ""
 
 
+def has_heard_of(world, withdrawn):
+    path = world.node(SITE) / "data/withdrawals.json"
+    return path.exists() and withdrawn in path.read_text()
+
+
 def retire_admin(world, tidepool, *heirs):
     files = [world.folder / f"{name}.toml" for name in heirs]
     for file in files:
         file.write_text(world.run("token", "user", file.stem, "--admin").stdout)
     back_up(world)
     tidepool("revoke", "--user", "admin", config=files[0])
-    world.until(lambda: b"admin" in b"".join(p.read_bytes() for p in world.node(SITE).glob("data/withdr*")))
+    world.until(lambda: has_heard_of(world, "admin"))
     world.pool.kill(SITE)
     return files
 
@@ -101,3 +114,27 @@ def test_a_job_keeps_the_limits_that_it_was_released_with(up, witness):
     after = world.status(job, lambda view: view.saved_checkpoint >= before.saved_checkpoint)
     assert (after.time_limit, after.needs) == (7200, before.needs)
     world.next_save(job)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["enrolled", "revoked"])
+def test_a_host_that_joined_since_the_backup_renews_after_its_expiry_unless_revoked(up, is_revoked):
+    world = up(labs=1)
+    back_up(world)
+    plan = replace(world.pool.plan, fleet=regular_fleet(campuses=1, labs=3, hosts_per_lab=1))
+    late = plan.nodes()[-1]  # the one before has the address of this pool's broker
+    token = JoinToken.decode(world.client.admin.add_join_token(late.grant))
+    join_pool(world.node(late.name), token, late.name, late.settings)
+    if is_revoked:
+        world.run("revoke", late.name)
+        world.until(lambda: has_heard_of(world, late.name))
+    host, keys = Folder.load(world.node(late.name)), Folder.load(world.node(BROKER)).pool_keys()
+    key = public_key_of(host.credentials.key.read_text())
+    host.credentials.certificate.write_text(certify(keys, host.identity, key, None, timedelta(days=-2)))
+    restore(world)
+    world.run("brokers", "--wait")
+    world.pool.nodes.append(late)
+    world.pool.start(late.name)
+    world.until(lambda: any(words in world.log(late.name) for words in ("Renewed", "it was revoked")))
+    assert ("Renewed" in world.log(late.name)) != is_revoked
+    if not is_revoked:
+        world.until(lambda: [each.state for each in world.client.hosts()] == ["ready", "ready"])

@@ -97,7 +97,8 @@ def enrolment_routes(
 
     async def renew(request: web.Request) -> web.Response:
         holder, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
-        member = await leadership.call(lambda core: core.members.require(holder.name))
+        certified = Member(holder.name, holder.role, holder.campus, holder.lab or None)
+        member = await leadership.call(lambda core: core.sites.renewer(certified))
         return json_response(Renewal(next_certificate(keys, member, holder, public_key)))
 
     async def servers(request: web.Request) -> web.Response:

@@ -188,6 +188,12 @@ class Sites:
             case _:
                 assert_never(item)
 
+    def renewer(self, holder: Member) -> Member:
+        """A host whose certificate has expired cannot reach a controller to be taken back."""
+        if holder.role is Role.HOST and not self._trust.is_grave:
+            self._readmit(holder)
+        return self._members.require(holder.name)
+
     def _readmit(self, host: Member) -> None:
         """A recovery takes back the hosts whose enrolment was lost, so that nobody need visit them."""
         if self._outbox.has_recovered and not self._outbox.halt and not self._members.get(host.name):
