@@ -8,8 +8,14 @@ State: partly fixed.
 
 **Fix.** The guest makes the file, and links its Python's user site to the module.
 
-**Still open.** `[ index -nt genome ]` is false for files written within one second. No squashfs can hold the fraction. Spreading such files over later seconds would keep their order, but would give wrong times to a job that compares them with its inputs, so it was not built. EROFS has nanoseconds, and would need a new tool for every submitter and a module in every image that users have stored.
+Drives are now made by `tar2sqfs`, which keeps hard links. Each also has a list of the times that squashfs cannot hold. The guest sets them in an overlay with `metacopy`, so no content is copied, and new images have that module. An older host ignores the list, and an older drive or image works as before.
 
-**Cost.** None.
+**Still open.** Times are whole seconds in an image that was built before this fix, and when the drives list more than one file for each 128 KB of the guest's memory, which is about 1,700 in a guest of 256 MB. Then no drive is mended, as jobs compare times across them.
 
-**Test.** `test_so_does_one_that_saves_in_the_background_and_has_its_own_python_path` in `tests/vm/test_vm_endings.py`. The rest is an expected failure in `tests/vm/test_vm_drives.py`.
+**Attempt without that limit.** It was built and run in an emulated guest of 256 MB. 20,000 files took 24 MB of the job's memory, and doubled the 13 s of its start. With 100,000 the guest's init died before the job began, where it had run before.
+
+**Not built.** An overlay on the guest's disk would put an inode for each file into the job's checkpoints and its `disk`. A drive of ext4 or EROFS has nanoseconds, but older hosts cannot mount either. Spreading files over later seconds would give wrong times to a job that compares them with its inputs.
+
+**Cost.** Up to about 1% of a guest's memory, and 0.7 ms of its start for each file under emulation. Making a drive of 20,000 files took 8.7 s for 6.1. Drives have other bytes than before, so a VM job with `data` or `software` is not the same job as one that an older client submitted under its key.
+
+**Tests.** In `tests/vm/test_vm_endings.py`: `test_so_does_one_that_saves_in_the_background_and_has_its_own_python_path`, and `test_data_has_its_exact_times_and_its_hard_links` with the three after it. The last of those is the expected failure.

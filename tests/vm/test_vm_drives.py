@@ -32,13 +32,21 @@ def test_a_missing_tool_is_named(tmp_path, monkeypatch):
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 995: a drive's times are whole seconds")
-def test_a_drive_knows_which_of_two_files_is_newer(tmp_path):
-    for name, seconds in (("genome", 1e9 + 0.2), ("index", 1e9 + 0.7)):
-        (tmp_path / name).touch()
-        os.utime(tmp_path / name, (seconds, seconds))
+def test_a_drive_keeps_hard_links_and_never_rounds_a_time_up(tmp_path):
+    (tmp_path / "a").write_text("text")
+    os.utime(tmp_path / "a", ns=(0, 1_700_000_000_999_999_999))
+    os.link(tmp_path / "a", tmp_path / "b")
     with drives_of(None, {"ref": tmp_path}) as drives:
         archive = subprocess.check_output(["sqfs2tar", drives["ref"]])
     with tarfile.open(fileobj=io.BytesIO(archive)) as files:
-        times = {os.path.basename(each.name): each.mtime for each in files}
-    assert times["index"] > times["genome"]
+        assert files.getmember("data/b").linkname == "data/a"
+        assert files.getmember("data/a").mtime == 1_700_000_000
+
+
+def test_a_packer_that_fails_early_is_quoted(tmp_path, monkeypatch):
+    (tmp_path / "tar2sqfs").write_text("#!/bin/sh\necho no room >&2; exit 1\n")
+    (tmp_path / "tar2sqfs").chmod(0o755)
+    (tmp_path / "large").write_bytes(b"x" * (1 << 20))
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    with pytest.raises(TidepoolError, match="no room"), drives_of(None, {"a": tmp_path / "large"}):
+        pass

@@ -4,6 +4,8 @@ tidepool image build /tmp/image && TIDEPOOL_TEST_IMAGE=/tmp/image pytest tests/v
 """
 
 import asyncio
+import dataclasses
+import json
 import os
 import shutil
 import signal
@@ -15,9 +17,10 @@ from pathlib import Path
 import pytest
 
 from tidepool import process_tree
+from tidepool.client.drives import drives_of
 from tidepool.host.runtime.interface import Launch, SafePoint
 from tidepool.host.runtime.vm.runtime import VmRuntime
-from tidepool.image.layout import KERNEL, ROOT
+from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
@@ -97,6 +100,87 @@ async def test_inputs_come_back_exactly_as_they_went_in(prepare, tmp_path):
     assert await finish(launch) == Outcome(Cause.EXITED, 0)
     async with RUNTIME.job_files(launch) as files:
         assert facts(files) == given
+
+
+needs_overlay = pytest.mark.skipif(
+    not IMAGE or b"name=overlay\0" not in Path(IMAGE, INITRD).read_bytes(), reason="the image has no overlay"
+)
+DESCRIBE = """
+import json, os, pathlib, sys
+top = pathlib.Path(sys.argv[1])
+found = [(path, path.lstat()) for path in sorted([top, *top.rglob("*")])]
+inodes = [status.st_ino for _, status in found]
+print(json.dumps([
+    (str(path.relative_to(top)), status.st_mode, status.st_mtime_ns, inodes.index(status.st_ino),
+     status.st_dev == top.stat().st_dev, path.is_file() and [status.st_nlink, path.read_text()])
+    for path, status in found
+]))
+"""
+
+
+async def run_with_data(prepare, command, software=None, **data):
+    launch = await prepare(command)
+    with drives_of(software, data) as drives:
+        copies = {name: Path(shutil.copy(path, launch.stdout.parent)) for name, path in drives.items()}
+    assert await finish(dataclasses.replace(launch, data=copies)) == Outcome(Cause.EXITED, 0), (
+        launch.stderr.read_text()
+    )
+    return launch.stdout.read_text()
+
+
+@needs_overlay
+async def test_data_has_its_exact_times_and_its_hard_links(prepare, tmp_path):
+    deep = (ref := tmp_path / "ref") / ("x" * 200) / "a folder"
+    deep.mkdir(parents=True)
+    times = {
+        "genome": 10**18 + 2,
+        "index\n": 10**18 + 999_999_999,
+        "whole": 10**18,
+        "é": -5,
+        "late": 5 * 10**18,
+    }
+    for name, nanoseconds in times.items():
+        (deep / name).write_text(name)
+        os.utime(deep / name, ns=(0, nanoseconds))
+    for name in ("genome", "whole"):
+        os.link(deep / name, ref / name)
+    (ref / "link").symlink_to("genome")
+    os.utime(deep.parent, (7, 7))
+    deep.chmod(0o555)
+    script = 'for top in /data/ref /data/one; do python3 -c "$0" $top; ! touch $top || exit 1; done'
+    seen = await run_with_data(prepare, ("sh", "-c", script, DESCRIBE), ref=ref, one=deep / "late")
+    given = [subprocess.check_output(["python3", "-c", DESCRIBE, top]) for top in (ref, deep / "late")]
+    assert list(map(json.loads, seen.splitlines())) == list(map(json.loads, given))
+
+
+@needs_overlay
+async def test_so_has_software(prepare, tmp_path):
+    (tmp_path / "tools/bin").mkdir(parents=True)
+    (tmp_path / "tools/bin/when").write_text("#!/bin/sh\nstat -c %.9Y $0\n")
+    (tmp_path / "tools/bin/when").chmod(0o700)
+    os.utime(tmp_path / "tools/bin/when", ns=(0, 10**18 + 7))
+    assert await run_with_data(prepare, "when", tmp_path / "tools") == "1000000000.000000007\n"
+
+
+@pytest.fixture
+def many_files(tmp_path):
+    (folder := tmp_path / "many").mkdir()
+    for number in range(4000):
+        (folder / str(number)).touch()
+    os.utime(folder / "0", ns=(0, 10**18 + 7))
+    return folder
+
+
+async def test_many_files_of_data_take_none_of_a_small_guests_memory(prepare, many_files):
+    script = "ls /data/many | wc -l; grep -c overlay /proc/mounts || :"
+    assert await run_with_data(prepare, script, many=many_files) == "4000\n0\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 995: so many files get whole seconds")
+async def test_they_have_their_exact_times_too(prepare, many_files):
+    assert (
+        await run_with_data(prepare, "stat -c %.9Y /data/many/0", many=many_files) == "1000000000.000000007\n"
+    )
 
 
 async def test_a_job_written_for_the_process_runtime_runs_unchanged(prepare):

@@ -10,7 +10,7 @@ cp "$(command -v busybox)" $stage/bin/
 
 # Numbered, so that each is loaded after those that it needs.
 modprobe --all --show-depends --set-version "$release" \
-    virtio_pci virtio_blk virtio_console virtio_balloon virtio_rng crc32c_generic ext4 squashfs |
+    virtio_pci virtio_blk virtio_console virtio_balloon virtio_rng crc32c_generic ext4 squashfs overlay |
     awk '$1 == "insmod" && !seen[$2]++ { print 100 + NR, $2 }' |
     while read -r number module; do
         case $module in

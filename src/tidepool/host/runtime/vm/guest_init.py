@@ -10,6 +10,8 @@ import string
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, MOUNT, Drive
@@ -17,6 +19,7 @@ from tidepool.model.job_paths import OFFER_DESCRIPTOR
 
 DISK, PARCEL = "/dev/vdb", "/dev/vdd"
 NEW_ROOT = "/run/root"
+MEMORY_FOR_EACH_TIME = 128 << 10  # of which it takes about a hundredth
 LOCK_WHAT_IS_TOUCHED = 7  # MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT
 FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
 
@@ -39,6 +42,45 @@ def open_port(name: str) -> int:
         time.sleep(0.05)
 
 
+def times_of(root: str) -> "Iterator[tuple[int, bytes]]":
+    """Those that the drive's squashfs could not hold, with their paths. An older drive has no list."""
+    with suppress(FileNotFoundError), open(f"{root}/times", "rb") as file:
+        rest = b""
+        while data := file.read(1 << 16):
+            *lines, rest = (rest + data).split(b"\0")
+            for line in lines:
+                nanoseconds, _, path = line.partition(b" ")
+                yield int(nanoseconds), path
+
+
+def can_mend_times(roots: "list[str]") -> bool:
+    """For all drives or none, as jobs compare across them. Each file takes some of the job's memory."""
+    most = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_FOR_EACH_TIME
+    paths = (path for root in roots for _, path in times_of(root))
+    folders: set[bytes] = set()
+    for count, path in enumerate(paths, 1):
+        while (path := os.path.dirname(path)) and path not in folders:  # which are copied up with it
+            folders.add(path)
+        if count + len(folders) > most:
+            return False
+    return "\toverlay\n" in Path("/proc/filesystems").read_text()  # an older image has none
+
+
+def with_exact_times(root: str) -> str:
+    """An overlay that holds the times, and none of the content."""
+    if not (times := list(times_of(root))):
+        return root
+    exact = f"{root}.exact"
+    for layer in ("upper", "work"):
+        os.mkdir(f"{root}.{layer}")
+    layers = f"lowerdir={root},upperdir={root}.upper,workdir={root}.work"
+    mount("overlay", exact, "-t", "overlay", "-o", f"{layers},metacopy=on,index=on,xino=on")
+    for nanoseconds, path in times:
+        os.utime(os.path.join(os.fsencode(exact), path), ns=(nanoseconds,) * 2, follow_symlinks=False)
+    run("busybox", "mount", "-o", "remount,ro", exact)
+    return exact
+
+
 def mount_drives(targets: "list[str]") -> None:
     """The job's software and data. An image has no place for them, so they get a new root that shows it."""
     for name in os.listdir("/"):
@@ -47,9 +89,13 @@ def mount_drives(targets: "list[str]") -> None:
             os.symlink(os.readlink(f"/{name}"), f"{NEW_ROOT}/{name}")
         elif os.path.isdir(f"/{name}"):
             mount(f"/{name}", f"{NEW_ROOT}/{name}", "-o", "bind")
-    for letter, target in zip(string.ascii_lowercase[4:], targets):  # noqa: B905
-        mount(f"/dev/vd{letter}", f"/run/vd{letter}", "-t", "squashfs", "-o", "ro")
-        source, place = f"/run/vd{letter}/data", Path(NEW_ROOT + target)
+    roots = [f"/run/vd{letter}" for letter in string.ascii_lowercase[4:][: len(targets)]]
+    for root in roots:
+        mount(f"/dev/{os.path.basename(root)}", root, "-t", "squashfs", "-o", "ro")
+    if can_mend_times(roots):
+        roots = [with_exact_times(root) for root in roots]
+    for root, target in zip(roots, targets):  # noqa: B905
+        source, place = f"{root}/data", Path(NEW_ROOT + target)
         place.parent.mkdir(exist_ok=True)
         place.mkdir() if os.path.isdir(source) else place.touch()
         run("busybox", "mount", "-o", "bind", source, str(place))
