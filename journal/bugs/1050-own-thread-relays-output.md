@@ -16,4 +16,6 @@ State: fixed for the pipe. What a relay holds in its memory is awaited as far as
 
 **Test.** `test_output_that_a_thread_of_its_own_passes_on_is_awaited` in `tests/runtime/test_output_in_transit.py`.
 
-**Still open,** by more independent testing. A job whose relay has ended is not saved again while it has another thread, as the host does not note which thread it saw. A relay that waits for a command of its own, with a line in hand, lost that line. The first is the last expected failure there.
+**A fault of that fix,** found by more independent testing. A job whose relay had ended was not saved again while it had another thread. The host now notes which threads it saw reading, and which stood by. It waits while one of the readers lives, or a later thread that has read anything, since that may have taken over. The tests are `test_a_job_is_saved_whose_relay_has_ended` and the one after it.
+
+**Still open.** A relay that polls, or that waits for a command of its own, can lose the line that it has in hand. After a relay has ended and left its pipe in place, a later thread that has only read files is taken for its heir, and saves are declined while it lives.

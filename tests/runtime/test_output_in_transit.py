@@ -247,7 +247,6 @@ async def test_a_relay_that_polls_is_awaited_however_long_it_keeps_a_line(start)
         assert (await job.sandbox.freeze()).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1050: a relay that has ended is awaited")
 async def test_a_job_is_saved_whose_relay_has_ended(start):
     source = """import os, threading, time
 from tidepool import guest
@@ -262,3 +261,22 @@ guest.safe_point(); os.write(2, b"x"); relay.join(); guest.safe_point()"""
             frozen.append(await job.sandbox.freeze())
         await job.sandbox.resume()
     assert len(frozen) == 2
+
+
+async def test_a_relay_that_takes_over_from_one_that_has_ended_is_awaited(start):
+    source = """import os, threading, time
+from tidepool import guest
+(taken, given), real = os.pipe(), os.dup(1); os.dup2(given, 1)
+def relay(count):
+    for _ in range(count):
+        data = os.read(taken, 1); time.sleep(1.5 * (data == b"b")); os.write(real, data)
+(first := threading.Thread(target=relay, args=(1,))).start(); time.sleep(0.2)
+guest.safe_point(); os.write(1, b"a"); first.join()
+threading.Thread(target=relay, args=(2,), daemon=True).start(); os.write(1, b"b"); guest.safe_point()"""
+    job = await start(["python3", "-c", source])
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    await job.sandbox.resume()
+    await job.reach_safe_point()
+    with contextlib.suppress(Declined):
+        assert (await job.sandbox.freeze()).stdout == len("ab")

@@ -41,6 +41,19 @@ class Threads:
     misses: int = 0
 
 
+@dataclass
+class Relay:
+    """A process's threads, when some were seen waiting to read its own output."""
+
+    readers: set[int]
+    bystanders: set[int]
+
+    def may_live(self, pid: int, threads: set[int]) -> bool:
+        """A later thread may have taken over, unless it has read nothing at all."""
+        possible = threads - self.bystanders
+        return any(each in self.readers or processes.traffic(pid, each).read for each in possible)
+
+
 class Offerers:
     """The processes that have offered a safe point, or whose descendants have."""
 
@@ -58,7 +71,7 @@ class Offerers:
         self.threads: dict[int, Threads] = {}
         self.background_callers: set[int] = set()  # whose programs have a call of `save_in_background`
         self.queue_locks: dict[int, set[int]] = {}  # by their addresses, as `tidepool.guest` gives them
-        self.relays: set[Channel] = set()  # outputs that a thread of their writer was seen waiting to read
+        self.relays: dict[Channel, Relay] = {}  # outputs that a thread of their writer waited to read
         self.ranks = Ranks(self.counts, self.first_at)
         self.has_ranks = False  # whose every offer must be counted
         self._workers: set[int] = set()  # without their tools

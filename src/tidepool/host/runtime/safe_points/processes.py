@@ -42,6 +42,7 @@ class Thread(NamedTuple):
     is_asleep: bool
     switches: int  # rises whenever it has run
     call: Call  # that it sleeps in
+    id: int
 
 
 @dataclass
@@ -345,8 +346,8 @@ def _borrowed(pid: int, number: int) -> Iterator[int]:
 
 
 def thread_of(pid: int, status: dict[str, str]) -> Thread:
-    switches = process_tree.switches(status)
+    switches, thread = process_tree.switches(status), int(status["Pid"])
     if status["State"][0] != "S":
-        return Thread(status["State"][0] in "ZX", switches, Call())
-    call = calls.current(pid, int(status["Pid"]))
-    return Thread(bool(call.arguments), switches, call)
+        return Thread(status["State"][0] in "ZX", switches, Call(), thread)
+    call = calls.current(pid, thread)
+    return Thread(bool(call.arguments), switches, call, thread)

@@ -15,7 +15,7 @@ from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.safe_points import filters
 from tidepool.host.runtime.safe_points.emptied_logs import is_collected, logs_of
-from tidepool.host.runtime.safe_points.history import Offerers
+from tidepool.host.runtime.safe_points.history import Offerers, Relay
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.processes import (
     Channel,
@@ -205,7 +205,7 @@ def _descriptors(process: Process, channels: set[Channel]) -> list[int]:
 
 
 def _judge_own_relay(
-    job: Job, process: Process, drain: Callable[[], object], relays: set[Channel], is_early: bool
+    job: Job, process: Process, drain: Callable[[], object], relays: dict[Channel, Relay], is_early: bool
 ) -> Obstacle | None:
     """A thread that passes its process's output on must have read it all, and be waiting for more.
 
@@ -215,10 +215,14 @@ def _judge_own_relay(
         return None
     drain()
     unread, threads, reading = sum(map(process.unread, descriptors)), process.threads(), process.reading()
-    awaited = {reading[each.call.arguments[0]] for each in threads if reads_from(each, descriptors)}
-    relays |= awaited
-    others = {reading[number] for number in descriptors} - awaited
-    is_busy = bool(others & relays) or (is_early and bool(others) and any(map(is_at_work, threads)))
+    awaited = {each.id: reading[each.call.arguments[0]] for each in threads if reads_from(each, descriptors)}
+    alive = {each.id for each in threads}
+    for thread, channel in awaited.items():
+        readers = {thread} | (relays[channel].readers & alive if channel in relays else set())
+        relays[channel] = Relay(readers, alive - readers)
+    others = {reading[number] for number in descriptors} - set(awaited.values())
+    is_away = any(relays[each].may_live(process.pid, alive) for each in others & relays.keys())
+    is_busy = is_away or (is_early and bool(others) and any(map(is_at_work, threads)))
     if len(threads) < 2 or not (unread or is_busy):
         return None
     reason = f"Its output goes through a thread of {process.name}, which is not waiting for more."
