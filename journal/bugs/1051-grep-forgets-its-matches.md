@@ -1,6 +1,6 @@
 # 1051: after a restore, `grep` has forgotten that it had matched
 
-State: open. Ways to fix it were worked through, and none was built.
+State: open. The most promising fix was built, gave a new wrong answer, and was dropped.
 
 **Found by** independent testing of ordinary jobs. `prog | grep --line-buffered WARNING` failed after a restore that followed its last match, and under `if` it took the wrong branch.
 
@@ -11,5 +11,12 @@ State: open. Ways to fix it were worked through, and none was built.
 | Decline once it has matched | The manual has such jobs saved, and most match all the time and are right. |
 | Note the match, and have a `grep` of our own turn the next exit with 1 into 0 | Nothing says which `grep` is the same one. In a loop over cases it would give one case's warning to another, where that case is now right. |
 | Do so only if it was the first of its start | That needs our `grep` before every call of every job. A script that skips its case as done, after a restore at the last safe point, would still give the match to the next. |
+
+**Built and run.** At a save, the host listed each running `grep` that had written anything, by a hash of its arguments. A `grep` of our own, ahead of the real one, turned exit 1 into 0 for the first call with those arguments after the restore.
+The bug's test passed, and so did the two other tests that name `grep`. Then this was saved in case 2, the only one that prints a warning:
+
+    for n in 1 2; do if prog $n | grep --line-buffered WARN; then touch bad.$n; fi; done
+
+It succeeded with `bad.1` and `bad.2`. Without the change it has only `bad.2`, which is right. This does not show that no fix is possible.
 
 **Test.** An expected failure in `tests/runtime/test_output_in_transit.py`.

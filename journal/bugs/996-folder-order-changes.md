@@ -10,7 +10,10 @@ State: partly fixed.
 
 **Wrong turn.** The first version did not tell the sandbox that its directory was in memory. Independent testing found that a mapped state then counted as `memory`, and failed a sound job.
 
-**Still open.** The pool itself does not keep the order. No order of creation can set it on ext4. The host would have to answer every `getdents64` itself through seccomp, for each job and each of its folders, with `seekdir` and concurrent changes right. That was not built: it would give all jobs a new way to be wrong, for the sake of those that count on what POSIX does not promise.
+**Still open.** The pool itself does not keep the order. No order of creation can set it on ext4. The host would have to answer every `getdents64` itself through seccomp, for each job and each of its folders, with `seekdir` and concurrent changes right.
+
+**Built and run.** Process 1 answered each `getdents64` under `/work` in the order of a hash of the names, with the hash as the offset. `ls -U` then gave one order on tmpfs and on disk, and 22 cases of `tests/runtime/test_logs.py` passed. The expected failure below lists outside a sandbox, so this design cannot reach it.
+But a call that waits for seccomp can be interrupted, which a listing of a local disk is not. A Python job with a 10 ms timer called `glob` 3,000 times on 30 files, and got a wrong list 3 times with no error. It was then failed as well, since an interrupted call passes for an unseen exit with 85. Without the change it got 3,000 right lists and succeeded. The code was dropped.
 
 **Cost.** `check` needs the job's `disk` free in `/dev/shm` to try this. A job that prints in the order of a listing now gets exit code 4.
 
