@@ -624,3 +624,47 @@ async def test_earlier_lines_take_no_more_than_a_quarter_of_the_jobs_disk(start,
     monkeypatch.setitem(globals(), "LEAVER", LEAVER.replace("print(sys.argv[1],", table))
     job, outcome, _ = await answer_requests(partial(start, disk=16 << 20), "signal", "")
     assert (outcome, 3_000_000 < (job.work / EARLIER).stat().st_size <= 4 << 20) == (SUCCESS, True)
+
+
+# A stage that is saved once, in the way that $SAVE says. Each of its runs lasts long enough to be seen.
+STAGE = """cat >/tmp/stage <<'END'
+echo $1 $TIDEPOOL_CHECKPOINT; sleep 2
+[ -e began.$1 ] || { touch began.$1; eval "$SAVE"; }
+END
+"""
+SAVES = pytest.mark.parametrize("save", [f"{OFFER} >/dev/null", "exit 85"])
+
+
+async def outcome_of_stages(start, tmp_path, save, stages):
+    script = bash(f"export SAVE='{save}'; {STAGE}{stages}")
+    saved = await save_at(await start(script), 1, tmp_path / "1")
+    job = await start(script, work=saved, checkpoint=1)
+    end = await save_at(job, 1, tmp_path / "2")
+    return await job.finish() if end == tmp_path / "2" else end
+
+
+@SAVES
+async def test_a_loop_may_remove_each_cases_log_once_its_program_has_continued_it(start, tmp_path, save):
+    loop = "for n in 1 2; do [ -e $n ] && continue; sh /tmp/stage $n >>log || exit; rm log; touch $n; done"
+    assert await outcome_of_stages(start, tmp_path, save, loop) == SUCCESS
+
+
+@SAVES
+@pytest.mark.parametrize(
+    "stages",
+    [
+        "touch began.mesh; sh /tmp/stage mesh >>log; rm log; sh /tmp/stage solve >>log",
+        "touch began.mesh; sh /tmp/stage mesh | cat >>log; rm log; sh /tmp/stage solve | cat >>log",
+        "touch began.mesh; (sh /tmp/stage mesh; true) >>log; rm log; (sh /tmp/stage solve; exit) >>log",
+        "rm -f log; sh /tmp/stage solve >>log",
+    ],
+)
+async def test_but_not_a_log_that_only_an_earlier_stage_has_added_to(start, tmp_path, save, stages):
+    outcome = await outcome_of_stages(start, tmp_path, save, f"set -o pipefail; {stages}")
+    assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1100: a subshell is alike in each stage")
+async def test_a_loop_may_remove_the_log_of_each_cases_subshell(start, tmp_path):
+    loop = "for n in 1 2; do [ -e $n ] && continue; (sh /tmp/stage $n; exit) >>log; rm log; touch $n; done"
+    assert await outcome_of_stages(start, tmp_path, f"{OFFER} >/dev/null", loop) == SUCCESS
