@@ -100,7 +100,6 @@ def test_jobs_run_on_the_only_sound_host_beside_a_broken_lab():
     assert not result.promise, result.how
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 999: an unfit host is not waited for")
 def test_no_job_is_blamed_on_one_labs_word_while_the_only_other_host_is_unfit():
     result = run_seed(4000089, upkeep=True, damage=True, streams=True)
     assert not result.promise, result.how

@@ -8,6 +8,7 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings, lab  # noqa: F401
 from tests.site.test_site_hosts import SHORT
 from tests.site.test_site_second_tries import STORES
+from tidepool.host.core.events import Probed
 from tidepool.model.job import Cause, Outcome
 
 # ruff: noqa: F811
@@ -174,6 +175,53 @@ def test_no_second_opinion_is_awaited_for_ever_from_a_lab_that_is_in_use(endings
         machine.lend(name.startswith("north-x"))
     pool.run(5)
     pool.until_state(pool.submit(), "failed", 3600)
+
+
+def probe(pool, trouble):
+    machine = pool.machines["north-y0"]
+    agent, machine.has_been_broken = machine.agent, True
+    agent.process.run(agent.tell, Probed(trouble))
+
+
+def pool_whose_other_lab_is_unfit(endings, outcome):
+    pool = Pool((*lab("north-x", 4), *lab("north-y", 1)))
+    endings.update({name: outcome for name in pool.machines if name.startswith("north-x")})
+    probe(pool, "no bubblewrap")
+    pool.run(5)
+    return pool
+
+
+FAILURES = [Outcome(Cause.EXITED, 1), Outcome(Cause.EXITED, 127), Outcome(Cause.KILLED)]
+
+
+@pytest.mark.parametrize("outcome", FAILURES)
+def test_a_second_opinion_is_awaited_from_a_host_that_has_just_become_unfit(endings, outcome):
+    pool = pool_whose_other_lab_is_unfit(endings, outcome)
+    job = pool.submit()
+    pool.run(400)
+    assert pool.status(job).state != "failed"
+    probe(pool, "")
+    pool.finish(job)
+
+
+@pytest.mark.parametrize("outcome", FAILURES)
+def test_but_not_for_ever_though_it_is_fit_for_a_moment_now_and_then(endings, outcome):
+    pool = pool_whose_other_lab_is_unfit(endings, outcome)
+    pool.machines["north-y0"].lend(False)
+    job = pool.submit()
+    for _ in range(12):
+        probe(pool, "")
+        pool.run(1)
+        probe(pool, "no bubblewrap")
+        pool.run(99)
+    assert pool.status(job).state == "failed"
+
+
+@pytest.mark.parametrize("outcome", FAILURES)
+def test_nor_at_all_from_one_that_has_long_been_unfit(endings, outcome):
+    pool = pool_whose_other_lab_is_unfit(endings, outcome)
+    pool.run(600)
+    pool.until_state(pool.submit(), "failed", 120)
 
 
 def test_a_controllers_pause_is_no_running_time_of_a_host_that_died_meanwhile():

@@ -88,7 +88,7 @@ class Host:
         self.dead = False  # its agent is known to have ended, and its instances with it
         self.cut_off_since = inf  # from the brokers, though in touch with its controller
         self.drained = False
-        self.is_unfit = False  # by its own word
+        self.unfit_since = inf  # by its own word
         self.reason = ""
         self.run = ""
         self.address: Address | None = None

@@ -132,7 +132,8 @@ class Membership:
         host.room, host.unused_memory = vitals.room, vitals.unused_memory
         host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
-        host.errors, host.is_unfit = vitals.errors, not vitals.fit
+        host.errors = vitals.errors
+        host.unfit_since = inf if vitals.fit else min(host.unfit_since, self._state.clock.now)
         if not vitals.fit:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:

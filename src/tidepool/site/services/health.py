@@ -363,10 +363,12 @@ class Health:
         return [self._fleet.hosts[name] for name in names.elements()]
 
     def _within_reach(self, job: Job) -> list[Host]:
-        """Those that could give a second opinion soon. One that is away, drained or in use may return."""
+        """Those that could give a second opinion soon. One that is away, drained or in use may return,
+        and one that has only lately become unfit may be mended."""
         known, lately = self._jobs.get(job.id), self._clock.now - self._tuning.cheap_rerun_seconds
         is_fresh = known is None or known.first_at > lately
-        hosts = (host for host in self._eligible(job, lately, drained_too=is_fresh) if not host.is_unfit)
+        fit_after = lately if is_fresh else self._clock.now
+        hosts = (h for h in self._eligible(job, lately, drained_too=is_fresh) if h.unfit_since > fit_after)
         return [host for host in hosts if is_fresh or host.takes_more or not host.in_touch]
 
     def _eligible(self, job: Job, away_since: float = inf, *, drained_too: bool = False) -> Iterator[Host]:
