@@ -22,3 +22,6 @@ which would delay every restore after a power cut, for the sake of a mistake tha
 **Cost.** A whole copy is sent for each that makes way. `News` and `HostInfo` have new fields. An older host keeps its copy.
 
 **Test.** `tests/site/test_site_misfits.py`, and the surplus copy in `tests/site/test_site_full_disks.py`. The oracle's rule 5 now allows this one deletion.
+
+**Attempt at the clone.** During a controller's grace, a runner that reports without its instance was not yet believed, and a rival that has an instance displaced a session that has none. The expected failure then passed, as did the rest of `tests/site`.
+It was not kept: by reading, it delays restores after a power cut by the grace, and lets a busy clone displace its idle twin. It has not been run in the seeded simulation or on a real pool. Admitting only the rival with the ledger's own ticket is the next thing to try.

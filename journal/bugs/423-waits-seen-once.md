@@ -23,3 +23,6 @@ State: six of seven fixed.
 **Still open.** 256 KB of results waited 200 s on a full uplink. No record of that run was found, but the simulation shows a cause. Results have a restore's rank at the controller, yet on a campus with a broker they cross the uplink between vaults,
 which get only a twentieth of the budget while saves fill it. That is a bound, and no endless wait. Booking the uplink for results was [given up](942-output-passes-a-labs-budget.md), as it slows those that never cross it.
 The vaults would have to ask the controllers for a rate. It is an expected failure in `tests/site/test_site_open_bugs.py`.
+
+**Attempt at the results.** The uplink was booked for results, though not for output, on a campus with a broker too. The expected failure then passed, as did the rest of `tests/site`.
+It was not kept: by reading, the host is then held to the uplink's rate even where its results never cross it, as in 942. A booking that holds saves back without limiting the host has not been tried.

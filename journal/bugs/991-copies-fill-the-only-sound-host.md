@@ -12,3 +12,5 @@ State: open. `status` now names the cause.
 Their reason now names the host and its disk, and not only the failed starts.
 
 **Test.** An expected failure in `tests/chaos/test_seeded_faults.py`. The reason is tested in `tests/site/test_site_misfits.py`.
+
+**Attempt.** A copy that is in the way was deleted whenever two other hosts had it, in whatever lab. The same seed then broke rule 5 at 222 s, as that was the job's only copy in a second lab. It was not kept.
