@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** One that cannot be read when it is to be given up is renamed `set-aside-unread-*`. Once it can be read it is treated as any other set-aside ledger. For the cold start at hand it still counts as an empty disk.
 
-**The other callers** were read and left. A format marker, a host's or controller's memory and the list of brokers are written afresh, as on a new disk. A key or the settings are written over with their own second copy.
+**The other callers.** See 1140 for keys, 1141 for format markers and 1142 for a controller's memory. A host's memory and the list of brokers are written afresh, as on a new disk.
 
 **Cost.** If the error never passes, the file stays, and that broker collects no inputs (1061) until an administrator deletes it. Its log says so.
 

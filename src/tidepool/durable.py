@@ -31,12 +31,16 @@ def make_directory(path: Path) -> None:
         sync_directory(path.parent)
 
 
-def write_file(path: Path, content: bytes | Iterator[memoryview], mode: int = 0o600) -> None:
+def write_file(
+    path: Path, content: bytes | Iterator[memoryview], mode: int = 0o600, owner: tuple[int, int] | None = None
+) -> None:
     descriptor, temporary = tempfile.mkstemp(prefix=TEMPORARY_PREFIX, dir=path.parent)
     try:
         with open(descriptor, "wb") as file:
             file.writelines([content] if isinstance(content, bytes) else content)
             file.flush()
+            if owner:
+                os.fchown(descriptor, *owner)
             os.fchmod(descriptor, mode)
             os.fsync(descriptor)
         os.replace(temporary, path)
@@ -57,7 +61,7 @@ def read_file(path: Path) -> bytes:
 
 
 def _log_damage(what: str) -> None:
-    logging.getLogger(__name__).error("This disk damaged %s, which has been written afresh.", what)
+    logging.getLogger(__name__).error("This disk damaged %s.", what)
 
 
 def open_versioned_directory(
@@ -74,6 +78,14 @@ def open_versioned_directory(
     elif again:
         return
     if path.stat().st_uid != os.geteuid():  # or its owner could no longer read the marker
+        return
+    if _may_hide_a_later_version(path, kind):
+        logging.getLogger(__name__).error(
+            "The format markers in %s cannot be read, so they stay as they are. "
+            "Unless a later Tidepool has used that folder, delete %s there.",
+            path,
+            _FORMAT_AGAIN,
+        )
         return
     with suppress(OSError):  # the folder may be read-only, or its disk full
         _write_version(path, version or kind.version)
@@ -101,7 +113,16 @@ def read_version(path: Path, kind: Format) -> int | None:
 
 def mark_version(path: Path, kind: Format) -> None:
     """Call it before writing what an older version of the format lacks."""
-    _write_version(path, kind.version)
+    if not _may_hide_a_later_version(path, kind):
+        _write_version(path, kind.version)
+
+
+def _may_hide_a_later_version(path: Path, kind: Format) -> bool:
+    """Whether neither marker gives the version, and one has a read error, which may pass."""
+    marker, again = path / _FORMAT_MARKER, path / _FORMAT_AGAIN
+    if not again.exists() or read_version(path, kind) or _TWICE.fullmatch(_content(again)):
+        return False
+    return any(each.exists() and each.stat().st_size and not read_file(each) for each in (marker, again))
 
 
 def _write_version(path: Path, version: int) -> None:

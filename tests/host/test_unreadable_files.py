@@ -2,12 +2,16 @@
 
 import errno
 import os
+import resource
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from tests.host.test_host_agent import pool  # noqa: F401
+from tidepool.checkpoint.store import CopyStore
 from tidepool.host.memory import Known, Memory
+from tidepool.model.errors import TidepoolError
 from tidepool.net.identity import Role
 from tidepool.node import spares
 from tidepool.node.checked_file import write_checked
@@ -30,6 +34,21 @@ def rot(monkeypatch):
 
     monkeypatch.setattr(Path, "read_bytes", read)
     return rot
+
+
+@contextmanager
+def unreadable(*paths):
+    """An error that passes."""
+    real = Path.read_bytes
+
+    def read(path):
+        if path in paths:
+            raise OSError(errno.EIO, "Input/output error")
+        return real(path)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Path, "read_bytes", read)
+        yield
 
 
 def test_a_host_starts_without_what_it_knew(tmp_path, rot):
@@ -56,3 +75,77 @@ async def test_a_key_and_its_second_copy_mend_each_other(pool, rot, monkeypatch,
     rot(file)
     layout.spares.keep()
     assert len(file.read_bytes()) == len(sound) and (name != "node.pem" or file.read_bytes() == sound)
+
+
+@pytest.fixture
+def key(tmp_path, monkeypatch):
+    """A key, and the spares that have it."""
+    monkeypatch.setattr(spares, "SETTLED_SECONDS", -1.0)
+    (key := tmp_path / "node.key").write_bytes(b"secret")
+    return key, spares.Spares(tmp_path / "spares.jsonl", tmp_path / "node.toml", [key])
+
+
+def test_a_key_outlives_a_read_error_on_a_disk_that_takes_no_write(key):
+    key, kept = key
+    kept.keep()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with unreadable(key):
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+        try:
+            kept.mend()
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    kept.keep()
+    assert key.read_bytes() == b"secret"
+
+
+def test_a_key_that_is_put_back_keeps_its_owner_its_mode_and_a_link_to_it(key, rot):
+    key, kept = key
+    key.symlink_to(real := key.rename(key.with_name("elsewhere")))
+    real.chmod(0o640)
+    if os.geteuid() == 0:
+        os.chown(real, 12345, 12346)
+    os.utime(real, (0, 0))
+    before = real.stat()
+    kept.keep()
+    rot(key)
+    kept.mend()
+    after = real.stat()
+    assert key.is_symlink() and key.read_bytes() == b"secret"
+    assert (after.st_mode, after.st_uid, after.st_gid) == (before.st_mode, before.st_uid, before.st_gid)
+
+
+def of_a_later_version(path):
+    (path / "format").write_text("3\n")  # one bit from ours
+    (path / "format.again").write_text("3\n3\n")
+
+
+@pytest.mark.parametrize("names", [["format.again"], ["format", "format.again"]])
+def test_a_later_versions_marker_outlives_a_read_error(tmp_path, names):
+    of_a_later_version(tmp_path)
+    with unreadable(*(tmp_path / name for name in names)):
+        CopyStore(tmp_path, 2**30)
+    with pytest.raises(TidepoolError, match="version 3"):
+        CopyStore(tmp_path, 2**30)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/1141")
+def test_a_later_versions_folder_is_refused_while_its_markers_cannot_be_read(tmp_path):
+    of_a_later_version(tmp_path)
+    with unreadable(tmp_path / "format", tmp_path / "format.again"), pytest.raises(TidepoolError):
+        CopyStore(tmp_path, 2**30)
+
+
+@pytest.mark.parametrize("names", [["format"], ["format.again"], ["format", "format.again"]])
+def test_a_host_starts_on_unreadable_markers_and_mends_one_from_the_other(tmp_path, rot, names):
+    CopyStore(tmp_path, 2**30)
+    for name in names:
+        os.utime(tmp_path / name, (0, 0))
+        rot(tmp_path / name)
+    damage = []
+    for _ in range(2):
+        CopyStore(tmp_path, 2**30, damage.append)
+    assert len(damage) == names.count("format") * len(names)  # at each start, if neither can mend the other
+    (tmp_path / "format.again").unlink()  # as the log advises
+    CopyStore(tmp_path, 2**30)
+    assert (tmp_path / "format").read_bytes() == b"2\n"

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import stat
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -63,7 +64,7 @@ class Spares:
                 spare, content = kept[path.name], read_file(path)
                 is_unchanged = path.stat().st_ctime_ns == spare.changed_ns
                 if is_unchanged and spare.content and not content:
-                    _put_back(path, spare, "wb")  # a bad block cannot be written to in part
+                    _replace(path, spare)
                 if content == spare.content or len(content) != len(spare.content):
                     continue
                 (old, new), *others = ((a, b) for a, b in zip(spare.content, content, strict=True) if a != b)
@@ -71,7 +72,7 @@ class Spares:
                 if path == self._settings:
                     is_flip &= not (bytes([old, new]).isdigit() or self._are_settings_valid())
                 if is_flip or is_unchanged:
-                    _put_back(path, spare, "r+b")
+                    _put_back(path, spare)
 
     def _are_settings_valid(self) -> bool:
         with suppress(TidepoolError):
@@ -87,9 +88,17 @@ class Spares:
         return {}
 
 
-def _put_back(path: Path, spare: _Spare, mode: str) -> None:
+def _replace(path: Path, spare: _Spare) -> None:
+    """A bad block cannot be written to in part. The old file may be sound, so it is not emptied first."""
+    log.warning("%s cannot be read, and is put back from its second copy.", path)
+    old = path.stat()
+    group = old.st_gid if os.geteuid() == 0 or old.st_gid in os.getgroups() else -1
+    write_file(path.resolve(), spare.content, stat.S_IMODE(old.st_mode), (old.st_uid, group))
+
+
+def _put_back(path: Path, spare: _Spare) -> None:
     log.warning("%s was damaged, and is put back from its second copy.", path)
-    with path.open(mode) as file:  # in place, which keeps its owner
+    with path.open("r+b") as file:  # in place, which keeps its owner
         file.write(spare.content)
         file.flush()
         os.fsync(file.fileno())
