@@ -6,6 +6,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -237,3 +238,16 @@ def test_only_the_callers_thread_shakes_hands(broker, client_of, monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as paused:
         assert client_of(paused, broker(SUBMITTED)).submit(SPEC) == "7"
     assert threads == {threading.current_thread()}
+
+
+@pytest.mark.parametrize("trouble", [UNAVAILABLE, HANG_UP])
+def test_a_near_broker_that_cannot_serve_does_not_win_every_race(broker, client_of, monkeypatch, trouble):
+    near, far, dial = broker(*[trouble] * 1000), broker(SUBMITTED), transport._dial
+
+    def dial_from_afar(address, timeout):
+        time.sleep(0.3 * address.endswith(f":{far.server_port}"))
+        return dial(address, timeout)
+
+    monkeypatch.setattr(transport, "_dial", dial_from_afar)
+    assert client_of(near, far, patience=30).submit(SPEC) == "7"
+    assert near.seen

@@ -6,6 +6,7 @@ import pytest
 from tidepool.broker.tasks import first_of, until
 from tidepool.host import vault_line
 from tidepool.host.lending.throttle import Throttle
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.net import ping
 
 
@@ -95,3 +96,24 @@ async def test_a_ping_is_believed_only_from_one_that_has_the_hosts_key(secret_of
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
         uptime = await ping.uptime_of(session, address, ping.Key("desk", "DESK"))
     assert (uptime is not None) == is_believed
+
+
+async def test_it_gets_past_two_near_brokers_that_answer_pings_and_cannot_serve(monkeypatch):
+    delays, asked = {"near:1": 0, "near:2": 0, "far:1": 0.1, "far:2": 0.1, "far:3": 0.1}, []
+
+    async def uptime_of(session, address, key, padding):
+        await asyncio.sleep(delays[address])
+        return 1e6
+
+    async def exchange(session, address, *request, **options):
+        asked.append(address)
+        if address.startswith("near"):
+            raise TidepoolError(Code.UNAVAILABLE, "No leader.")
+        return b"served"
+
+    monkeypatch.setattr(ping, "uptime_of", uptime_of)
+    monkeypatch.setattr(vault_line, "exchange", exchange)
+    line = vault_line.VaultLine(None, lambda: list(delays), lambda: ["near:1"], 20.0, Throttle())
+    line._ping_key = ping.Key("desk", "DESK")
+    assert await line.request("GET", "/vault/x") == b"served"
+    assert set(asked[:2]) == {"near:1", "near:2"}

@@ -40,6 +40,7 @@ FIRST_DEADLINE_SECONDS = 2.0
 LAST_DEADLINE_SECONDS = 30.0
 DEADLINE_GROWTH = 1.5
 HEDGE_SECONDS = 0.1  # between one broker's handshake and the next one's
+HEDGE_SHARE = 0.1  # of an outage so far, or a near broker that cannot serve would win every race
 FORWARDS_A_HANDSHAKE = 6  # cost the leader about the same, so a short command does not move to it
 MOVE_AGAIN_SECONDS = 20.0  # to the leader, after another broker has won that race
 LONGEST_PAUSE_SECONDS = 0.5
@@ -131,11 +132,12 @@ class Transport:
         all_headers = {**self._authorization, **self._last_stamp.headers(), **(headers or {})}
         started, outage_began = time.monotonic(), None
         deadline, pause = FIRST_DEADLINE_SECONDS, 0.01
+        hedge, first_failure = HEDGE_SECONDS, None
         change = self._numbering.next_change() if is_change else None
         while True:
             position = None
             try:
-                attempt = partial(self._attempt, method, path, body, deadline, wait)
+                attempt = partial(self._attempt, method, path, body, deadline, wait, hedge)
                 response = self._place(change, attempt, all_headers) if change else attempt(all_headers)
                 if response.status < 400:
                     return response
@@ -157,6 +159,8 @@ class Transport:
             outage_began = outage_began or max(started, time.monotonic() - 2 * FIRST_DEADLINE_SECONDS - wait)
             elapsed = time.monotonic() - outage_began
             deadline = max(min(deadline, patience - elapsed), FIRST_DEADLINE_SECONDS)
+            first_failure = first_failure or time.monotonic()
+            hedge = max(hedge, min((time.monotonic() - first_failure) * HEDGE_SHARE, FIRST_DEADLINE_SECONDS))
             outage = f"No broker at {', '.join(sorted(self._brokers))} is serving ({trouble.rstrip('.')})."
             if elapsed >= patience:
                 raise TidepoolError(Code.UNAVAILABLE, f"{outage} Gave up after {elapsed:.0f} s.")
@@ -193,9 +197,10 @@ class Transport:
         body: bytes | None,
         deadline: float,
         wait: float,
+        hedge: float,
         headers: dict[str, str],
     ) -> Response:
-        connection = self._take_idle() or self._connect(deadline)
+        connection = self._take_idle() or self._connect(deadline, hedge)
         try:
             connection.sock.settimeout(deadline + wait)
             connection.request(method, path, body, headers)
@@ -247,9 +252,9 @@ class Transport:
         self._brokers = sorted(self._brokers, key=lambda broker: broker == address)
         self.close()
 
-    def _connect(self, timeout: float) -> _Connection:
+    def _connect(self, timeout: float, hedge: float) -> _Connection:
         dial, name = partial(_dial, timeout=timeout), tls_name(Role.BROKER)
-        outcome = handshakes.race(self._brokers, dial, self._context, name, HEDGE_SECONDS, timeout)
+        outcome = handshakes.race(self._brokers, dial, self._context, name, hedge, timeout)
         if isinstance(outcome, tuple):
             return _Connection(*outcome)
         failures = outcome

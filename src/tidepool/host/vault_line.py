@@ -24,6 +24,7 @@ PING_SECONDS = 1.0
 HASTY_PING_SECONDS = 0.5  # beside a small upload, which costs little to send again and holds up a save
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 0.5
+UNTRIED_SHARE = 0.1  # of a request's trouble so far, in which only brokers that have not failed it are pinged
 LONGEST_PING_GAP_SECONDS = 8.0
 LAST_PING_SECONDS = 10.0
 WAKING_SECONDS = 4.0  # brokers that were silent together wake together, and the first to answer is no better
@@ -84,6 +85,8 @@ class VaultLine:
 
     async def _request(self, method: str, path: str, body: bytes | None) -> bytes:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
+        failed: set[Address] = set()
+        first_failure = None
         while True:
             await self._throttle.up.admit(len(body or b""))
             async with self._turn_of_small_upload() if _is_small(body) else nullcontext():
@@ -99,7 +102,9 @@ class VaultLine:
                 except TidepoolError as error:
                     if error.code is not Code.UNAVAILABLE or time.monotonic() >= give_up:
                         raise
-                await self._move_on_from(address)
+                first_failure = first_failure or time.monotonic()
+                failed = {address} if {address, *failed}.issuperset(self._brokers()) else {address, *failed}
+                await self._move_on_from(address, failed, time.monotonic() - first_failure)
             await asyncio.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
         await self._throttle.down.admit(len(answer))
@@ -143,11 +148,17 @@ class VaultLine:
         task.add_done_callback(self._pings.discard)
         return task
 
-    async def _move_on_from(self, address: Address) -> None:
+    async def _move_on_from(self, address: Address, failed: set[Address], trouble_seconds: float) -> None:
         """Never to a silent broker: the leader that was just lost is often why this one could not serve."""
         self._look_home_at = time.monotonic() + HOMESICK_SECONDS
         if self._favourite == address:
-            self._favourite = await self._first_to_answer_besides(address) or address
+            # Two near brokers that cannot serve would otherwise pass the request between them for ever.
+            untried = [each for each in self._brokers() if each not in failed] if len(failed) > 1 else []
+            self._favourite = (
+                await self._first_to_answer(untried, min(trouble_seconds * UNTRIED_SHARE, PING_SECONDS))
+                or await self._first_to_answer_besides(address)
+                or address
+            )
 
     async def _first_to_answer_besides(self, address: Address) -> Address | None:
         return await self._first_to_answer(

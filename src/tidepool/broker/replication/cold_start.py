@@ -92,7 +92,9 @@ def founder(plan: Found, rests: Mapping[Address, Rest]) -> Address:
 def waiting_for(absent: list[str]) -> str:
     return (
         f"The ledger has no quorum, and waits for {' and '.join(absent)}, whose disk may hold the latest "
-        f"writes. If that disk is gone for good, run {_override(absent)}."
+        "writes. Start what is off, and mend the network to what is cut off: such brokers may still be "
+        "serving, and giving them up would split the pool in two. Only if you have made sure that each is "
+        f"off and gone for good, run {_override(absent)}."
     )
 
 
