@@ -93,3 +93,40 @@ def test_a_line_that_leads_out_of_the_software_is_named(tmp_path):
     (venv / "pyvenv.cfg").write_text("version = 3.13\nhome = /home/ann/.pyenv/bin\n")
     with pytest.raises(TidepoolError, match=r"Line 2 of .*pyvenv.cfg' names '/home/ann/.pyenv/bin'"):
         as_sent(venv, tmp_path / "sent")
+
+
+def sent_script(tmp_path, made_at, line):
+    """From a venv that was made in that folder, as in a container, and copied here."""
+    (venv := tmp_path / "venv").joinpath("bin").mkdir(parents=True)
+    (venv / "pyvenv.cfg").write_text("home = /usr/bin\n")
+    (venv / "bin" / "activate").write_text(f'VIRTUAL_ENV="{made_at}"\n')
+    (venv / "bin" / "tool").write_text(line)
+    return (as_sent(venv, tmp_path / "sent") / "bin" / "tool").read_text()
+
+
+def test_a_top_level_folders_name_stays_where_it_ends_another_path(tmp_path):
+    script = """#!/usr/bin/env sh
+        ls ${PREFIX}/env "$PREFIX"/env $(pwd)/env `pwd`/env "$(dirname "$0")"/env ~/env */env /data/run-a/env
+        sed 's/^/env /'; python3 -c 'print(root + "/env", f"{root}/env", "https://env")'
+    """
+    assert sent_script(tmp_path, "/env", script) == script
+
+
+def test_a_top_level_folder_is_renamed_wherever_a_path_begins(tmp_path):
+    script = """/env/src
+        #!/env/bin/python
+        '''exec' "/env/bin/python" `/env/bin/x` $(/env/bin/x) </env/a |/env/b;/env/c file:///env/d
+        A=/env B='/env' PATH="$PATH":/env/bin C=${C:+$C:}/env/lib D=${D:+/env} E=\\"/env\\"
+        cc -L/env/lib "-I/env/include" -L"/env/lib" -Wl,-rpath,/env/lib
+        {"a":"/env", 'b': [r"/env", Path('/env')]}
+    """
+    assert sent_script(tmp_path, "/env", script) == script.replace("/env", "/software")
+
+
+def test_a_longer_name_is_renamed_after_a_variable_too(tmp_path):
+    assert sent_script(tmp_path, "/opt/env", "${wl}/opt/env/lib") == "${wl}/software/lib"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1133: nothing tells this from a flag or a prefix in a variable")
+def test_a_longer_name_stays_where_it_ends_another_path(tmp_path):
+    assert sent_script(tmp_path, "/opt/env", "${HOME}/opt/env") == "${HOME}/opt/env"

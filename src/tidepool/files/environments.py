@@ -27,6 +27,11 @@ _HOME = OWN_SOFTWARE.encode()
 _ELF = b"\x7fELF"
 _VENV_FILE = re.compile(rb"pyvenv\.cfg|bin/[^/]+|.*/site-packages/([^/]+\.(pth|egg-link)|__editable__[^/]+)")
 _MADE_AT = re.compile(rb"""^\s*(?:export )?VIRTUAL_ENV=["']?(/[^"'\n]+)""", re.MULTILINE)
+# What stands before a path's first slash: a separator, and then any flag or opening quotes.
+_OPENING = re.compile(
+    rb"""(?:^|[\s=:,;(\[{<>|&!#]|:[+}]|file://)["'`\\]*(?:-[A-Za-z]|[bfruBFRU]{1,2})?["'`\\]*\Z"""
+)
+_JOINED = re.compile(rb"""[\w)\]] *\+ *f?["']\Z""")
 _BASE = re.compile(r"home\s*=\s*(/.*)")
 _NAMED_BY = {"pyvenv.cfg": _BASE, "bin/*": re.compile(r"(?:#! *|'''exec' [\"']?)(/[^\s\"']*)")}
 _NAMED_BY["lib/python*/site-packages/*.pth"] = re.compile(r"(/.*)")
@@ -134,7 +139,7 @@ class _Mover:
         return self._in_place_of(found, file)
 
     def _moved(self, text: bytes) -> bytes:
-        return self._old.sub(lambda old: self._places[old[1]], text)
+        return self._old.sub(lambda old: old[1] if _is_a_tail(old) else self._places[old[1]], text)
 
     def _renamed(self, path: bytes, program: bytes, found: Found) -> bytes:
         """What conda installed was built for a placeholder, so nothing in it relies on the folder's name."""
@@ -159,6 +164,12 @@ class _Mover:
     def _in_place_of(self, found: Found, path: Path) -> Found:
         os.utime(path, ns=(found.status.st_mtime_ns, found.status.st_mtime_ns), follow_symlinks=False)
         return Found(Place(self._changed, os.fsencode(path.name)), path.lstat())
+
+
+def _is_a_tail(name: re.Match[bytes]) -> bool:
+    """A top-level name such as /env also ends other paths, as in `${PREFIX}/env`. Longer ones seldom do."""
+    before = name.string[max(name.start() - 80, 0) : name.start()]
+    return name[1].count(b"/") == 1 and bool(_JOINED.search(before) or not _OPENING.search(before))
 
 
 class _Package(msgspec.Struct):
