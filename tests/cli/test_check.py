@@ -122,6 +122,16 @@ def test_a_wrappers_slip_is_found_though_the_job_is_too_long_to_have_results(che
     assert (exit_code, words in said) == (1, True), said
 
 
+@pytest.mark.parametrize(
+    ("start", "more", "code"), [(": >log", "", 4), (":", "", 0), (": >log", 'results = ["n"]', 0)]
+)
+def test_a_log_is_not_passed_by_a_check_that_missed_its_third_save(check, start, more, code):
+    step = "echo $n; echo $n >>log; sleep 0.02"
+    script = counting(step, f"{start}; {LOAD}", until=10**9, offer=f"[ $n != 3 ] || {{ {OFFER}; }}")
+    exit_code, said = check(script, WITHIN, more=more)
+    assert (exit_code, "whether it begins 'log' again" in said) == (code, start != ":"), said
+
+
 def test_a_full_disk_here_is_not_blamed_on_the_job(tmp_path, tidepool, mount):
     small = mount(tmp_path / "small", "-t", "tmpfs", "-o", "size=40m", "small")
     (tmp_path / "job.toml").write_text('command = ["fallocate", "-l", "60M", "big"]')

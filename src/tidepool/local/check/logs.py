@@ -31,6 +31,23 @@ def heads_in(directory: Path) -> Heads:
     return heads
 
 
+def lines_written(before: Heads, after: Heads) -> tuple[bytes, ...]:
+    """The files that may be logs: those in which a run has left several lines of text."""
+    return tuple(
+        path
+        for path, (head, size) in after.items()
+        if head.count(b"\n") > 1 and b"\0" not in head and before.get(path) != (head, size)
+    )
+
+
+def continued(saved: Heads, restored: Heads) -> tuple[bytes, ...]:
+    return tuple(
+        path
+        for path, (head, size) in saved.items()
+        if size and path in restored and restored[path][1] > size and restored[path][0].startswith(head)
+    )
+
+
 def begun_again(earlier: Heads, saved: Heads, restored: Heads) -> tuple[bytes, ...]:
     """The first two are of one instance, and the last is of the next, perhaps cut off mid-write."""
     return tuple(

@@ -76,6 +76,9 @@ class Run:
     results: dict[bytes, object] = field(default_factory=dict)  # by path, what a file holds
     missing: tuple[str, ...] = ()
     begun_again: tuple[bytes, ...] = ()  # files that lost what was added to them before a restore
+    may_be_logs: tuple[bytes, ...] = ()  # of an undisturbed run
+    continued: tuple[bytes, ...] = ()  # files that were added to after the last restore
+    has_tried_logs: bool = False  # it got far enough for `begun_again` to be whole
     declined: str = ""  # why its latest safe point was, if it was
 
     @property
@@ -101,8 +104,10 @@ class Runner:
     async def undisturbed(self, seconds: float, directory: Path | None = None) -> Run:
         self._directory = directory or self._directory
         await self._lay_inputs()
+        before = await in_thread(logs.heads_in, self._directory)
         async with self._instance() as sandbox:
             await self._let_run(sandbox, time.monotonic() + seconds)
+        self._run.may_be_logs = logs.lines_written(before, await in_thread(logs.heads_in, self._directory))
         return await self._finish()
 
     async def disturbed(self, store: CopyStore, gap: float, longest: float, deadline: float) -> Run:
@@ -123,9 +128,11 @@ class Runner:
             await in_thread(self._restore, store, self._directory)
         async with self._instance() as sandbox:
             await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
+        restored = await in_thread(logs.heads_in, self._directory)
+        run.continued = logs.continued(run.saves[-1].heads, restored)
         if len(run.saves) == 3:
-            heads = (run.saves[1].heads, run.saves[2].heads, await in_thread(logs.heads_in, self._directory))
-            run.begun_again = logs.begun_again(*heads)
+            run.begun_again = logs.begun_again(run.saves[1].heads, run.saves[2].heads, restored)
+            run.has_tried_logs = run.offers > run.saves[2].offers
         return await self._finish()
 
     async def disturbed_throughout(

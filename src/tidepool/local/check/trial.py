@@ -125,6 +125,7 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     _report(resumed, say)
     found = await _judge(subject, plain, resumed, repeat, say)
     found = verdict.with_causes(found, resumed, subject.spec)
+    found = verdict.with_untried_logs(found, plain, resumed, subject.spec)
     if (
         found.answer is not Answer.RESUMES or not plain.outcome or is_vm
     ):  # a guest is saved whole at any stage

@@ -12,7 +12,7 @@ from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
 from tidepool.local.check.runs import SUCCESS, Run
 from tidepool.model.job import Cause
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import VM, JobSpec
 from tidepool.model.units import counted, format_duration
 
 CHANCE_LINES = 20  # so many lines of random output do not agree by chance
@@ -21,6 +21,7 @@ TIMED_SECONDS = 5.0  # the times of a shorter job say little
 COUNTED_OFFERS = 6  # with fewer, the one that a sound job repeats at each restore counts too much
 QUICKER = 0.7  # a run from halfway takes at most this share of a whole one
 NAMED_RESULTS = 5
+NOT_SHOWN = "Nothing differed, but that does not show that it resumes."
 _LOCK = re.compile(rb"(^|[/._-])(lock|lck|pid)(file|dir)?$", re.IGNORECASE)
 
 
@@ -106,6 +107,18 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     return Verdict(answer, lines)
 
 
+def with_untried_logs(verdict: Verdict, plain: Run, resumed: Run, spec: JobSpec) -> Verdict:
+    """The logs of a job that ended were compared as results, and a guest is saved whole."""
+    untried = [path for path in plain.may_be_logs if path not in resumed.continued]
+    is_tried = resumed.has_tried_logs or (plain.outcome and resumed.outcome) or spec.runtime == VM
+    if verdict.answer is not Answer.RESUMES or is_tried or not untried:
+        return verdict
+    doubt = f"There was no time to see whether it begins {_named(untried)} again. Give a longer --within."
+    if _are_among(untried, spec.results):
+        return Verdict(Answer.UNKNOWN, [NOT_SHOWN, doubt])
+    return verdict._replace(lines=[*verdict.lines, doubt])
+
+
 def with_listings(fault: Verdict) -> Verdict:
     advice = "If it lists a folder, sort the names: their order differs from host to host."
     return Verdict(fault.answer, [*fault.lines, advice])
@@ -167,7 +180,7 @@ def judge_difference(found: Comparison, control: Comparison, declared: bool) -> 
 
 def judge_agreement(plain: Run, resumed: Run, found: Comparison) -> Verdict:
     if doubt := _doubt(plain, resumed, found):
-        return Verdict(Answer.UNKNOWN, ["Nothing differed, but that does not show that it resumes.", doubt])
+        return Verdict(Answer.UNKNOWN, [NOT_SHOWN, doubt])
     lines = counted(found.stdout.alike, "line")
     if found.both_ended:
         said = [
