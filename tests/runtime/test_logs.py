@@ -628,7 +628,7 @@ async def test_earlier_lines_take_no_more_than_a_quarter_of_the_jobs_disk(start,
 
 # A stage that is saved once, in the way that $SAVE says. Each of its runs lasts long enough to be seen.
 STAGE = """cat >/tmp/stage <<'END'
-echo $1 $TIDEPOOL_CHECKPOINT; sleep 2
+set -- ${1:-$STEP}; echo $1 $TIDEPOOL_CHECKPOINT; sleep 2
 [ -e began.$1 ] || { touch began.$1; eval "$SAVE"; }
 END
 """
@@ -643,6 +643,7 @@ async def outcome_of_stages(start, tmp_path, save, stages):
     return await job.finish() if end == tmp_path / "2" else end
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1100: it looks like a log begun anew")
 @SAVES
 async def test_a_loop_may_remove_each_cases_log_once_its_program_has_continued_it(start, tmp_path, save):
     loop = "for n in 1 2; do [ -e $n ] && continue; sh /tmp/stage $n >>log || exit; rm log; touch $n; done"
@@ -656,15 +657,10 @@ async def test_a_loop_may_remove_each_cases_log_once_its_program_has_continued_i
         "touch began.mesh; sh /tmp/stage mesh >>log; rm log; sh /tmp/stage solve >>log",
         "touch began.mesh; sh /tmp/stage mesh | cat >>log; rm log; sh /tmp/stage solve | cat >>log",
         "touch began.mesh; (sh /tmp/stage mesh; true) >>log; rm log; (sh /tmp/stage solve; exit) >>log",
+        "touch began.mesh; STEP=mesh sh /tmp/stage >>log; rm log; STEP=solve sh /tmp/stage >>log",
         "rm -f log; sh /tmp/stage solve >>log",
     ],
 )
 async def test_but_not_a_log_that_only_an_earlier_stage_has_added_to(start, tmp_path, save, stages):
     outcome = await outcome_of_stages(start, tmp_path, save, f"set -o pipefail; {stages}")
     assert (outcome.exit_code, "emptied '/work/log'" in outcome.detail) == (1, True)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1100: a subshell is alike in each stage")
-async def test_a_loop_may_remove_the_log_of_each_cases_subshell(start, tmp_path):
-    loop = "for n in 1 2; do [ -e $n ] && continue; (sh /tmp/stage $n; exit) >>log; rm log; touch $n; done"
-    assert await outcome_of_stages(start, tmp_path, f"{OFFER} >/dev/null", loop) == SUCCESS

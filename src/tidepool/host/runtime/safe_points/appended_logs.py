@@ -33,7 +33,6 @@ class _Log:
         self.is_written_after_read = self.is_changed_after_read = False
         self.was_continued: bool | None = None  # at the first look that found it changed and unread
         self.was_opened_whole = False  # for appending, by a program that may flush only as it leaves
-        self.was_resumed = False  # by the very program that the save had interrupted
 
     def status(self) -> os.stat_result:
         return os.fstat(self.file.fileno())
@@ -84,10 +83,8 @@ class AppendedLogs:
             self._names.setdefault(number, []).append(name)
             log.is_used = number < 0  # we would never hear of it
 
-    def look(self, appended: Container[str], resumed: Container[str]) -> None:
-        """`appended` are those to which output goes now, and `resumed` take that of the saved program."""
-        for name, log in self._logs.items():
-            log.was_resumed |= name in resumed and self._is_in_place(name) and log.is_whole()
+    def look(self, appended: Container[str]) -> None:
+        """`appended` are those to which output goes now."""
         undecided = {name: log for name, log in self._logs.items() if log.was_continued is None}
         found = {
             name: (log.status(), log.is_whole(), self._kept.status_of(name))
@@ -147,8 +144,6 @@ class AppendedLogs:
 
     def _is_begun_anew(self, name: str, is_emptied: bool) -> bool:
         log = self._logs[name]
-        if log.was_resumed and log.is_whole() and not log.status().st_nlink:
-            return False  # the script has removed a finished case's log
         if is_emptied or self._kept.is_replaced(name, log.file):
             return not (log.is_changed_after_read and self._was_whole_when_read(name))  # as by `sort -o`
         status, namesake = log.status(), self._kept.status_of(name)

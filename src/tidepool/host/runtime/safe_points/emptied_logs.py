@@ -1,6 +1,5 @@
 """Finds the files that hold a job's output and were opened as by `>`, which a restore would empty."""
 
-import hashlib
 import os
 import stat
 from collections.abc import Iterator
@@ -35,22 +34,6 @@ def appended_by(pid: int) -> Iterator[str]:
                 is_output = number in ("1", "2") or is_tee or flags & os.O_CLOEXEC  # not a script's lock
                 if is_output and flags & os.O_APPEND and path.startswith(f"{WORK}/"):
                     yield path
-
-
-def program_behind(appenders: set[int]) -> tuple[int, int] | None:
-    """The one process that a script ran with `>>`, and a number above 1 by which a later start knows it.
-
-    A subshell or a filter has none, since it looks the same in each stage.
-    """
-    parents = {pid: int(process_tree.read_fields(f"/proc/{pid}/status").get("PPid", 0)) for pid in appenders}
-    heads = [pid for pid in appenders if parents[pid] not in appenders]
-    with suppress(OSError):
-        if len(heads) == 1 and (command := command_of(pid := heads[0])) not in ([], command_of(parents[pid])):
-            places = [os.readlink(f"/proc/{pid}/{name}") for name in ("cwd", "fd/0")]
-            if not stat.S_ISFIFO(os.stat(f"/proc/{pid}/fd/0").st_mode):
-                digest = hashlib.sha256(ascii([command, places]).encode()).hexdigest()
-                return pid, 2 + int(digest, 16) % 999_999_990  # the list takes nine digits
-    return None
 
 
 def is_collected(pids: set[int]) -> bool:

@@ -17,7 +17,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under, unnoticed
 from tidepool.host.runtime.safe_points import processes, tee_records
 from tidepool.host.runtime.safe_points.appended_logs import AppendedLogs
-from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of, program_behind
+from tidepool.host.runtime.safe_points.emptied_logs import appended_by, logs_of
 from tidepool.host.runtime.safe_points.heeding import Cut, Heeding
 from tidepool.host.runtime.safe_points.kept_logs import MAX_LOG_BYTES, KeptLogs
 from tidepool.model.job_paths import WORK
@@ -63,8 +63,6 @@ class Logs:
         self._own: set[str] = set()
         self._unfilled: set[str] = set()
         self._appended = AppendedLogs(self._kept)
-        self._saved_programs: dict[str, int] = {}  # that were appending to those, by their numbers
-        self._programs: dict[str, tuple[str, int]] = {}  # as last seen, with their pids in the job
         self._on_trial: set[str] = set()
         self._trial_began, self._has_passed_trial = 0.0, False
         self._is_listed = False
@@ -101,8 +99,6 @@ class Logs:
         self._own = {path for state, _, path in listed if state == OWN}
         self._unfilled = {path for state, number, path in listed if (state, number) == (OWN, str(AT_SIGNAL))}
         appended = [path for state, _, path in listed if state == APPENDED and self._kept.status_of(path)]
-        self._saved_programs = {path: int(number) for state, number, path in listed if state == APPENDED}
-        self._programs = {}
         self._kept.keep(
             [*self._interrupted, *self._on_trial, *sorted(self._own), *sorted(self._seen), *appended]
         )
@@ -116,12 +112,8 @@ class Logs:
             for log in logs_of(pid, with_empty=True):  # its writer may flush only as it leaves
                 found.setdefault(f"{WORK}/{log}", set()).add(pid)
         with self._lock:
-            programs = _programs(appended := _appended_by(pids))
-            self._programs = programs or self._programs  # a look may come just after the exit with 85
             if self._appended.names:
-                saved = self._saved_programs
-                resumed = {log for log, (_, number) in programs.items() if number == saved.get(log)}
-                self._appended.look(appended, resumed)
+                self._appended.look(_appended_by(pids))
             for log, writers in found.items() if len(self._writers) < MAX_SEEN else ():
                 if writers.isdisjoint(self._writers.get(log, writers)):
                     self._replaced.add(log)
@@ -169,8 +161,7 @@ class Logs:
             records = tee_records.carried(tee_records.read(self._tmp), running, False)
             entries = [(each.state, each.cut_at, each.path) for each in records]
             own = {f"{WORK}/{log}" for pid in pids[1:] for log in logs_of(pid, with_its_own=True)}
-            programs = {log: number for log, (_, number) in _programs(appended).items()}
-            entries += self._still_appended(set(appended), running, programs)
+            entries += self._still_appended(appended, running)
             self._list(entries + self._own_texts(own), self._interrupted)
 
     def noted_at_exit(self, wanted: str) -> set[str]:
@@ -200,9 +191,7 @@ class Logs:
         entries = [(each.state, each.cut_at, each.path) for each in carried]
         appended = self.noted_at_exit("appended")
         appended -= {log for log in appended if (file := self._kept.status_of(log)) and file.st_atime_ns}
-        alive = self.noted_at_exit("alive")
-        programs = {log: number for log, (pid, number) in self._programs.items() if pid in alive}
-        entries += self._still_appended(appended, running, programs)
+        entries += self._still_appended(appended, running)
         entries += self._own_texts(cut.own | (cut.appended - appended), AT_SIGNAL)
         self._list(entries, unread)
         return min(filled, default="")
@@ -229,14 +218,11 @@ class Logs:
             self._heeding.close()
         self._heeding = heeding
 
-    def _still_appended(
-        self, logs: set[str], running: Container[str], programs: dict[str, int]
-    ) -> list[tuple[str, int, str]]:
+    def _still_appended(self, logs: set[str], running: Container[str]) -> list[tuple[str, int, str]]:
         """The job's `tee`, while it runs, also appends to the files that it has been told to replace."""
         logs = logs - {each.path for each in tee_records.read(self._tmp) if each.input in running}
-        numbers = {log: programs.get(log, 1) for log in logs if self._kept.status_of(log)}
-        numbers |= {log: self._saved_programs[log] for log in self._appended.names}
-        return [(APPENDED, numbers[log], log) for log in sorted(numbers)]
+        logs = set(filter(self._kept.status_of, logs)) | self._appended.names
+        return [(APPENDED, 1, log) for log in sorted(logs)]
 
     def _own_texts(self, files: Set[str], when: int = 1) -> list[tuple[str, int, str]]:
         return [(OWN, when, log) for log in sorted(files - self._writers.keys()) if self._kept.is_text(log)]
@@ -275,17 +261,8 @@ class Logs:
                     file.write(content)
 
 
-def _appended_by(pids: list[int]) -> dict[str, set[int]]:
-    found: dict[str, set[int]] = {}
-    for pid in pids[1:]:
-        for log in appended_by(pid):
-            found.setdefault(log, set()).add(pid)
-    return found
-
-
-def _programs(appended: dict[str, set[int]]) -> dict[str, tuple[str, int]]:
-    found = {log: program_behind(pids) for log, pids in appended.items()}
-    return {log: (processes.pid_inside(each[0]), each[1]) for log, each in found.items() if each}
+def _appended_by(pids: list[int]) -> set[str]:
+    return {log for pid in pids[1:] for log in appended_by(pid)}
 
 
 def _emptied_by_restart(log: str) -> str:
