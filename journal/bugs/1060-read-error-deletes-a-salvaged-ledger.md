@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** One that cannot be read when it is to be given up is renamed `set-aside-unread-*`. Once it can be read it is treated as any other set-aside ledger. For the cold start at hand it still counts as an empty disk.
 
-**The other callers.** See 1140 for keys, 1141 for format markers and 1142 for a controller's memory. A host's memory and the list of brokers are written afresh, as on a new disk.
+**The other callers.** See 1140 for keys, 1141 for format markers, 1142 for a controller's memory and 1143 for a host's. The list of brokers is written afresh, as on a new disk.
 
 **Cost.** If the error never passes, the file stays, and that broker collects no inputs (1061) until an administrator deletes it. Its log says so.
 

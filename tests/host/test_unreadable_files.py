@@ -1,5 +1,6 @@
 """A node's own small files, where the file system reports rot as a read error."""
 
+import asyncio
 import errno
 import os
 import resource
@@ -9,13 +10,17 @@ from pathlib import Path
 import pytest
 
 from tests.host.test_host_agent import pool  # noqa: F401
+from tidepool.broker.signer import Signer
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.memory import Known, Memory
 from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Stamp
+from tidepool.model.withdrawals import Withdrawn
 from tidepool.net.identity import Role
 from tidepool.node import spares
 from tidepool.node.checked_file import write_checked
 from tidepool.node.folder import Layout
+from tidepool.site import stamp_file
 from tidepool.site.stamp_file import StampFile
 
 
@@ -56,6 +61,13 @@ def test_a_host_starts_without_what_it_knew(tmp_path, rot):
     rot(path)
     damage = []
     assert (Memory(path, damage.append).known, damage) == (Known(), ["known.json"])
+
+
+def test_it_knows_it_again_once_the_error_has_passed(tmp_path):
+    write_checked(path := tmp_path / "known.json", Known(generation=5))
+    with unreadable(path):
+        Memory(path)
+    assert Memory(path).known == Known(generation=5)
 
 
 @pytest.mark.parametrize("name", ["stamp.json", "withdrawals.json"])
@@ -149,3 +161,31 @@ def test_a_host_starts_on_unreadable_markers_and_mends_one_from_the_other(tmp_pa
     (tmp_path / "format.again").unlink()  # as the log advises
     CopyStore(tmp_path, 2**30)
     assert (tmp_path / "format").read_bytes() == b"2\n"
+
+
+async def run_briefly(file, stamp=None):
+    """Until it has once looked at what to write."""
+    looks = asyncio.Queue()
+    task = asyncio.create_task(file.keep_written(lambda: looks.put_nowait(None) or stamp))
+    for _ in range(2):
+        await looks.get()
+    task.cancel()
+
+
+@pytest.mark.parametrize("error", ["passes", "lasts"])
+async def test_a_controllers_old_stamp_never_vouches_for_an_emptied_list(tmp_path, monkeypatch, error):
+    monkeypatch.setattr(stamp_file, "WRITE_EVERY_SECONDS", 0.01)
+    path, stamp = tmp_path / "withdrawals.json", Stamp(7, "term", "mac")
+    revocation = Signer(bytes(32)).withdrawal(1, Withdrawn.USER_TOKENS, "ada", 0)
+    (file := StampFile(tmp_path)).keep([revocation])
+    await run_briefly(file, stamp)
+    if error == "lasts":
+        path.write_text("rot")
+    with unreadable(path):
+        file = StampFile(tmp_path)
+    await run_briefly(file)  # no broker answers
+    file = StampFile(tmp_path)
+    assert (file.stored, file.withdrawals) == ((stamp, (revocation,)) if error == "passes" else (None, ()))
+    file.keep([revocation])
+    await run_briefly(file, stamp)
+    assert (StampFile(tmp_path).stored, StampFile(tmp_path).withdrawals) == (stamp, (revocation,))

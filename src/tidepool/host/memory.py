@@ -90,6 +90,5 @@ def recall(path: Path, kind: type[Kept], on_damage: Callable[[str], None]) -> Ke
     except FileNotFoundError:
         return kind()
     except ValueError:
-        on_damage(path.name)
-        path.unlink()
+        on_damage(path.name)  # the file stays until there is news to write, since a read error may pass
         return kind()

@@ -215,6 +215,7 @@ class SiteHello(Message, frozen=True):
     run: str = ""  # new with each start of its process
     saves: tuple[KnownSave, ...] = ()
     was_away: bool = False  # stopped or paused, since a broker last let it in
+    own_sequence: int | None = None  # of the latest stamp that came with its withdrawals, and not by a host
 
 
 class FromCampus(Message, frozen=True):

@@ -298,8 +298,13 @@ class Controller:
                 self._searching.clear()
 
         channel.on_life(heard)
-        withdrawals = self._stamp_file.withdrawals
-        hello = replace(self._core.greet_broker(), withdrawals=withdrawals, run=self._run)
+        withdrawals, own = self._stamp_file.withdrawals, self._core.stamp or self._stamp_file.vouching
+        hello = replace(
+            self._core.greet_broker(),
+            withdrawals=withdrawals,
+            run=self._run,
+            own_sequence=own.sequence if own else 0,
+        )
         channel.send(hello if self._core.stamp else replace(hello, saves=self._saves_file.stored))
         log.info("Connected to broker %s", channel.peer.name)
         try:

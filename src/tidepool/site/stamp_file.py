@@ -37,6 +37,7 @@ class StampFile:
         try:
             if self._withdrawals_path.exists():
                 self.withdrawals = read_checked(self._withdrawals_path, _Withdrawals).latest
+                self._stored_withdrawals = self.withdrawals
             self.stored = msgspec.json.decode(read_file(self._path), type=Stamp)  # it has a MAC
         except FileNotFoundError:
             pass
@@ -44,6 +45,11 @@ class StampFile:
             log.warning(
                 "%s or %s is damaged, and will be written afresh.", self._path, self._withdrawals_path
             )
+
+    @property
+    def vouching(self) -> Stamp | None:
+        """The stored stamp, unless the list that it came with is gone."""
+        return None if self._stored_withdrawals is None else self.stored
 
     def keep(self, withdrawals: Iterable[Withdrawal]) -> None:
         if news := list(withdrawals):
@@ -62,9 +68,11 @@ class StampFile:
                 log.warning("Cannot write %s: %s", self._path, error)
 
     def _write(self, stamp: Stamp | None, withdrawals: tuple[Withdrawal, ...]) -> None:
+        if stamp is None:  # a list that could not be read must stay, or the old stamp would vouch for none
+            return
         if withdrawals != self._stored_withdrawals:  # first, since the stamp vouches for them
             write_checked(self._withdrawals_path, _Withdrawals(withdrawals))
             self._stored_withdrawals = withdrawals
-        if stamp and stamp != self.stored:
+        if stamp != self.stored:
             write_file(self._path, msgspec.json.encode(stamp))
             self.stored = stamp

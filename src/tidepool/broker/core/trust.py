@@ -209,7 +209,7 @@ class LedgerTrust:
         if doubt.unwitnessed and hello.is_new:
             doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
         if doubt.review:
-            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, has_all, hello.was_away))
+            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, has_all, hello))
         self._settle(doubt)
 
     def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int, *, may_end: bool = True) -> None:
@@ -334,9 +334,11 @@ class LedgerTrust:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
 
 
-def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, was_away: bool) -> Review:
-    was_there = review.sequence is not None and stamp is not None and stamp.sequence >= review.sequence
+def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, hello: SiteHello) -> Review:
+    """A stamp that a host showed it says nothing of the withdrawals that a controller has."""
+    own = inf if hello.own_sequence is None else hello.own_sequence  # older releases do not say
+    was_there = review.sequence is not None and stamp and min(stamp.sequence, own) >= review.sequence
     if has_all and was_there:
-        wants_admin = was_away and (review.wants_admin or not review.is_covered)
+        wants_admin = hello.was_away and (review.wants_admin or not review.is_covered)
         review = replace(review, is_covered=True, wants_admin=wants_admin)
     return replace(review, heard=tuple(sorted({*review.heard, name})))
