@@ -10,4 +10,8 @@ The test is `test_asking_to_resume_a_large_array_makes_no_record_of_jobs_that_ne
 
 **Open.** A large job loses 1.5 to 4 times the cost that `status` gives (docs/lost-time.md). `SaveCost` counts what the agent can see: the pause, the job's own writing, its restart and its waits for a core.
 Where the rest goes is not known. To find it, a job that rewrites 600 MB timed each of its steps, with their system time and page faults. It had faults in every step, saved or not, and on a busy machine its
-steps lost 10 s where `status` gave 4. So nothing was found that the host could count and add. It has no expected failure: it shows only in timings of large jobs on a quiet machine, so no test of it would fail every time.
+steps lost 10 s where `status` gave 4. So nothing was found that the host could count and add.
+
+One cause is known, for a job that saves in the background: after the fork, the kernel copies each page that the job writes. With 512 MiB that took 0.40 s of the job's CPU at each save, and `status` gave 0.02 s.
+The host sees a job's faults and system time, but not which of them a save caused. This does not explain the jobs above, whose state is mapped.
+The expected failure is `tests/acceptance/test_cost_of_large_saves.py`.
