@@ -36,14 +36,16 @@ groups:
           remedy: Check that broker's free disk and its log.
 
       - alert: TidepoolLedgerDamaged
-        expr: max by (broker) (delta(tidepool_ledger_damage[1d])) > 0
+        expr: time() - (max by (broker) (max_over_time(tidepool_ledger_damage_time_seconds[1d])) > 0) < 86400
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.broker }} found its ledger damaged, and mended it."
           remedy: Check that broker's disk, or replace the broker.
 
       - alert: TidepoolCampusUnserved
-        expr: max by (campus) (tidepool_campus_served) == 0
+        expr: >-
+          max by (campus) (tidepool_campus_served) == 0
+          and on (campus) (tidepool_hosts{state!="revoked"} > 0 or tidepool_campus_jobs > 0)
         for: 2m
         labels: { severity: page }
         annotations:
@@ -59,11 +61,11 @@ groups:
           remedy: "`tidepool status JOB --user NAME` names the hosts that have one. Turn one on."
 
       - alert: TidepoolCopiesNotRepaired
-        expr: max(tidepool_started_jobs{protection="one_lab"}) > 0
+        expr: sum(max by (protection) (tidepool_started_jobs{protection=~"one_lab|no_lab"})) > 0
         for: 1h
         labels: { severity: ticket }
         annotations:
-          summary: "Checkpoints that are in reach in one lab only: {{ $value }}."
+          summary: "Checkpoints that are in reach in one lab only, or in none: {{ $value }}."
           remedy: Check that three labs or more have hosts that are on and have free disk.
 
       - alert: TidepoolMuchWorkUnsaved

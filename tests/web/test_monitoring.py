@@ -8,6 +8,7 @@ import os
 import re
 import ssl
 import sys
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -108,6 +109,25 @@ def test_a_real_pool_gives_metrics_json_logs_and_its_page(start_pool, tidepool, 
     environment = os.environ | {VARIABLE: "xml"}
     refused = tidepool("broker", "run", pool.folder(broker), env=environment, check=False, timeout=60)
     assert "Set it to text or json" in refused.stderr
+
+
+def test_a_broker_gives_the_time_of_damage_that_it_mends_as_it_starts(start_pool):
+    pool = start_pool(labs=1)
+    config, [broker] = ClientConfig.load(pool.client_file), pool.with_role(Role.BROKER)
+
+    def damaged_at():
+        with Client(config) as client:
+            client.wait(client.submit(JobSpec(("true",))))
+        read = samples(get(config, config.brokers[0], config.token)[1])
+        return read["tidepool_ledger_damage_time_seconds", broker.name]
+
+    assert damaged_at() == 0
+    pool.kill(broker.name)
+    for file in (Folder.load(pool.folder(broker)).data / "ledger").glob("ledger.sqlite.spare*"):
+        file.write_bytes(b"rot" * 4096)
+    before = time.time()
+    pool.start(broker.name)
+    assert before < damaged_at() < time.time()
 
 
 def test_a_json_entry_is_one_line_whatever_it_holds():

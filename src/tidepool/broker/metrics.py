@@ -42,7 +42,7 @@ class Brokers:
     leader: str
     in_touch: Mapping[str, bool]
     lagging_vaults: Sequence[str]
-    damage: Mapping[str, int] = field(default_factory=dict)
+    damage: Mapping[str, tuple[int, float]] = field(default_factory=dict)  # how often, and when last
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -116,16 +116,17 @@ def _of_campuses(campuses: Sequence[CampusView]) -> Iterator[Metric]:
 
 
 def _of_brokers(brokers: Brokers) -> Iterator[Metric]:
-    def each(name: str, meaning: str, holds: Callable[[str], bool]) -> Metric:
-        return _gauges(name, meaning, ["broker"], (([broker], holds(broker)) for broker in brokers.in_touch))
+    def each(name: str, meaning: str, read: Callable[[str], float]) -> Metric:
+        return _gauges(name, meaning, ["broker"], (([broker], read(broker)) for broker in brokers.in_touch))
 
     yield each("broker_leading", "1 for the leader", lambda broker: broker == brokers.leader)
     yield each("broker_in_touch", "1 if the leader hears from it", lambda broker: brokers.in_touch[broker])
     yield each("vault_lagging", "1 if it may lack files", lambda broker: broker in brokers.lagging_vaults)
-    damage = (([broker], brokers.damage.get(broker, 0)) for broker in brokers.in_touch)
-    yield _gauges(
-        "ledger_damage", "Times that it found its ledger damaged, since it started", ["broker"], damage
+    damage = {broker: brokers.damage.get(broker, (0, 0.0)) for broker in brokers.in_touch}
+    yield each(
+        "ledger_damage", "Times that it found its ledger damaged, since it started", lambda b: damage[b][0]
     )
+    yield each("ledger_damage_time_seconds", "When it last did, or 0", lambda broker: damage[broker][1])
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

@@ -77,6 +77,7 @@ class Report(Struct, frozen=True):
     run: str = ""  # new with each start of its process
     is_copy: bool = False  # it has found another process at its own address
     damage: int = 0  # times that it has found its ledger's files damaged, since it started
+    damaged_at: float = 0.0  # the last of them
     reads_cold_files: bool = False
     disk_trouble: str = ""  # what keeps its vault from storing files
     hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
@@ -161,6 +162,10 @@ class BrokerPeers:
             f"Another {self._folder.name} answers at {self._folder.address}, so this folder is a copy. Stop "
             "this broker and delete it. A new broker joins under a name of its own."
         )
+
+    @property
+    def damaged_at(self) -> float:
+        return self.damage[-1][0] if self.damage else 0.0
 
     def note_damage(self, what: str) -> None:
         self.damage.append((time.time(), what))
@@ -341,6 +346,7 @@ class BrokerPeers:
             self._run,
             is_copy=bool(self._has_rival),
             damage=len(self.damage),
+            damaged_at=self.damaged_at,
             reads_cold_files=True,
             disk_trouble=self.disk_trouble,
             hands_over=True,

@@ -243,9 +243,9 @@ class Broker:
     def _broker_health(self) -> metrics.Brokers:
         heard = {self._folder.address, *self._peers.reports}
         in_touch = {name: address in heard for name, address in self._peers.brokers().items()}
-        found = {address: report.damage for address, report in self._peers.reports.items()}
-        found[self._folder.address] = len(self._peers.damage)
-        damage = {name: found.get(address, 0) for name, address in self._peers.brokers().items()}
+        found = {address: (each.damage, each.damaged_at) for address, each in self._peers.reports.items()}
+        found[self._folder.address] = len(self._peers.damage), self._peers.damaged_at
+        damage = {name: found.get(address, (0, 0.0)) for name, address in self._peers.brokers().items()}
         return metrics.Brokers(self._folder.name, in_touch, self._lagging(), damage)
 
     def _lagging(self) -> tuple[str, ...]:
