@@ -41,14 +41,14 @@ install_tidepool() {
     python -m compileall -q src
 }
 
-# Unpacks the distribution's etcd, as installing its package would also start a system service.
-install_etcd() {
-    command -v etcd >/dev/null && return
-    echo "Unpacking etcd from apt's etcd-server into .venv/bin/"
+# unpack PROGRAM PACKAGES: takes it from those that apt finds, as installing them would also start a system service.
+unpack() {
+    command -v "$1" >/dev/null && return
+    echo "Unpacking $1 from apt into .venv/bin/"
     update_package_lists
     unpacked=$(mktemp -d)
-    (cd "$unpacked" && apt-get download -qq etcd-server && dpkg-deb --extract ./*.deb .)
-    cp "$unpacked/usr/bin/etcd" .venv/bin/
+    (cd "$unpacked" && apt-get download -qq "$2" && for each in ./*.deb; do dpkg-deb --extract "$each" .; done)
+    cp "$unpacked/usr/bin/$1" .venv/bin/
     rm -rf "$unpacked"
 }
 
