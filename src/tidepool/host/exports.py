@@ -98,7 +98,8 @@ class Exports:
             with self._adapter.noticing_damage(order.job):
                 await in_thread(store.materialise, order.job, order.checkpoint, directory)
             packed = await in_thread(pack_whole, directory)
-            await with_retries(order.job, lambda: self._vault.upload_checkpoint(order.job, packed, pacer))
+            job, root = order.job, order.checkpoint.root
+            await with_retries(job, lambda: self._vault.upload_checkpoint(job, root, packed, pacer))
             return Origin(packed.bundle, order.checkpoint.number)
         finally:
             self.disk_bytes -= size

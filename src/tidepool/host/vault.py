@@ -97,8 +97,10 @@ class VaultClient:
         assert receipt is not None
         return receipt
 
-    async def upload_checkpoint(self, job: JobId, packed: Packed, pacer: Pacer) -> None:
-        await self._upload(f"/vault/jobs/{job}/checkpoint/{packed.bundle.digest}", "", packed, pacer)
+    async def upload_checkpoint(self, job: JobId, root: Digest, packed: Packed, pacer: Pacer) -> None:
+        await self._upload(
+            f"/vault/jobs/{job}/checkpoint/{packed.bundle.digest}", f"?root={root}", packed, pacer
+        )
 
     async def _upload(self, path: str, query: str, packed: Packed, pacer: Pacer | None) -> wire.Wanted:
         manifest = await asyncio.to_thread(packed.blob, packed.bundle.digest)

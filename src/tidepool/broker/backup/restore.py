@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from tidepool.broker.backup.checkpoints import SalvagedCheckpoints
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder, given_back
 from tidepool.broker.backup.summary import Summary, summarise
@@ -28,6 +29,7 @@ from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.replication.storage import Storage
+from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.config.node_file import NodeFile
@@ -88,11 +90,17 @@ async def _restore(
     write_key(path, backup.key)
     vault = Disk(layout.data / "vault")
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
+    checkpoints = SalvagedCheckpoints(records, Signer(backup.pool_keys.secret), vault)
     for old in salvage:
         old_vault = Layout(old).data / "vault"
         with given_back(old_vault.resolve().parent, [old_vault.resolve().name], old_vault / "users"):
-            missed = await asyncio.to_thread(_salvage, Disk(old_vault), vault, inventory, summary.lost)
+            missed = await asyncio.to_thread(
+                _salvage, disk := Disk(old_vault), vault, inventory, summary.lost
+            )
+            await asyncio.to_thread(checkpoints.copy_from, disk)
         summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
+    records, missed = await asyncio.to_thread(checkpoints.finish)
+    summary.unsalvaged.extend(map(str, missed))
     if salvage and summary.lost:
         summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
     create(Storage(layout.data).sqlite, with_checksum(records))

@@ -1,7 +1,8 @@
 """The name in a cancellation's withdrawal: USER/JOB, a space, and an `Account` in JSON.
 
 A cancelled job's copies are deleted, so no host can give back its last save. Only this tells an older ledger
-how far the output had got. It is in the name, which is signed, and which controllers of every release keep.
+how far the output had got, and which checkpoint was the last. It is in the name, which is signed, and which
+controllers of every release keep.
 """
 
 from collections.abc import Iterable, Iterator
@@ -9,24 +10,45 @@ from collections.abc import Iterable, Iterator
 import msgspec
 from msgspec import Struct
 
-from tidepool.model.ids import JobId, UserName
-from tidepool.model.job import JobRecord, Output
+from tidepool.model.ids import CampusName, HostName, JobId, UserName
+from tidepool.model.job import Checkpoint, JobRecord, Outcome, Output, Saved
 
-OUTPUTS_IN_A_NAME = 16  # up to 3 KB, in each of thousands of withdrawals
+OUTPUTS_IN_A_NAME = 16  # up to 6 KB, in each of thousands of withdrawals
+
+
+class LastSave(Struct, frozen=True, array_like=True):
+    checkpoint: Checkpoint
+    size: int
+    at: float
+    end: Outcome | None
+    campus: CampusName | None
+    holders: tuple[HostName, ...]
+
+    @property
+    def saved(self) -> Saved:
+        return Saved(self.checkpoint, self.size, self.at, self.end)
 
 
 class Account(Struct, frozen=True, array_like=True):
-    outputs: dict[JobId, Output] = {}  # of jobs that it stopped, if they had any
+    outputs: dict[JobId, Output] = {}  # of jobs that it stopped, if they had any, or a save
     jobs: int | None = None  # that it stopped, besides those in the withdrawals before it
     is_last: bool = True  # otherwise it cancels only the jobs in `outputs`
+    saves: dict[JobId, LastSave] = {}
 
 
 def names_of(user: UserName, job: JobId, stopped: Iterable[JobRecord], count: int) -> Iterator[str]:
-    outputs = [(each.id, each.output) for each in stopped if each.output != Output()]
-    for start in range(0, len(outputs) or 1, OUTPUTS_IN_A_NAME):
+    records = [each for each in stopped if each.saved or each.output != Output()]
+    for start in range(0, len(records) or 1, OUTPUTS_IN_A_NAME):
         end = start + OUTPUTS_IN_A_NAME
-        account = Account(dict(outputs[start:end]), count - start, end >= len(outputs))
+        outputs = {each.id: each.output for each in records[start:end]}
+        saves = {each.id: _last_save(each, each.saved) for each in records[start:end] if each.saved}
+        account = Account(outputs, count - start, end >= len(records), saves)
         yield f"{user}/{job} {msgspec.json.encode(account).decode()}"
+
+
+def _last_save(record: JobRecord, saved: Saved) -> LastSave:
+    end = saved.end and Outcome(saved.end.cause, saved.end.exit_code)
+    return LastSave(saved.checkpoint, saved.size, saved.at, end, record.campus, record.holders)
 
 
 def parse(name: str) -> tuple[UserName, JobId, Account]:

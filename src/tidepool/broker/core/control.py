@@ -77,7 +77,7 @@ class Control:
         return None if record and len(family.tasks) - family.removed > 1 else family.submission.key
 
     def cancel_again(self, name: str) -> None:
-        """From the withdrawal of one that the ledger has lost, with the output that was committed by then."""
+        """From the withdrawal of one that the ledger has lost, with what had been committed by then."""
         user, job, account = cancellations.parse(name)
         family, record = self._jobs.owned(user, job)
         counts = {record.state: 1} if record else family.counts
@@ -93,6 +93,9 @@ class Control:
                 continue
             self._outbox.boundary()
             new = replace(transitions.cancelled(old), output=output, gaps=gaps)
+            if (last := account.saves.get(task)) and old.may_have_lost(last.checkpoint):
+                holders = tuple(filter(self._directory.usable, last.holders))
+                new = replace(new, saved=last.saved, holders=holders, campus=old.campus or last.campus)
             self._jobs.put(family, old, new)
             self._histories.follow(old, new, new.reason)
         if not is_whole:

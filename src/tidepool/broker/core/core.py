@@ -15,6 +15,7 @@ from tidepool.broker.core.drains import Drainer
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.labels import Labels
 from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
@@ -83,6 +84,7 @@ class BrokerCore:
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, witnesses, signer, clock)
         lost_saves = LostSaves(outbox, jobs, histories, signer)
+        self.labels = Labels(jobs, lost_saves, exports)
         self.sites = Sites(
             outbox,
             members,

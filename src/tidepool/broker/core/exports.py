@@ -70,7 +70,8 @@ class Exports:
             is_over, wanted = record.state in FINAL_STATES, record.export
             self._outbox.boundary()
             if not (wanted or is_over) and self._exported(record, exactly=True):
-                self._store(record.id, replace(self._kept[record.id], until=self._hour + DAY_HOURS))
+                kept = self._kept[record.id]
+                self._store(record.id, replace(kept, until=max(kept.until, self._hour + DAY_HOURS)))
             elif wanted or not is_over:
                 count += 1
                 asked = WantedExport(checkpoint.number, wanted.asked + 1 if wanted else 1)
@@ -163,6 +164,16 @@ class Exports:
         self._store(record.id, Kept(record.user, until, origin, trouble))
         self._storage.close_exports(record.id)
         return replace(record, version=record.version + 1, export=None)
+
+    def take_salvaged(self, family: Family, record: JobRecord, bundle: Bundle, upload: int) -> None:
+        """The saved checkpoint's files, which may be its only copy, as the job may have stopped since."""
+        assert record.saved is not None
+        self._outbox.boundary()
+        self._storage.take_salvaged(record.user, bundle, upload)
+        origin = Origin(bundle, record.saved.checkpoint.number, record.saved.end is not None)
+        self._store(record.id, Kept(record.user, self._hour + WEEK_HOURS, origin))
+        if record.export:
+            self._jobs.put(family, record, replace(record, version=record.version + 1, export=None))
 
     def forget(self, family: Family, only: JobRecord | None) -> None:
         """Before a removal, so that the campus hears that the copies may go."""

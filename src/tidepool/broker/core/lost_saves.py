@@ -35,14 +35,19 @@ class LostSaves:
     def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
         family, old = self._jobs.find(job) or (None, None)
-        if not (family and old and old.may_have_lost(save.saved.checkpoint)):
+        if not (family and old):
+            return
+        names = tuple(each.name for each in holders)
+        if names and not (old.holders or old.is_settled) and old.checkpoint == save.saved.checkpoint:
+            self._outbox.boundary()  # it came from a label, which names no holders
+            self._jobs.put(family, old, replace(old, version=old.version + 1, holders=names))
+            return
+        if not old.may_have_lost(save.saved.checkpoint):
             return
         gaps = gaps_up_to(old, save.output, self._made)
         if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
             return
-        new = replace(
-            old, saved=save.saved, output=save.output, gaps=gaps, holders=tuple(each.name for each in holders)
-        )
+        new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names)
         if kept := save.needs:  # or the work that it saved may be past its old limits
             limits = ReleaseRequest(kept.memory, kept.disk, kept.cores, save.time_limit)
             needs, time_limit = raised(old.needs, old.time_limit, limits)

@@ -169,6 +169,11 @@ class Storage:
             self._outbox.boundary()
             self._store(user, digest, replace(inputs, whole=True))
 
+    def take_salvaged(self, user: UserName, bundle: Bundle, number: int) -> None:
+        """An upload that was finished in writes which the ledger has lost."""
+        if not self.has_inputs(user, bundle):
+            self._store(user, bundle.digest, Inputs(number, bundle, whole=True))
+
     def inputs_number(self, user: UserName, digest: Digest) -> int | None:
         inputs = self._inputs.get((user, digest))
         return inputs.number if inputs else None

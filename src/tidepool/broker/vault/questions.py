@@ -5,6 +5,7 @@ from typing import TypeAlias
 from msgspec import Struct, field
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.labels import label_for
 from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.errors import Code, TidepoolError
@@ -33,6 +34,7 @@ class Grant(Struct, frozen=True):
     room: int = 0  # left of the user's quota; negative once it is passed
     committed: int = 0  # bytes of stdout and stderr
     disk: int = 0  # the job's limit
+    label: bytes = b""  # to keep with a checkpoint, once all of it is stored
 
 
 class Answer(Struct, frozen=True):
@@ -106,11 +108,13 @@ class OpenCheckpoint(_Question, frozen=True):
     host: HostName
     job: JobId
     bundle: Bundle
+    root: Digest = ""  # of the checkpoint
 
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_export(self.host, self.job)
         number = core.storage.open_export(record, self.bundle)
-        return Answer(Grant(Namespace.of_inputs(record.user, self.bundle.digest, number)))
+        namespace = Namespace.of_inputs(record.user, self.bundle.digest, number)
+        return Answer(Grant(namespace, label=label_for(record, self.root, self.bundle)))
 
 
 class WriteCheckpoint(_Question, frozen=True):

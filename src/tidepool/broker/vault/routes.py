@@ -138,7 +138,8 @@ class _Public:
         )
         await self._vault(Vault.ask, WriteCheckpoint(host, job))
         async with self._upload(request) as blob:
-            return json_response(await self._vault(Vault.offer_checkpoint, host, job, bundle, blob))
+            root = request.query.get("root", "")
+            return json_response(await self._vault(Vault.offer_checkpoint, host, job, bundle, blob, root))
 
     async def put_checkpoint_part(self, request: web.Request) -> web.Response:
         host, bundle = require_member(request, Role.HOST).name, request.match_info["bundle"]

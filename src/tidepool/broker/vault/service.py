@@ -289,8 +289,10 @@ class Vault:
     ) -> Wanted:
         return await self._offer_upload(lambda bundle: OpenInputs(token, bundle, as_user), digest, blob)
 
-    async def offer_checkpoint(self, host: HostName, job: JobId, digest: Digest, blob: bytes) -> Wanted:
-        return await self._offer_upload(partial(OpenCheckpoint, host, job), digest, blob)
+    async def offer_checkpoint(
+        self, host: HostName, job: JobId, digest: Digest, blob: bytes, root: Digest = ""
+    ) -> Wanted:
+        return await self._offer_upload(partial(OpenCheckpoint, host, job, root=root), digest, blob)
 
     async def _offer_upload(
         self, opening: Callable[[Bundle], Question], digest: Digest, blob: bytes
@@ -299,6 +301,8 @@ class Vault:
         grant, brokers = await self.grant(opening(Bundle(digest, manifest.size)))
         parts = await self._offer(grant.namespace, brokers, digest, blob, manifest)
         if not parts:
+            if grant.label:
+                await self.replicas.write(Write(grant.namespace, dict([blobs.encode(grant.label)])), brokers)
             await self.ask(FinishInputs(grant.namespace))
         return Wanted(parts)
 

@@ -1,0 +1,88 @@
+"""Salvages the checkpoints that were exported since a backup, from old brokers' vaults, by their labels."""
+
+import time
+from contextlib import suppress
+from functools import cached_property
+
+import msgspec
+
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.labels import Label
+from tidepool.broker.core.schema import Table
+from tidepool.broker.ledger.interface import Record
+from tidepool.broker.signer import Signer
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace, Section
+from tidepool.files import blobs
+from tidepool.files.bundle import parse_manifest
+from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import Digest
+
+_TERM = "salvage"
+
+
+class SalvagedCheckpoints:
+    def __init__(self, recovered: list[Record], signer: Signer, vault: Disk) -> None:
+        self._records = recovered
+        self._signer = signer
+        self._vault = vault
+        self._labels: dict[Namespace, dict[Label, None]] = {}
+
+    @cached_property
+    def _core(self) -> BrokerCore:
+        return BrokerCore(self._records, _TERM, self._signer, now=0.0, wall=time.time())
+
+    def copy_from(self, old: Disk) -> None:
+        for namespace in old.namespaces():
+            if namespace.section is not Section.INPUTS:
+                continue
+            digests = set(old.in_sight(namespace)[0])
+            # Without its manifest, any blob may be a label.
+            others = digests - (_blobs_of(namespace, old) or _blobs_of(namespace, self._vault))
+            labels = filter(None, (self._label(old, namespace, digest) for digest in sorted(others)))
+            if wanted := [each for each in labels if self._core.labels.is_wanted(each, namespace.user)]:
+                self._labels.setdefault(namespace, {}).update(dict.fromkeys(wanted))
+        for namespace in self._labels:
+            for digest in self._vault.lacking(namespace, old.in_sight(namespace)[0]):
+                if blob := _blob(old, namespace, digest):
+                    self._vault.put(namespace, digest, blob)
+
+    def finish(self) -> tuple[list[Record], list[Namespace]]:
+        """The ledger with those that are whole, and the uploads that are not."""
+        if not self._labels:
+            return self._records, []
+        missed = []
+        for namespace, labels in self._labels.items():
+            needed = _blobs_of(namespace, self._vault)
+            if not needed or self._vault.lacking(namespace, needed):
+                missed.append(namespace)
+                continue
+            for label in labels:
+                self._core.labels.take_back(label, namespace.upload[1])
+        ledger: dict[str, bytes | None] = dict(self._records)
+        for batch in self._core.drain():
+            ledger.update(batch.writes)
+        del ledger[Table.TERM.key(_TERM)]  # no stamp of it has been given out
+        return [(key, value) for key, value in ledger.items() if value is not None], missed
+
+    def _label(self, old: Disk, namespace: Namespace, digest: Digest) -> Label | None:
+        with suppress(TidepoolError, msgspec.DecodeError, UnicodeError, RecursionError):
+            label = msgspec.msgpack.decode(blobs.decode(digest, _blob(old, namespace, digest)), type=Label)
+            if label.bundle.digest == namespace.upload[0] and self._signer.made_save(label.job, label.save):
+                return label
+        return None
+
+
+def _blob(disk: Disk, namespace: Namespace, digest: Digest) -> bytes:
+    """Empty if it cannot be read."""
+    with suppress(TidepoolError, OSError):
+        return disk.get(namespace, digest)
+    return b""
+
+
+def _blobs_of(namespace: Namespace, disk: Disk) -> set[Digest]:
+    """Its manifest and parts. Empty if the manifest cannot be read there."""
+    bundle = namespace.upload[0]
+    with suppress(TidepoolError):
+        return {bundle, *parse_manifest(bundle, _blob(disk, namespace, bundle)).parts}
+    return set()
