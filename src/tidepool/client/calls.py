@@ -12,6 +12,7 @@ from tidepool.model.routes import LINGER_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, B
 from tidepool.model.views import Request, SubmitRequest
 
 _HEADERS = {"Content-Type": "application/json"}
+_BYTES = (bytes, bytearray, memoryview)
 
 
 class Caller:
@@ -89,7 +90,11 @@ def why_unsendable(request: SubmitRequest) -> TidepoolError | None:
 
 def _encode(request: Request) -> bytes:
     try:
+        if isinstance(request, SubmitRequest):  # or bytes would go as base64, and pass for the text
+            msgspec.convert(msgspec.to_builtins(request, builtin_types=_BYTES), SubmitRequest)
         return msgspec.json.encode(request)
+    except (TypeError, msgspec.ValidationError) as error:
+        raise TidepoolError(Code.INVALID, f"{str(error)[:300]}.") from None
     except UnicodeEncodeError as error:
         raise TidepoolError(Code.INVALID, f"{error.object[:80]!r} is not valid UTF-8.") from None
 

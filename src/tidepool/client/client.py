@@ -126,6 +126,10 @@ class Client:
     ) -> JobSpec:
         check_data_names(spec.data | sources, spec.runtime)
         given = set(spec.bundles())
+        if software is not None or sources or guest_software is not None:
+            from tidepool.client.vault import Batch
+
+            progress = Batch(self._transport, progress)
         try:
             if software is not None:
                 check_spec(spec)

@@ -24,6 +24,25 @@ from tidepool.model.spec import Bundle
 
 WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
 QUICK_BYTES_A_SECOND = 2 << 20
+LEAST_TELLING_BYTES = 256 << 10  # a slow link may let fewer through at once
+RENEW_SECONDS = 600.0  # the pool keeps an upload for an hour after its last offer
+
+
+class Batch:
+    """The progress of one submission's uploads. It keeps those that are done while the others move."""
+
+    def __init__(self, transport: Transport, progress: Progress) -> None:
+        self._transport = transport
+        self._progress = progress
+        self._renewed_at = time.monotonic()
+        self.done: dict[str, bytes] = {}  # their manifests, by path
+
+    def __call__(self, done: int, total: int) -> None:
+        self._progress(done, total)
+        if time.monotonic() - self._renewed_at > RENEW_SECONDS:
+            self._renewed_at = time.monotonic()
+            for path, manifest in self.done.items():
+                self._transport.request("PUT", path, manifest, wait=WAIT_SECONDS)
 
 
 def upload_inputs(
@@ -42,12 +61,15 @@ def _upload(transport: Transport, packed: Packed, progress: Progress) -> Bundle:
     path = f"/vault/inputs/{packed.bundle.digest}"
     manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts
 
-    def send(part: Digest) -> None:
-        transport.request("PUT", f"{path}/{part}", packed.blob(part), wait=WAIT_SECONDS)
+    def send(part: Digest) -> int:
+        transport.request("PUT", f"{path}/{part}", blob := packed.blob(part), wait=WAIT_SECONDS)
+        return len(blob)
 
     for _ in range(wire.MAX_OFFERS):
         wanted = wire.parse(transport.request("PUT", path, manifest, wait=WAIT_SECONDS).body, wire.Wanted)
         if not wanted.parts:
+            if isinstance(progress, Batch):
+                progress.done[path] = manifest
             return packed.bundle
         _move(send, {part: sizes[part] for part in wanted.parts}, sum(sizes.values()), progress)
     raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the inputs. Try again later.")
@@ -90,8 +112,9 @@ def _fetch(
     spool = BlobFolder(directory / f".tidepool-parts-{bundle.digest[:16]}")
     manifest = _describe(download, described, bundle)
 
-    def keep(digest: Digest) -> None:
-        spool.put(digest, download(digest))
+    def keep(digest: Digest) -> int:
+        spool.put(digest, blob := download(digest))
+        return len(blob)
 
     def source(digest: Digest) -> bytes:
         return described.get(digest) or spool.get(digest)
@@ -146,10 +169,8 @@ def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:
     return wire.parse(answer.body, dict[Digest, bytes])
 
 
-def _move(
-    move: Callable[[Digest], None], sizes: Mapping[Digest, int], total: int, progress: Progress
-) -> None:
-    """`total` includes what an earlier attempt moved.
+def _move(move: Callable[[Digest], int], sizes: Mapping[Digest, int], total: int, progress: Progress) -> None:
+    """`total` includes what an earlier attempt moved. `move` returns the size on the wire, which may be less.
 
     Parts go singly until one shows the link to be quick, since on a slow one they would starve each other.
     """
@@ -157,8 +178,8 @@ def _move(
     progress(done, total)
     while left and not is_quick:
         part, began = left.popleft(), time.monotonic()
-        move(part)
-        is_quick = sizes[part] > QUICK_BYTES_A_SECOND * (time.monotonic() - began)
+        moved = move(part)
+        is_quick = moved > max(LEAST_TELLING_BYTES, QUICK_BYTES_A_SECOND * (time.monotonic() - began))
         progress(done := done + sizes[part], total)
     pool = ThreadPoolExecutor(wire.PARTS_IN_FLIGHT)
     try:

@@ -126,11 +126,7 @@ class WriteCheckpoint(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.storage.for_export(self.host, self.job).user
-        if not self.bundle:
-            return Answer()
-        namespace = _inputs_namespace(core, user, self.bundle)
-        core.storage.pin(user, self.bundle)  # behind a thin link, it may take longer than one pin lasts
-        return Answer(Grant(namespace))
+        return _go_on_uploading(core, user, self.bundle) if self.bundle else Answer()
 
 
 class Authenticate(_Question, frozen=True):
@@ -160,8 +156,7 @@ class WriteInputs(_Question, frozen=True):
     as_user: UserName | None = None
 
     def put_to(self, core: BrokerCore) -> Answer:
-        user = core.accounts.acting_user(self.token, self.as_user)
-        return Answer(Grant(_inputs_namespace(core, user, self.bundle)))
+        return _go_on_uploading(core, core.accounts.acting_user(self.token, self.as_user), self.bundle)
 
 
 class FinishInputs(_Question, frozen=True):
@@ -227,6 +222,12 @@ def _answer_or_refusal(question: Routine, core: BrokerCore) -> Answer:
         return question.put_to(core)
     except TidepoolError as error:
         return Answer(refusal=Problem(error.code, error.message))
+
+
+def _go_on_uploading(core: BrokerCore, user: UserName, bundle: Digest) -> Answer:
+    namespace = _inputs_namespace(core, user, bundle)
+    core.storage.pin(user, bundle)  # behind a thin link, it may take longer than one pin lasts
+    return Answer(Grant(namespace))
 
 
 def _inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:
