@@ -9,6 +9,7 @@ from tidepool.model.fleet import CampusPlan, HostState
 from tidepool.model.reasons import Reason
 from tidepool.model.upkeep import CampusUsage, LabUsage, UserUsage
 from tidepool.model.views import UserRequest
+from tidepool.site.reconcile.reasons import all_gone
 
 DAY = 86_400
 
@@ -74,6 +75,22 @@ def test_a_drain_waits_for_no_copy_that_is_known_to_be_gone(pool, hold):
     assert drain(pool, "north-b").copies == 1
 
 
+@pytest.mark.parametrize("array", [None, 1])
+def test_an_owners_hold_outlasts_the_return_of_a_copy(pool, array):
+    subject = pool.submit(array=array)
+    [job] = pool.open("north", 1)
+    assert not pool.claim(job, "north-a1")
+    pool.save(job, ("north-b1", "north-c1"))
+    checkpoint = pool.record(job).checkpoint
+    assert not pool.change(job, site.Hold(all_gone(checkpoint), Reason.ALL_COPIES_GONE))
+    assert [pool.core.control.hold("ada", subject).jobs for _ in range(2)] == [1, 0]
+    assert drain(pool, "north-b").is_empty
+    assert not pool.change(job, site.SetHolders(checkpoint, ("north-b1",)))
+    assert (pool.record(job).state, pool.record(job).reason) == ("held", "held by its owner")
+    assert drain(pool, "north-b").copies == 1
+    assert pool.core.control.release("ada", subject).jobs == 1
+
+
 @pytest.mark.parametrize("name", ["north", "north-site", "nowhere"])
 def test_only_a_lab_or_a_host_can_be_drained(pool, name):
     refused(Code.NOT_FOUND, pool.core.drainer.set, name, True)
@@ -127,3 +144,12 @@ def test_usage_outlasts_a_restart_and_is_kept_by_month_and_by_user(pool):
     ranges = [(None, None), (None, "1970-01"), ("1970-02", None)]
     assert [usage(pool, "root", *months).users[0].slot_seconds for months in ranges] == [7, 3, 4]
     assert usage(pool, "bob").users == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1121: only the controller knows that time")
+def test_time_that_a_job_ran_before_a_hold_counts_against_its_limit(pool):
+    job = pool.running("north-a1", time_limit=100)
+    pool.wait(60)
+    pool.core.control.hold("ada", job)
+    pool.flush()
+    assert pool.record(job).ran_seconds > 50

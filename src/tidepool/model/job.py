@@ -302,6 +302,11 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         )
 
     @property
+    def waits_for_a_copy(self) -> bool:
+        """It goes on by itself if one turns up, as its owner has not held it too."""
+        return self.has_no_copy_left and self.reason_code != Reason.HELD_BY_OWNER
+
+    @property
     def possible_holders(self) -> tuple[HostName, ...]:
         return (*self.holders, *self.former_holders)
 

@@ -201,9 +201,9 @@ class Changes:
         self._holders(change.holders)
         former = transitions.former_holders(record, (h for h in record.holders if h not in change.holders))
         new = replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
-        if record.has_no_copy_left:  # one has turned up
+        if record.waits_for_a_copy:  # one has turned up
             return replace(new, state=transitions.waiting_state(record), reason="", reason_code="")
-        return new
+        return replace(new, reason=transitions.HELD_BY_OWNER) if record.has_no_copy_left else new
 
     def _end(self, record: JobRecord, spec: JobSpec, end: End) -> JobRecord:
         host = _runner_of(record, end.epoch).host

@@ -186,6 +186,9 @@ class Control:
                 on_begun(count)
             return Affected(record.id, count)
         count = sum(jobs for state, jobs in family.counts.items() if _applies(sweep, state))
+        count += sum(
+            _holds_too(sweep, each) for each in family.records.values() if isinstance(each, JobRecord)
+        )
         if count:
             submission = replace(family.submission, sweep=sweep)
             if _applies(sweep, submission.rest):
@@ -211,9 +214,11 @@ class Control:
         self._jobs.amend(family, replace(family.submission, sweep=None))
 
     def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
-        if not _applies(sweep, old.state):
+        if _holds_too(sweep, old):  # its reason stays, by which it is known to have no copy
+            new = transitions.held(old, old.reason, code=Reason.HELD_BY_OWNER)
+        elif not _applies(sweep, old.state):
             return 0
-        if sweep.state is JobState.HELD:
+        elif sweep.state is JobState.HELD:
             code = Reason.LEDGER_RECOVERED if sweep.reason else Reason.HELD_BY_OWNER
             new = transitions.held(old, sweep.reason or transitions.HELD_BY_OWNER, code=code)
         elif sweep.state is JobState.CANCELLED:
@@ -230,3 +235,8 @@ def _applies(sweep: Sweep, state: JobState) -> bool:
     if sweep.state is JobState.QUEUED:
         return state is JobState.HELD
     return state is not sweep.state and state not in FINAL_STATES
+
+
+def _holds_too(sweep: Sweep, record: JobRecord) -> bool:
+    """The pool's hold would end when a copy turns up, and the owner's must not."""
+    return sweep.state is JobState.HELD and not sweep.reason and record.waits_for_a_copy

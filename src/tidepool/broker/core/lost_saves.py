@@ -52,7 +52,7 @@ class LostSaves:
             limits = ReleaseRequest(kept.memory, kept.disk, kept.cores, save.time_limit)
             needs, time_limit = raised(old.needs, old.time_limit, limits)
             new = replace(new, needs=needs, time_limit=time_limit)
-        if old.state is JobState.HELD and not old.has_no_copy_left:
+        if old.state is JobState.HELD and not old.waits_for_a_copy:
             new = replace(new, version=old.version + 1)
         else:
             new = transitions.closed(
