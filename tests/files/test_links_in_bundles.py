@@ -1,15 +1,19 @@
 """A link leads to the same bytes after its journey, to a job or back."""
 
 import os
+import re
 import shutil
+import subprocess
+import tracemalloc
 
 import pytest
 
 from tests.files.test_bundles import link_up, paths_in, write
 from tidepool.files.pack import pack_inputs
-from tidepool.files.results import pack_results
+from tidepool.files.results import missing_results, pack_results
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
+from tidepool.model.restart_files import pattern_of
 
 
 def sent(tmp_path, files, links, sources):
@@ -94,3 +98,30 @@ def test_a_pattern_passes_through_a_link_to_a_folder_of_the_job(tmp_path, patter
         assert paths_in(results.packed) == chosen.split()
         unpack(results.packed.bundle, results.packed.blob, here := tmp_path / "here")
         assert all(path.exists() for path in here.rglob("*"))
+
+
+def test_links_that_loop_cost_a_pattern_no_more_memory_than_the_tree_takes(tmp_path):
+    folders = [f"run{number}" for number in range(100)]
+    write(tmp_path, {f"{folder}/{number}": b"" for folder in folders for number in range(20)})
+    link_up(tmp_path, {f"{folder}/up": ".." for folder in folders} | {f"to-{each}": each for each in folders})
+
+    def peak(pattern):
+        tracemalloc.start()
+        try:
+            assert not missing_results(tmp_path, [pattern])
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    assert peak("**/*/**/*/**/*/*") < 2 * peak("*")
+
+
+@pytest.mark.parametrize(
+    "glob",
+    ["run[^0]", "run[!0]", "run[[:digit:]]", "run[^[:alpha:]0]", "run[x^]", "run[]^]", "run[^]]"],
+)
+def test_brackets_mean_what_they_do_to_the_jobs_shell(tmp_path, glob):
+    write(tmp_path, dict.fromkeys(names := ["run0", "run1", "runx", "run^", "run]"], b""))
+    shells = sorted(subprocess.check_output(["bash", "-c", f"echo {glob}"], cwd=tmp_path, text=True).split())
+    assert paths_in(pack_results(tmp_path, [glob]).packed) == shells
+    assert sorted(name for name in names if re.fullmatch(pattern_of([glob]), name.encode())) == shells

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+from contextlib import suppress
 
 import pytest
 
@@ -239,3 +240,39 @@ async def test_a_file_whose_writer_crashed_is_not_finished(start):
     job = await start(["bash", "-c", "sh -c 'echo half; kill -9 $$' >state; true"], restart_files=("state",))
     job.sandbox.set_wanted(True)
     assert await job.sandbox.next_event() == SUCCESS
+
+
+LINKED = (
+    "mkdir -p out/a runs/b; ln -s a out/latest; ln -s /work/runs/b out/b; for n in $(seq 9999); do "
+    "sleep 0.4; echo $n >out/a/state; sleep 0.02; echo $n >out/b/state; done"
+)
+
+
+async def is_saved_within(job, offers):
+    job.sandbox.set_wanted(True)
+    sequels = []
+    for _ in range(offers):
+        point = await job.sandbox.next_event()
+        with suppress(Declined):
+            await job.sandbox.freeze()
+            sequels.append(point.follow_up())
+        await job.sandbox.resume()
+    return any(each.done() and not each.exception() for each in sequels)
+
+
+async def test_a_set_is_not_saved_without_the_file_that_its_glob_reaches_through_a_link(start):
+    job = await start(LINKED, restart_files=("out/*/state",))
+    assert not await is_saved_within(job, 12)
+
+
+async def test_but_it_is_if_a_glob_also_names_the_real_path(start):
+    job = await start(LINKED, restart_files=("out/*/state", "runs/b/state"))
+    for _, files in await checkpoints(job, 2):
+        assert files["out/a/state"] == files["runs/b/state"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1067: only real paths are watched")
+async def test_a_restart_file_behind_a_link_is_noticed(start):
+    job = await start("mkdir run; ln -s run latest; echo 1 >latest/state", restart_files=("latest/state",))
+    job.sandbox.set_wanted(True)
+    assert isinstance(await job.sandbox.next_event(), SafePoint)

@@ -1,32 +1,23 @@
 """Choosing a job's results from its directory, once nothing runs there."""
 
 import stat
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from fnmatch import fnmatchcase
-from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, parent_of
 from tidepool.files.cursor import Cursor
-from tidepool.files.links import MAX_HOPS, Links, is_link
+from tidepool.files.links import Links, is_link
+from tidepool.files.matching import Matcher, children_of
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
 from tidepool.model.job_paths import SCRATCH, WORK
-
-_ANY_DEPTH = b"**"
 
 
 class Results(NamedTuple):
     packed: Packed
     missing: tuple[str, ...]  # the patterns that matched nothing, or only links that will lead nowhere
-
-
-class _Matches(NamedTuple):
-    paths: set[bytes]
-    passed: set[bytes]  # the links and directories by which the pattern got to them
 
 
 def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
@@ -66,19 +57,12 @@ def _choose(
     links: Links, everything: Mapping[bytes, Found], patterns: Sequence[str]
 ) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
     """What matches, what lies behind its links, and the patterns that are missing."""
-    children = _children(everything if patterns else ())
-    matches = {pattern: _matching(pattern, links, everything, children) for pattern in patterns}
+    matcher = Matcher(links, everything if patterns else {})
+    matches = {pattern: matcher.match(pattern) for pattern in patterns}
     chosen = {path for each in matches.values() for path in each.paths if path}
     behind, dangling = _behind_links(links, everything, chosen)
     behind.update(*(each.passed for each in matches.values()))
     return chosen, behind, tuple(pattern for pattern, each in matches.items() if dangling >= each.paths)
-
-
-def _children(paths: Iterable[bytes]) -> dict[bytes, list[bytes]]:
-    children = defaultdict(list)
-    for path in paths:
-        children[parent_of(path)].append(path)
-    return children
 
 
 def _behind_links(
@@ -86,7 +70,7 @@ def _behind_links(
 ) -> tuple[set[bytes], set[bytes]]:
     """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
     waiting = sorted(path for path in chosen if is_link(everything[path]))
-    children = _children(everything if waiting else ())
+    children = children_of(everything if waiting else ())
     passed, reached, dangling = set(), set(), set()
     for path in waiting:
         if path in reached:
@@ -125,64 +109,3 @@ def _is_as_given(cursor: Cursor, found: Found, given: Entry | None) -> bool:
         # Equal times prove nothing: a job can put them back, and a write through mmap need not move them.
         with cursor.file(place) as descriptor:
             return tree.scan(descriptor).is_that_of(given)
-
-
-def _matching(
-    pattern: str, links: Links, everything: Mapping[bytes, Found], children: Mapping[bytes, list[bytes]]
-) -> _Matches:
-    """Each path inherits the positions in the pattern that its directory reached.
-
-    As in a shell, any step but `**` passes through a link to a directory.
-    """
-    if pattern.startswith("/"):
-        return _Matches(set(), set())
-    steps = [step for step in pattern.encode().split(b"/") if step not in (b"", b".")]
-    end = len(steps)
-
-    @cache
-    def under(top: bytes, start: frozenset[int], hops: int) -> _Matches:
-        found, waiting = _Matches(set(), set()), [(top, set(start))]
-        passed = defaultdict[tuple[bytes, frozenset[int]], set[bytes]](set)
-        while waiting:
-            folder, positions = waiting.pop()
-            if end in positions:
-                found.paths.add(folder)
-            for path in children.get(folder, ()):
-                name = path.rpartition(b"/")[2]
-                if not (after := _advance(steps, positions, name)):
-                    continue
-                waiting.append((path, after))
-                if end in after or hops == MAX_HOPS or not is_link(everything[path]):
-                    continue  # a link that matches brings all that is behind it
-                onward = _advance(steps, {each for each in positions if steps[each] != _ANY_DEPTH}, name)
-                if onward and (way := links.way_from(path)).inside is not None:
-                    passed[way.inside, frozenset(onward)].update(way.passed)
-        for (target, rest), way_there in passed.items():
-            if (behind := under(target, rest, hops + 1)).paths:
-                found.paths.update(behind.paths)
-                found.passed.update(way_there, behind.passed)
-        return found
-
-    return under(b"", frozenset(_skipping_any_depth(steps, {0})), 0)
-
-
-def _advance(steps: list[bytes], positions: set[int], name: bytes) -> set[int]:
-    after = set()
-    for position in positions:
-        if position == len(steps) or steps[position] == _ANY_DEPTH:
-            after.add(position)
-        elif steps[position] == name or fnmatchcase(_text(name), _text(steps[position])):
-            after.add(position + 1)
-    return _skipping_any_depth(steps, after)
-
-
-def _text(name: bytes) -> str:
-    """A job's names are UTF-8, whatever its host's locale."""
-    return name.decode(errors="surrogateescape")
-
-
-def _skipping_any_depth(steps: list[bytes], positions: set[int]) -> set[int]:
-    for position, step in enumerate(steps):
-        if step == _ANY_DEPTH and position in positions:
-            positions.add(position + 1)
-    return positions

@@ -3,9 +3,11 @@
 import re
 from collections.abc import Iterable
 
+from tidepool.model.globs import plain
+
 MAX_CHARACTERS = 255
 MAX_STARS = 3  # each multiplies the time that a long path can take to match
-_PARTS = re.compile(r"\*\*/|\*+|\?|\[!?[^\]/]+\]|.", re.DOTALL)
+_PARTS = re.compile(r"\*\*/|\*+|\?|\[!?+[^/][^\]/]*\]|.", re.DOTALL)
 
 
 def pattern_of(globs: Iterable[str]) -> bytes:
@@ -26,7 +28,7 @@ def is_glob(text: str) -> bool:
 
 
 def _translate(glob: str) -> str:
-    glob = glob.rstrip("/")
+    glob = plain(glob).rstrip("/")
     anywhere = "" if "/" in glob else "(?:.*/)?"
     return f"(?:{anywhere}{''.join(map(_part, _PARTS.findall(glob.removeprefix('./'))))}(?:/.*)?)"
 
@@ -38,7 +40,7 @@ def _part(part: str) -> str:
         return "[^/]*"
     if part == "?":
         return "[^/]"
-    if len(part) > 2 and part != "[!]":
+    if len(part) > 2:
         members = re.escape(part[1:-1].removeprefix("!")).replace("\\-", "-")
         return f"[^/{members}]" if part[1] == "!" else f"[{members}]"
     return re.escape(part)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
 from tidepool.local.check.runs import SUCCESS, Run
+from tidepool.model.globs import plain
 from tidepool.model.job import Cause
 from tidepool.model.spec import VM, JobSpec
 from tidepool.model.units import counted, format_duration
@@ -139,7 +140,7 @@ def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
 def _are_among(paths: Sequence[bytes], results: Sequence[str]) -> bool:
     names = [each for path in map(os.fsdecode, paths) for each in (PurePath(path), *PurePath(path).parents)]
     return not results or any(
-        fnmatchcase(str(name), str(PurePath(each))) for name in names for each in results
+        fnmatchcase(str(name), plain(str(PurePath(each)))) for name in names for each in results
     )
 
 

@@ -17,6 +17,7 @@ from pathlib import Path
 from tidepool import process_tree
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.safe_points import Declined, buffers, processes
+from tidepool.host.runtime.safe_points.linked_files import unwatched
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.host.runtime.safe_points.redirections import follow_until_closed
 from tidepool.host.runtime.safe_points.restart_sets import RestartSets
@@ -92,6 +93,9 @@ class RestartFiles:
             return "A writer of its restart files goes on printing or writing before the last has finished."
         if path := next(self._open_files(closing), None):
             return f"Its restart file {path.decode(errors='replace')[-80:]!r} is still open for writing."
+        if path := unwatched(self._directory, self._globs, self.matches):
+            name = path.decode(errors="replace")[-80:]
+            return f"A glob reaches {name!r} only through a link. Name that path in `restart_files`."
         return next(filter(None, map(buffers.objection, [*threads, *let_go])), "")
 
     def declined(self) -> None:
@@ -149,6 +153,8 @@ class RestartFiles:
         with self._lock:
             self._quiet += seconds
             if self._quiet >= self._sets.quiet_seconds:
+                if unwatched(self._directory, self._globs, self.matches):  # made since the capture
+                    self.drop()
                 awaited, self._awaited = self._awaited, None
                 if awaited and awaited.set_running_or_notify_cancel():
                     awaited.set_result(None)
