@@ -1,6 +1,7 @@
 """A venv or a conda environment runs as a job's software."""
 
 import subprocess
+from functools import partial
 
 import pytest
 
@@ -130,3 +131,32 @@ def test_a_longer_name_is_renamed_after_a_variable_too(tmp_path):
 @pytest.mark.xfail(strict=True, reason="bug 1133: nothing tells this from a flag or a prefix in a variable")
 def test_a_longer_name_stays_where_it_ends_another_path(tmp_path):
     assert sent_script(tmp_path, "/opt/env", "${HOME}/opt/env") == "${HOME}/opt/env"
+
+
+@pytest.mark.parametrize("made_at", ["/env", "/opt/env"])
+def test_a_path_that_is_a_variables_default_is_renamed(tmp_path, made_at):
+    line = "A=${A:-HERE/a.conf} B=${B-HERE} " + f"C=/data/run-{made_at}"
+    assert sent_script(tmp_path, made_at, line.replace("HERE", made_at)) == line.replace("HERE", "/software")
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        [],
+        pytest.param(
+            ["-e", "PATH=/usr/bin"],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1164: it hides our tee"),
+        ),
+    ],
+)
+def test_a_log_is_continued_although_the_software_has_its_own_tee(pool, tidepool, tmp_path, path):
+    (tee := tmp_path / "tools/bin/tee").parent.mkdir(parents=True)
+    tee.write_text('#!/bin/sh\necho own >&2; exec /usr/bin/tee "$@"\n')
+    tee.chmod(0o755)
+    program = "[ -e began ] && echo 2 || { echo 1; touch began; exit 85; }"
+    script = f"set -o pipefail; sh -c '{program}' | tee log || exit; cat log"
+    run = partial(tidepool, config=pool.client_file, check=False)
+    job = run("submit", "--software", tmp_path / "tools", *path, "--", "bash", "-c", script).stdout.strip()
+    assert run("wait", job).returncode == 0
+    assert run("logs", job).stdout.split() == ["1", "2", "1", "2"]
+    assert run("logs", "--stderr", job).stdout.split() == ["own", "own"]

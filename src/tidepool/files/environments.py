@@ -32,6 +32,7 @@ _OPENING = re.compile(
     rb"""(?:^|[\s=:,;(\[{<>|&!#]|:[+}]|file://)["'`\\]*(?:-[A-Za-z]|[bfruBFRU]{1,2})?["'`\\]*\Z"""
 )
 _JOINED = re.compile(rb"""[\w)\]] *\+ *f?["']\Z""")
+_DEFAULT = re.compile(rb"\$\{\w+:?-\Z")
 _BASE = re.compile(r"home\s*=\s*(/.*)")
 _NAMED_BY = {"pyvenv.cfg": _BASE, "bin/*": re.compile(r"(?:#! *|'''exec' [\"']?)(/[^\s\"']*)")}
 _NAMED_BY["lib/python*/site-packages/*.pth"] = re.compile(r"(/.*)")
@@ -98,7 +99,7 @@ class _Mover:
         self._places = _old_places(self._folder, venvs)
         old = b"|".join(map(re.escape, sorted(self._places, key=len, reverse=True)))
         # A whole path or its beginning, alone or after a flag such as -L.
-        self._old = re.compile(rb"(?:(?<![\w.-])|(?<=-[A-Za-z]))(%b)(?![\w.+@-])" % old)
+        self._old = re.compile(rb"(?:(?<![\w.])|(?<=-[A-Za-z]))(%b)(?![\w.+@-])" % old)
         self._taken = {_HOME + b"/" + path for path in chosen}
         self._from_conda = {path for top in condas for path in _installed_by_conda(self._folder, top)}
         for path, found in chosen.items():
@@ -169,6 +170,8 @@ class _Mover:
 def _is_a_tail(name: re.Match[bytes]) -> bool:
     """A top-level name such as /env also ends other paths, as in `${PREFIX}/env`. Longer ones seldom do."""
     before = name.string[max(name.start() - 80, 0) : name.start()]
+    if before.endswith(b"-"):
+        return not _DEFAULT.search(before)
     return name[1].count(b"/") == 1 and bool(_JOINED.search(before) or not _OPENING.search(before))
 
 

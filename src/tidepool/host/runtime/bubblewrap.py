@@ -57,7 +57,7 @@ def due_path(launch: Launch) -> Path:
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
-        "PATH": f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + f"{CONTROL}/bin:{SYSTEM_PATH}",
+        "PATH": f"{CONTROL}/bin:" + f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + SYSTEM_PATH,
         "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",

@@ -3,6 +3,7 @@
 # job will not print twice. So this keeps a record of each file, which tee_records.py carries across a save.
 # Only a copy of the job's own output is ever continued: any other tee may be given all its input again.
 real=/usr/bin/tee records=/tmp/.tidepool-logs
+[ ! -x /software/bin/tee ] || real=/software/bin/tee
 
 is_file() {
     case $1 in -* | /dev/std* | /dev/fd/[012] | /proc/self/fd/[012]) return 1 ;; esac
