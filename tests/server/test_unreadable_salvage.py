@@ -45,3 +45,22 @@ def test_a_folder_among_those_set_aside_does_not_stop_a_vote(tmp_path):
     (folder := storage.directory / "set-aside-copies").mkdir()
     storage.discard_salvage([])
     assert folder.is_dir()
+
+
+def test_a_cold_start_goes_on_once_read_errors_have_passed(brokers, tmp_path):
+    pool = brokers(3)
+    pool.submit(1)
+    pool.pool.kill(*pool.names)
+    files = {name: pool.folder(name).data / module._SALVAGED for name in pool.names[:2]}
+    for name, file in files.items():
+        pool.pool.start(name)
+        pool.wait_until_it_says(name, "The ledger has no quorum")
+        pool.pool.kill(name)
+        file.rename(tmp_path / name)
+        file.symlink_to("/proc/self/mem")  # whose first page gives EIO
+    pool.pool.start(*pool.names)
+    pool.wait_until_it_says(pool.names[2], "are empty or damaged")
+    for name, file in files.items():
+        (tmp_path / name).rename(file)
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()

@@ -249,8 +249,9 @@ class Keeper:
         return False
 
     async def _try_cold_start(self) -> None:
-        if not self._peers.standing.rest:
-            await self._rest()
+        rest = self._peers.standing.rest
+        if not rest or (not rest.disk and await asyncio.to_thread(self._storage.can_read_salvage)):
+            await self._rest()  # again, if a read error has passed
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)

@@ -93,6 +93,12 @@ class Storage:
             await self.discard_member()
         return await asyncio.to_thread(self._kept, self._salvaged)
 
+    def can_read_salvage(self) -> bool:
+        with suppress(FileNotFoundError, LedgerDamaged):
+            read_salvage(self._salvaged)
+            return True
+        return False
+
     def spare_of_member(self, generation: int) -> Path:
         return self._spares / f"{generation}.sqlite"
 
