@@ -176,6 +176,16 @@ async def test_many_files_of_data_take_none_of_a_small_guests_memory(prepare, ma
     assert await run_with_data(prepare, script, many=many_files) == "4000\n0\n"
 
 
+@needs_overlay
+async def test_a_folder_counts_once_towards_that_limit(prepare, tmp_path):
+    for number in range(700):
+        (folder := tmp_path / "many" / str(number)).mkdir(parents=True)
+        (folder / "a").touch()
+        os.utime(folder / "a", ns=(0, 10**18 + 7))
+    seen = await run_with_data(prepare, "stat -c %.9Y /data/many/0/a", many=tmp_path / "many")
+    assert seen == "1000000000.000000007\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 995: so many files get whole seconds")
 async def test_they_have_their_exact_times_too(prepare, many_files):
     assert (

@@ -67,6 +67,8 @@ class DueFile:
 
     def judge(self, outcome: Outcome) -> Outcome:
         """As `Signaller.judge`. A job that offered is believed if it has kept looking, as loops do."""
+        if self._launch.is_monitor:
+            return outcome
         may_be_answer = self._is_found() or (self._answered_at < inf and not self._goes_on)
         if outcome.cause is not Cause.EXITED or outcome == signaller.RESTART or not may_be_answer:
             return outcome

@@ -64,6 +64,7 @@ class Launch:
     mounted_excess: int = 0  # what their small files take beyond the room for them; it counts as the job's
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
+    is_monitor: bool = False  # likewise: the command is ours, and never leaves because a checkpoint is due
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
     use: Use = field(default_factory=Use)
     looks: LookFolder = field(default_factory=LookFolder)

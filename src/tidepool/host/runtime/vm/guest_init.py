@@ -56,13 +56,14 @@ def times_of(root: str) -> "Iterator[tuple[int, bytes]]":
 def can_mend_times(roots: "list[str]") -> bool:
     """For all drives or none, as jobs compare across them. Each file takes some of the job's memory."""
     most = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_FOR_EACH_TIME
-    paths = (path for root in roots for _, path in times_of(root))
-    folders: set[bytes] = set()
-    for count, path in enumerate(paths, 1):
-        while (path := os.path.dirname(path)) and path not in folders:  # which are copied up with it
-            folders.add(path)
-        if count + len(folders) > most:
-            return False
+    copied: set[tuple[str, bytes]] = set()
+    for root in roots:
+        for _, path in times_of(root):
+            while path and (root, path) not in copied:  # its folders are copied up with it
+                copied.add((root, path))
+                path = os.path.dirname(path)
+            if len(copied) > most:
+                return False
     return "\toverlay\n" in Path("/proc/filesystems").read_text()  # an older image has none
 
 

@@ -1,0 +1,40 @@
+"""The monitor's end is the guest's, however soon after a save it comes."""
+
+import dataclasses
+import json
+
+from tidepool.host.runtime.interface import Launch, SafePoint
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.vm.sandbox import VmSandbox, monitors_launch
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import Flavour, JobSpec
+
+MONITOR = f"""
+import time
+from tidepool import guest
+while not guest.due():
+    time.sleep(0.01)
+guest.safe_point()
+open("ending", "w").write({json.dumps(["exited", 0, ""])!r})
+"""
+
+
+async def test_a_guest_that_ends_just_after_its_first_save_is_believed(tmp_path):
+    spec = JobSpec(("true",), runtime="vm", flavour=Flavour("pc", "tcg", "max"))
+    paths = [tmp_path / name for name in ("state", "scratch", "stdout", "stderr")]
+    paths[0].mkdir()
+    launch = monitors_launch(Launch("1", 0, 1, 0, spec, spec.needs, *paths), command=["qemu"])
+    scripted = dataclasses.replace(
+        launch, control_files={"monitor.py": MONITOR.encode(), "monitor.json": b""}
+    )
+    sandbox = VmSandbox(await ProcessRuntime().start(scripted), paths[0])
+    try:
+        sandbox.set_wanted(True)
+        sandbox.set_due(True)
+        assert isinstance(await sandbox.next_event(), SafePoint)
+        await sandbox.freeze()
+        sandbox.set_due(False)
+        await sandbox.resume()
+        assert await sandbox.next_event() == Outcome(Cause.EXITED, 0)
+    finally:
+        await sandbox.kill()
