@@ -277,3 +277,17 @@ def test_a_pause_of_the_runner_soon_stops_counting_as_work_at_risk():
     pool.run(8)
     assert pool.status(job).epoch == 1
     assert pool.status(job).at_risk_seconds < 4
+
+
+@pytest.mark.parametrize(("hosts_in_a_lab", "seconds"), [(4, 330), (1, 100)])
+def test_the_first_hosts_back_from_a_long_cut_do_not_take_the_others_jobs(hosts_in_a_lab, seconds):
+    pool = Pool(grid("north", 3, hosts_in_a_lab))
+    job = pool.saved_job()
+    late, others = pool.runner(job), [each.node for each in pool.machines.values()]
+    pool.cut(others)
+    pool.run(seconds)
+    pool.heal()
+    pool.cut([late.node])
+    pool.run(25)
+    pool.heal()
+    assert_saved_again_and_never_interrupted(pool, [job])

@@ -36,6 +36,7 @@ class FailureDetector:
         self._busy_until = -inf
         self._cut_off_until = -inf
         self._is_deserted = False  # no host has been in touch since that was set
+        self._is_silent = False  # its last host fell silent, however long ago, and none has spoken since
         self._back_at = -inf  # when the campus last came back from being wholly out of touch
         self._silences: deque[float] = deque()
         self._lab_silenced_at: dict[Lab, float] = {}
@@ -65,8 +66,9 @@ class FailureDetector:
 
     def host_spoke(self) -> bool:
         """Whether that ends a cut-off. The rest of the campus will follow."""
-        now, self._is_deserted = self._clock.now, False
-        if now >= self._cut_off_until:
+        now, is_first = self._clock.now, self._is_deserted or self._is_silent
+        self._is_deserted = self._is_silent = False
+        if now >= self._cut_off_until and not is_first:
             return False
         self._cut_off_until = self._back_at = self._grace_from = now
         self._grace_until = max(self._grace_until, now + self._tuning.grace_seconds)
@@ -75,12 +77,13 @@ class FailureDetector:
     def host_fell_silent(self, host: Host) -> None:
         now, tuning = self._clock.now, self._tuning
         self._lab_silenced_at[host.lab] = now
+        self._is_silent = not any(lab.in_touch for lab in self._fleet.home_labs)
         some_remain = any(
             lab.in_touch > tuning.cut_off_share * len(lab.hosts) for lab in self._fleet.home_labs
         )
         if self._recent_silences() >= tuning.cut_off_silences and not some_remain:
             self._cut_off_until = now + tuning.cut_off_seconds
-            self._is_deserted = not any(lab.in_touch for lab in self._fleet.home_labs)
+            self._is_deserted = self._is_silent
         self._silences.append(now)
 
     # Questions

@@ -208,7 +208,7 @@ class Placement:
         """One on this campus, on which the job could be restored at once."""
         taken = {host.lab for host in beside}
         if not job.save.is_rescue:  # or that host is to run the job, and not to hold its saves
-            taken.update(self._strained_labs(job))
+            taken.update(self._strained_labs(job), self._needlessly_alike(job, runner, beside))
 
         def will_do(host: Host) -> bool:
             return self._could_restore(job, host, runner) and self._takes_copy(job, host, runner)
@@ -220,6 +220,7 @@ class Placement:
     def holder_sooner(self, job: Job, runner: Host | None, beside: Sequence[Host], than: Host) -> Host | None:
         """One on this campus, whose lab would have the whole copy before the queue for that host's ends."""
         queue, taken = than.lab.link.inward, {host.lab for host in beside}
+        taken.update(self._needlessly_alike(job, runner, beside))
         (labs,) = self._tiers(job, runner, taken, Place.RUNNERS_POWER)
         sooner = [
             lab
@@ -352,6 +353,13 @@ class Placement:
         first_copy_seconds = (uplink.owed_bytes + job.size) / uplink.budget
         interval = affordable_interval(weight_of(job.pace.delta_size), uplink, tuning)
         return max(first_copy_seconds, interval) <= max(job.pace.interval, tuning.recheck_seconds)
+
+    def _needlessly_alike(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> list[Lab]:
+        """The labs on the other holders' power, if one on another supply would take the copy."""
+        alike = [lab for lab in self._state.fleet.home_labs if any(lab.fails_with(h.lab) for h in beside)]
+        (others,) = self._tiers(job, runner, {*alike, *(host.lab for host in beside)}, Place.RUNNERS_POWER)
+        hosts = (host for lab in others for host in lab.hosts)
+        return alike if alike and any(self._takes_copy(job, host, runner) for host in hosts) else []
 
     def _strained_labs(self, job: Job) -> list[Lab]:
         """The free slots may all be behind one link, and are not worth the saves that would queue there."""
