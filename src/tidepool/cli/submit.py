@@ -71,6 +71,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--architecture", type=architecture_name, metavar="NAME", help=f"Default: {HOST_ARCHITECTURE}.")
 @click.option("--time-limit", type=DURATION, help="Of running, over all its instances.")
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
+@click.option("--checkpoint", metavar="KIND", help="What is saved: snapshot, or files.")
 @click.option("--checkpoint-every", type=DURATION, help="By default the pool chooses.")
 @click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Sent when one is due.")
 @click.option("--restart-files", multiple=True, metavar="GLOB", help="Save the job as it finishes these.")

@@ -38,6 +38,7 @@ class JobFile(Struct, frozen=True):
     architecture: Annotated[str, parsed_by(architecture_name)] | None = None
     time_limit: Duration | None = None
     retries: int | None = None
+    checkpoint: str | None = None
     checkpoint_every: Duration | None = None
     checkpoint_signal: Annotated[str, parsed_by(signal_name)] | None = None
     restart_files: tuple[str, ...] | None = None

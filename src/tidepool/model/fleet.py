@@ -7,6 +7,7 @@ from msgspec import Struct
 from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.job import JobRecord
+from tidepool.model.platforms import Platform
 from tidepool.model.spec import JobSpec, Resources
 
 GBIT = 125_000_000
@@ -78,6 +79,7 @@ class Offer(Struct, frozen=True):
     # The newer fields of a spec that it can read. An older controller drops this, and gets no such job.
     features: tuple[str, ...] = ()
     machine_cores: int = 0  # lent or not; 0 from a host of 0.3.0
+    platform: Platform | None = None  # None from a host of 0.4.0
 
     def has(self, features: tuple[str, ...]) -> bool:
         return all(feature in self.features for feature in features)

@@ -56,6 +56,7 @@ class InstanceReport(Struct, frozen=True):
     draft: Proposal | None = None  # the one so given up, which a new controller may yet have to save
     uploading: int = 0  # bytes of output or results that want a `SetResultRate`; older hosts do not say
     paused_seconds: float = 0.0  # of its agent's whole run, which `ran_seconds` leaves out; likewise
+    is_declined: bool = False  # `trouble` names something that the job holds, and a snapshot cannot
 
 
 class Holding(Message, frozen=True):

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
+from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle, Resources
 
@@ -128,6 +129,7 @@ class Cause(StrEnum):
     HOST_FAULT = "host_fault"
     NO_ROOM = "no_room"
     BAD_COPY = "bad_copy"
+    CANNOT_RESTORE = "cannot_restore"  # a sound snapshot did not come back here, and none of the job ran
 
 
 CUT_SHORT = frozenset({Cause.TIME_LIMIT, Cause.KILLED})  # perhaps in the middle of writing a file
@@ -190,6 +192,7 @@ class Proposal(Struct, frozen=True):
     changed: int = 0  # bytes of pages since the saved checkpoint, not compressed; what a holder writes
     stored: int = 0  # what a whole copy takes of a holder's disk. Older hosts do not say.
     must_be_saved: bool = False  # its runner waits for that, so a draft will not do
+    platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files
 
 
 class Ending(Struct, frozen=True):
@@ -208,6 +211,7 @@ class Saved(Struct, frozen=True):
     age: float = 0.0  # seconds from the safe point to `at`
     cost: SaveCost | None = None
     mac: str = ""  # of the job, the checkpoint, its end and its output
+    platform: Platform | None = None  # as in its proposal
 
     @property
     def captured_at(self) -> float:

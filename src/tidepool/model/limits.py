@@ -10,7 +10,7 @@ import msgspec
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
 from tidepool.model.restart_files import is_glob
-from tidepool.model.spec import VM, Bundle, JobSpec, Resources
+from tidepool.model.spec import FILES, SNAPSHOT, VM, Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
@@ -182,6 +182,13 @@ def _check_paths(kind: str, patterns: tuple[str, ...], most: int) -> None:
 
 def _check_checkpoints(spec: JobSpec) -> None:
     _check_duration("checkpoint_every", spec.checkpoint_every)
+    if spec.checkpoint not in (None, SNAPSHOT, FILES):
+        raise _invalid(f"checkpoint must be {SNAPSHOT} or {FILES}, not {spec.checkpoint[:80]!r}.")
+    if spec.checkpoint == FILES and spec.runtime == VM:
+        raise _invalid('A VM is always saved whole. Leave out checkpoint = "files".')
+    for key in ("restart_files", "checkpoint_signal"):
+        if spec.checkpoint == FILES and getattr(spec, key):
+            raise _invalid(f'checkpoint = "files" takes no `{key}`. Offer safe points, or use snapshots.')
     name = spec.checkpoint_signal
     if name is not None and (name not in signal.Signals.__members__ or name in _UNCATCHABLE_SIGNALS):
         raise _invalid(

@@ -29,6 +29,7 @@ class Reason(StrEnum):
     TOO_LARGE_TO_RESTORE = "too_large_to_restore"
     PEERS_UNREACHABLE = "peers_unreachable"
     CAPTURE_FAILED = "capture_failed"
+    SNAPSHOT_DECLINED = "snapshot_declined"
     SAVES_SLOWED = "saves_slowed"
     SAVE_WAITS_FOR_LINK = "save_waits_for_link"
 

@@ -8,17 +8,21 @@ from tidepool.model.ids import Digest
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
+SNAPSHOT, FILES = "snapshot", "files"  # what a checkpoint holds: the whole sandbox, or only `/work`
 DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the same hash
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 # What older releases cannot read in a spec. A host offers them by name, and gets only jobs that it knows.
 RESUME = "resume"
 RESUME_END = "resume_end"
 RESTART_FILES = "restart_files"
+SNAPSHOTS = "snapshots"  # offered only by a host that has saved and restored one since it started
 FEATURES = (
     RESUME,
     RESUME_END,
     "data",
     RESTART_FILES,
+    "checkpoint",
+    SNAPSHOTS,
 )
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
@@ -76,10 +80,16 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     resume: Origin | None = None  # what it starts from in place of its inputs; the broker sets it
     data: dict[str, Bundle] = {}  # like software, but each at /data/NAME. A bundle has one entry, DATA_ENTRY.
     restart_files: tuple[str, ...] = ()  # globs: finishing such a file is a safe point
+    checkpoint: str | None = None  # SNAPSHOT or FILES
 
     @property
     def features(self) -> tuple[str, ...]:
         return tuple(name for name in FEATURES if getattr(self, name))
+
+    @property
+    def snapshots(self) -> bool:
+        """Whether its processes are saved. A VM's memory is one of its files."""
+        return self.checkpoint == SNAPSHOT and self.runtime != VM
 
     @property
     def resume_end(self) -> bool:

@@ -48,7 +48,7 @@ def judge(
             failed_starts = record.failed_starts if record.faults else ()
             repeats = killed_elsewhere or len(killed_on if is_kill else failed_starts) + 1 >= MAX_FAULTS
             return failure if repeats or end.last_resort else Verdict.BLAME_HOST
-        case Cause.LOST | Cause.HOST_FAULT | Cause.NO_ROOM | Cause.BAD_COPY:
+        case Cause.LOST | Cause.HOST_FAULT | Cause.NO_ROOM | Cause.BAD_COPY | Cause.CANNOT_RESTORE:
             return Verdict.RESTORE
 
 
@@ -107,3 +107,5 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
             return "its host had no room"
         case Cause.BAD_COPY:
             return "its copy of the checkpoint failed verification"
+        case Cause.CANNOT_RESTORE:
+            return "its snapshot could not be restored"

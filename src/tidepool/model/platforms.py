@@ -1,0 +1,32 @@
+"""What a snapshot is bound to: the OS release and the CPU of the host that took it."""
+
+from zlib import crc32
+
+from msgspec import Struct
+
+
+class Cpu(Struct, frozen=True, array_like=True):
+    features: bytes  # a bit for each group of instructions that a program may use
+    registers: str  # the layout of the registers that XSAVE writes
+
+    @property
+    def name(self) -> str:
+        """Of its class, for people."""
+        return f"{crc32(self.features + self.registers.encode()):08x}"
+
+    def lacks(self, other: "Cpu") -> str:
+        if int.from_bytes(other.features, "little") & ~int.from_bytes(self.features, "little"):
+            return f"the instructions of CPU class {other.name}"
+        return "" if self.registers == other.registers else f"the registers of CPU class {other.name}"
+
+
+class Platform(Struct, frozen=True, array_like=True, cache_hash=True):
+    os: str  # such as "debian-12". Empty in the snapshot of a job that brings its own root.
+    cpu: Cpu
+    format: int = 1  # of the snapshots that it takes. A release restores those of all earlier ones.
+
+    def lacks(self, saved: "Platform") -> str:
+        """What a host would need to resume a snapshot that is bound to `saved`. Empty if it can."""
+        if self.format < saved.format:
+            return "a later release of Tidepool"
+        return saved.os if saved.os not in ("", self.os) else self.cpu.lacks(saved.cpu)
