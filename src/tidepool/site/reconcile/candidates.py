@@ -16,9 +16,13 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Candidate, Job, RunPhase
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
+from tidepool.site.placement.disk import (
+    disk_to_restore,
+    room_beside_copy,
+)
+from tidepool.site.placement.runners import RunnerPlacement
 from tidepool.site.services.detector import Verdict
 from tidepool.site.services.health import doubled
-from tidepool.site.services.placement import Placement, disk_to_restore, room_beside_copy
 from tidepool.site.state import CampusState
 
 DISCARD_SECONDS = 0.2  # for a host to clear away a stray
@@ -26,7 +30,7 @@ DISCARD_SECONDS = 0.2  # for a host to clear away a stray
 
 class Candidates:
     def __init__(
-        self, state: CampusState, placement: Placement, transfers: Transfers, inputs: Inputs
+        self, state: CampusState, placement: RunnerPlacement, transfers: Transfers, inputs: Inputs
     ) -> None:
         self._state = state
         self._placement = placement

@@ -10,9 +10,12 @@ from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.links.transfers import Shipping, Transfers
+from tidepool.site.placement.disk import (
+    disk_shared_with_copy,
+    disk_that_no_host_lends,
+)
 from tidepool.site.reconcile.holders import HOLDERS, Holders
 from tidepool.site.reconcile.moves import leave_at
-from tidepool.site.services.placement import disk_shared_with_copy, disk_that_no_host_lends
 from tidepool.site.state import CampusState
 
 MOST_HOLDERS = 6  # keeps a job's record small

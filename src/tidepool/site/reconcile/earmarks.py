@@ -16,7 +16,12 @@ from tidepool.model.ids import JobId
 from tidepool.model.spec import Resources
 from tidepool.site.fleet import Host, left_of
 from tidepool.site.job import Job
-from tidepool.site.services.placement import can_fetch, disk_to_restore, is_cramped_by_copy, room_beside_copy
+from tidepool.site.placement.disk import (
+    can_fetch,
+    disk_to_restore,
+    is_cramped_by_copy,
+    room_beside_copy,
+)
 from tidepool.site.state import CampusState
 
 

@@ -13,8 +13,10 @@ from dataclasses import dataclass
 
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
+from tidepool.site.placement.disk import (
+    can_fetch,
+)
 from tidepool.site.reconcile.queue import SlotQueue
-from tidepool.site.services.placement import can_fetch
 from tidepool.site.state import CampusState
 
 

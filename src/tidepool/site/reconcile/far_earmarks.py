@@ -5,8 +5,8 @@ from math import inf
 from tidepool.model.site_messages import Book, Tell
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.placement.runners import journey_seconds
 from tidepool.site.reconcile.earmarks import hosts_to_keep, room_wanted
-from tidepool.site.services.placement import Placement
 from tidepool.site.state import CampusState
 
 
@@ -18,11 +18,14 @@ def gather_afar(job: Job, waited: float, patience: float, open_past: float, stat
     ):
         return
     holders = state.holders(job, saved) if saved else []
-    placement = Placement(state)
 
     def will_do(host: Host) -> bool:
         is_able = host.takes_more and not state.health.avoids(job, host) and host.lab.closes > open_past
-        return is_able and not job.instance_on(host) and placement.journey(job, holders, host.lab) < patience
+        return (
+            is_able
+            and not job.instance_on(host)
+            and journey_seconds(state, job, holders, host.lab) < patience
+        )
 
     kept = {
         host: wanted

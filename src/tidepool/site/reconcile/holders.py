@@ -6,9 +6,13 @@ from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Transfers
+from tidepool.site.placement.disk import (
+    is_short_of_disk,
+)
+from tidepool.site.placement.holders import HolderPlacement, wants_spare
+from tidepool.site.placement.places import Place, place_of
 from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.services.pacing import Pacer
-from tidepool.site.services.placement import Place, Placement, is_short_of_disk, wants_spare
 from tidepool.site.state import CampusState
 
 HOLDERS = 2
@@ -16,7 +20,9 @@ LOOK_AGAIN_SECONDS = 0.1
 
 
 class Holders:
-    def __init__(self, state: CampusState, placement: Placement, pacer: Pacer, transfers: Transfers) -> None:
+    def __init__(
+        self, state: CampusState, placement: HolderPlacement, pacer: Pacer, transfers: Transfers
+    ) -> None:
         self._state = state
         self._placement = placement
         self._pacer = pacer
@@ -72,7 +78,7 @@ class Holders:
         state, placement = self._state, self._placement
         needs_lender = state.lacks_exporter(job) and not any(map(job.may_export, kept))
         for index, host in enumerate(kept):
-            place = Place.NOWHERE if host.drained or needs_lender else placement.place(host.lab, runner)
+            place = Place.NOWHERE if host.drained or needs_lender else place_of(state, host.lab, runner)
             must_leave = state.clock.reached(leave_at(job, host, state)) or place is Place.NOWHERE
             if host.is_in_the_way(job.id):
                 place, must_leave = max(place, Place.CLOSING), True

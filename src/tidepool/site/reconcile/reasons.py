@@ -11,7 +11,7 @@ from tidepool.model.units import counted, format_size
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.services.placement import (
+from tidepool.site.placement.disk import (
     disk_that_no_host_lends,
     disk_to_restore,
     is_cramped_by_copy,

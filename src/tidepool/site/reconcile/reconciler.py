@@ -9,6 +9,8 @@ from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.prefetch import Prefetch
 from tidepool.site.links.results import Results
 from tidepool.site.links.transfers import Transfers
+from tidepool.site.placement.holders import HolderPlacement
+from tidepool.site.placement.runners import RunnerPlacement
 from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.copies import Copies
 from tidepool.site.reconcile.holders import Holders
@@ -19,7 +21,6 @@ from tidepool.site.reconcile.running import Running
 from tidepool.site.reconcile.saving import Saving
 from tidepool.site.reconcile.spares import Spares
 from tidepool.site.services.pacing import Pacer
-from tidepool.site.services.placement import Placement
 from tidepool.site.state import CampusState
 
 
@@ -28,18 +29,18 @@ class Reconciler:
         self._state = state
         self._transfers = transfers
         self._pacer = pacer
-        placement, inputs = Placement(state), Inputs(state)
+        placement, inputs = HolderPlacement(state), Inputs(state)
         self.queue = SlotQueue(state)
         self.exports = Exports(state)
         self.prefetch = Prefetch(state, inputs)
         self._results = Results(state)
-        self.replicas = Replicas(state, placement, transfers)
+        self.replicas = Replicas(state, transfers)
         self._spares = Spares(state, placement, transfers)
         self._holders = Holders(state, placement, pacer, transfers)
         self._copies = Copies(state, self._holders, transfers)
-        self._candidates = Candidates(state, placement, transfers, inputs)
+        self._candidates = Candidates(state, RunnerPlacement(state), transfers, inputs)
         self._restoring = Restoring(state, self._candidates, self.queue)
-        saving = Saving(state, placement, pacer, self._copies)
+        saving = Saving(state, pacer, self._copies)
         self._running = Running(
             state, saving, self._candidates, self._restoring, self.replicas, self._results
         )

@@ -15,7 +15,7 @@ from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Campus, Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.links.transfers import Shipping, Transfers
-from tidepool.site.services.placement import Placement
+from tidepool.site.placement.extra_copies import host_for_replica
 from tidepool.site.state import CampusState
 
 PLAN_SECONDS = 2.0
@@ -28,9 +28,8 @@ SLOTS_A_READY_RESTORE = 200  # of another campus, for each copy that waits there
 
 
 class Replicas:
-    def __init__(self, state: CampusState, placement: Placement, transfers: Transfers) -> None:
+    def __init__(self, state: CampusState, transfers: Transfers) -> None:
         self._state = state
-        self._placement = placement
         self._transfers = transfers
         self.current: dict[Job, None] = {}  # the jobs that keep theirs up to date
         self._unseeded: dict[Job, None] = {}  # cheapest first
@@ -72,7 +71,11 @@ class Replicas:
             for campus in state.fleet.other_campuses.values():
                 most = 2 + campus.slots // SLOTS_A_READY_RESTORE
                 is_wanted = ready[campus.name] < most and not campus.free_slots  # or it would restore there
-                if is_wanted and self._is_clear(campus) and (host := self._placement.replica(job, campus)):
+                if (
+                    is_wanted
+                    and self._is_clear(campus)
+                    and (host := host_for_replica(self._state, job, campus))
+                ):
                     self._send(job, host, job.size)
                     ready[campus.name] += 1
                     break
@@ -139,7 +142,7 @@ class Replicas:
                 continue
             del self._unseeded[job]
             (campus,) = state.random.choices(able, [self._room[each] for each in able])
-            if host := self._placement.replica(job, campus):
+            if host := host_for_replica(self._state, job, campus):
                 self._send(job, host, job.size, self._rate_to(campus))
                 self._seeding[job] = (host, seconds := job.size / self._seed_rate)
                 self._seed_at = max(self._seed_at, now - PLAN_SECONDS) + seconds

@@ -16,19 +16,18 @@ from tidepool.policy.bandwidth import Priority
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
+from tidepool.site.placement.extra_copies import neighbour_for_drafts
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.copies import Copies
 from tidepool.site.reconcile.holders import HOLDERS
 from tidepool.site.reconcile.moves import most_output
 from tidepool.site.services.pacing import Pacer
-from tidepool.site.services.placement import Placement
 from tidepool.site.state import CampusState
 
 
 class Saving:
-    def __init__(self, state: CampusState, placement: Placement, pacer: Pacer, copies: Copies) -> None:
+    def __init__(self, state: CampusState, pacer: Pacer, copies: Copies) -> None:
         self._state = state
-        self._placement = placement
         self._pacer = pacer
         self._copies = copies
 
@@ -88,7 +87,7 @@ class Saving:
         save, lacks_base = job.save, self.lacks_base(job)
         self._pacer.plan(job, runner)
         if job.pace.draft_interval and not job.pace.drafts_to:
-            save.neighbour = self._placement.neighbour(job, runner)
+            save.neighbour = neighbour_for_drafts(self._state, job, runner)
             if save.neighbour is None:
                 tuning = self._state.tuning
                 save.pause_drafts(
@@ -205,7 +204,7 @@ class Saving:
             assert save.wanted_since is not None
             if not state.clock.reached(save.wanted_since + state.tuning.retry_seconds):
                 return
-            peer = save.neighbour = self._placement.neighbour(job, runner)
+            peer = save.neighbour = neighbour_for_drafts(self._state, job, runner)
             if peer and not peer.can_send(job.id, checkpoint):
                 self._copies.send_draft(job, capture, runner, peer)
         peer = save.neighbour

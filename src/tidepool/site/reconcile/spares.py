@@ -8,12 +8,12 @@ from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Shipping, Transfers
-from tidepool.site.services.placement import Placement, wants_spare
+from tidepool.site.placement.holders import HolderPlacement, wants_spare
 from tidepool.site.state import CampusState
 
 
 class Spares:
-    def __init__(self, state: CampusState, placement: Placement, transfers: Transfers) -> None:
+    def __init__(self, state: CampusState, placement: HolderPlacement, transfers: Transfers) -> None:
         self._state = state
         self._placement = placement
         self._transfers = transfers

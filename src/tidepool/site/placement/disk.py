@@ -1,0 +1,77 @@
+"""Whether a host's disk has room for a job's copy, and for a restore from it."""
+
+from collections.abc import Sequence
+from itertools import islice
+
+from tidepool.model.fleet import disk_with_copy, shared_disk
+from tidepool.model.job import Proposal
+from tidepool.model.spec import Resources
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+
+def disk_for(job: Job, host: Host, state: CampusState) -> int:
+    """Its free disk, less the first copies of the other jobs that have chosen it."""
+    awaited = (each for each in host.holder_of if each != job.id and not host.has_base(each))
+    return host.unbooked.free.disk - sum(state.jobs[each].size for each in awaited)
+
+
+def is_short_of_disk(job: Job, state: CampusState) -> bool:
+    """Whether some host has no room for its copy."""
+    runner = state.runner_of(job)
+    others = (host for host in state.fleet.hosts.values() if host.takes_more and host is not runner)
+    return any(not host.has_base(job.id) and disk_for(job, host, state) < job.size for host in others)
+
+
+def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
+    """For its directory and its copy together."""
+    copy = _copy_bytes(job, host, holders)
+    return job.room_on(host, copy).disk + copy
+
+
+def room_beside_copy(job: Job, host: Host, holders: Sequence[Host]) -> Resources:
+    return job.room_on(host, _copy_bytes(job, host, holders))
+
+
+def is_cramped_by_copy(job: Job, host: Host, holders: Sequence[Host], state: CampusState) -> bool:
+    """Whether it would again be stopped for the disk that its copy takes. Two other labs would free that."""
+    if job.run.outgrew != job.record.checkpoint or not disk_shared_with_copy(job, host, holders):
+        return False
+
+    def could_hold(other: Host) -> bool:
+        return other in holders or (other.takes_more and disk_for(job, other, state) >= job.size)
+
+    labs = state.fleet.labs.values()
+    able = (lab for lab in labs if any(each is not host and could_hold(each) for each in lab.hosts))
+    return len(list(islice(able, 2))) < 2
+
+
+def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) -> int:
+    """What a restore from that capture would need, or 0 if some host of the pool could make one."""
+    needs, copy = job.record.needs, proposal.stored or proposal.size
+    hosts = (host for host in state.fleet.hosts.values() if not host.is_revoked)
+    if any(host.could_restore(job.spec, needs, copy) for host in hosts):
+        return 0
+    return disk_with_copy(needs.disk, copy, 0)
+
+
+def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:
+    if not (holders and host.offer):
+        return 0
+    return shared_disk(job.record.needs.disk, _copy_bytes(job, host, holders), host.offer.total.disk)
+
+
+def _copy_bytes(job: Job, host: Host, holders: Sequence[Host]) -> int:
+    """`job.size` is compressed, and a copy is not. Older hosts do not say."""
+    told = (each.holdings[job.id].disk for each in ([host] if host in holders else holders))
+    return (min(told) or job.size) if holders else 0
+
+
+def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:
+    """Whether the host has the job's checkpoint, or can get it and still has the disk to run the job."""
+    if not holders or host in holders:
+        return True
+    in_reach = host.address is not None or any(holder.address for holder in holders)
+    has_room = host.unbooked.free.disk + freed_disk >= disk_to_restore(job, host, holders)
+    return in_reach and (has_room or host.has_base(job.id))

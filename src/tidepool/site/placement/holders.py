@@ -1,0 +1,198 @@
+"""Chooses the hosts whose copies make a checkpoint count as saved."""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from tidepool.policy.cadence import weight_of
+from tidepool.policy.links import Link
+from tidepool.policy.timetable import DAY
+from tidepool.policy.tuning import Tuning
+from tidepool.site.fleet import Host, Lab
+from tidepool.site.job import Job
+from tidepool.site.placement.disk import disk_for
+from tidepool.site.placement.places import Place, could_hold, place_of, takes_copy, tiers_of_labs
+from tidepool.site.placement.scoring import LEAST_SIZE, draw, fetch_seconds, noisy, throttled
+from tidepool.site.state import CampusState
+
+
+class HolderPlacement:
+    def __init__(self, state: CampusState) -> None:
+        self._state = state
+
+    def holder(
+        self, job: Job, runner: Host | None, beside: Sequence[Host], better_than: Place = Place.NOWHERE
+    ) -> Host | None:
+        """A host for one more copy, in a lab that has none of the others."""
+        tiers = tiers_of_labs(self._state, job, runner, {host.lab for host in beside}, better_than)
+        return self._best_holder(
+            job, runner, beside, tiers, lambda host: takes_copy(self._state, job, host, runner)
+        )
+
+    def exporter(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """As `holder`, but one that may also write the checkpoint out."""
+
+        def will_do(host: Host) -> bool:
+            return job.may_export(host) and takes_copy(self._state, job, host, runner)
+
+        tiers = tiers_of_labs(self._state, job, runner, {host.lab for host in beside}, Place.NOWHERE)
+        return self._best_holder(job, runner, beside, tiers, will_do)
+
+    def holder_in_the_way(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """One that is being cleared for a waiting job, which matters less than a second copy."""
+        taken = {host.lab for host in beside}
+        hosts = (host for lab in self._state.fleet.labs.values() if lab not in taken for host in lab.free)
+        return next((h for h in hosts if h.cleared_for and could_hold(self._state, job, h, runner)), None)
+
+    def spare(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """A host in another lab of this campus that has an old copy, and could become a holder."""
+        for host in self._state.present.get(job.id, ()):
+            is_apart = place_of(self._state, host.lab, runner) is Place.HOME and all(
+                host.lab is not h.lab for h in beside
+            )
+            if is_apart and host.has_base(job.id) and takes_copy(self._state, job, host, runner):
+                return host
+        return None
+
+    def host_for_spare(self, job: Job, runner: Host, beside: Sequence[Host]) -> Host | None:
+        """A busy one if possible, since a free one's page cache is for the copies that restores read."""
+
+        def is_busy(host: Host) -> bool:
+            return host not in host.lab.free and takes_copy(self._state, job, host, runner)
+
+        tiers = tiers_of_labs(self._state, job, runner, {host.lab for host in beside}, Place.RUNNERS_POWER)
+        busy = self._best_holder(job, runner, beside, tiers, is_busy)
+        return busy or self.holder(job, runner, beside, better_than=Place.RUNNERS_POWER)
+
+    def holder_with_slot(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """One on this campus, on which the job could be restored at once."""
+        taken = {host.lab for host in beside}
+        if not job.save.is_rescue:  # or that host is to run the job, and not to hold its saves
+            taken.update(self._strained_labs(job), self._needlessly_alike(job, runner, beside))
+
+        def will_do(host: Host) -> bool:
+            return self._could_restore(job, host, runner) and takes_copy(self._state, job, host, runner)
+
+        return self._best_holder(
+            job, runner, beside, tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER), will_do
+        )
+
+    def holder_sooner(self, job: Job, runner: Host | None, beside: Sequence[Host], than: Host) -> Host | None:
+        """One on this campus, whose lab would have the whole copy before the queue for that host's ends."""
+        queue, taken = than.lab.link.inward, {host.lab for host in beside}
+        taken.update(self._needlessly_alike(job, runner, beside))
+        (labs,) = tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER)
+        sooner = [
+            lab
+            for lab in labs
+            if (lab.link.inward.owed_bytes + 2 * job.size) / lab.link.inward.budget < queue.backlog_seconds
+            and not self._state.detector.may_be_off(lab)
+        ]
+        tiers = ([lab] for lab in sorted(sooner, key=lambda lab: lab.link.inward.backlog_seconds))
+        return self._best_holder(
+            job, runner, beside, tiers, lambda host: takes_copy(self._state, job, host, runner)
+        )
+
+    def _best_holder(
+        self,
+        job: Job,
+        runner: Host | None,
+        beside: Sequence[Host],
+        tiers: Iterator[list[Lab]],
+        will_do: Callable[[Host], bool],
+    ) -> Host | None:
+        def can_resume(host: Host) -> bool:
+            """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
+            return will_do(host) and host.could_run(job.spec, job.record.needs)
+
+        returned = [host for host in self._state.present.get(job.id, ()) if host.has_base(job.id)]
+        for labs in tiers:
+            for test in (can_resume, will_do) if job.spec.flavour else (will_do,):
+                if known := [
+                    host for host in returned if host.lab in labs and test(host)
+                ]:  # needs only a delta
+                    return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
+                for lab in sorted(labs, key=lambda lab: self._loss_holding_in(job, lab, beside)):
+                    if drawn := draw(self._state, lab.hosts, test):
+                        return min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
+        return None
+
+    def _loss_holding_in(self, job: Job, lab: Lab, beside: Sequence[Host]) -> float:
+        """A restore redoes the work since the saved checkpoint, whose age the lab's links decide."""
+        state, tuning = self._state, self._state.tuning
+        age = (
+            self._age_behind(job, lab.link.inward) + self._age_behind(job, lab.link.outward) / 2
+        )  # one relays
+        age += self._worn(job, lab.disks.weight / max(1, lab.in_touch))
+        may_go_too = state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
+        loss = tuning.power_off_loss_seconds * may_go_too
+        if lab.campus != state.fleet.campus:
+            age += self._age_behind(job, lab.uplink.inward)
+            if beside and all(lab.uplink is not host.lab.uplink for host in beside):
+                loss += tuning.remote_loss_seconds  # a second copy beside the first would spare both uplinks
+        fetch = 0.0 if lab.free else fetch_seconds(state, job, lab.hosts[0])
+        return loss + noisy(state, tuning.restore_chance * (age + fetch))
+
+    def _worn(self, job: Job, weight: float) -> float:
+        """For the time by which sharing a disk's budget with so much would delay its saves."""
+        tuning, size = self._state.tuning, job.pace.changed_size or self._state.tuning.usual_delta
+        return tuning.wear_weight * weight_of(size) * weight * DAY / tuning.daily_save_bytes
+
+    def _age_behind(self, job: Job, link: Link) -> float:
+        """The interval that the link would afford the job, and the wait for its first copy."""
+        weight = max(job.pace.weight, weight_of(LEAST_SIZE))
+        return (
+            weight * (link.weight + weight) / link.budget / self._state.tuning.link_fill
+            + link.backlog_seconds
+        )
+
+    def _loss_holding_on(self, job: Job, host: Host, runner: Host | None) -> float:
+        """A restore must fetch the copy, unless this host has a slot that no other job takes first."""
+        tuning = self._state.tuning
+        fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
+        fetches += not host.has_slot_for(job.spec, job.room_on(host))
+        wait = fetches * fetch_seconds(self._state, job, host)
+        worn = self._worn(job, host.disk.weight)
+        worn += tuning.failure_loss_seconds * (host.written > tuning.daily_write_bytes)
+        crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores())
+        return tuning.restore_chance * (wait + worn + crowded) + throttled(self._state, job, host)
+
+    def _needlessly_alike(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> list[Lab]:
+        """The labs on the other holders' power, if one on another supply would take the copy."""
+        alike = [lab for lab in self._state.fleet.home_labs if any(lab.fails_with(h.lab) for h in beside)]
+        (others,) = tiers_of_labs(
+            self._state, job, runner, {*alike, *(host.lab for host in beside)}, Place.RUNNERS_POWER
+        )
+        hosts = (host for lab in others for host in lab.hosts)
+        return alike if alike and any(takes_copy(self._state, job, host, runner) for host in hosts) else []
+
+    def _strained_labs(self, job: Job) -> list[Lab]:
+        """The free slots may all be behind one link, and are not worth the saves that would queue there."""
+        tuning, labs = self._state.tuning, [lab for lab in self._state.fleet.home_labs if lab.in_touch]
+        usual = sum(lab.link.inward.pressure for lab in labs) / max(1, len(labs))
+        slack = tuning.jobs_a_free_slot * weight_of(job.pace.delta_size or job.size)
+        return [
+            lab
+            for lab in labs
+            if lab.link.inward.weight > tuning.strained_link * usual * lab.link.inward.budget + slack
+            or lab.link.inward.backlog_seconds > tuning.bearable_save_seconds
+        ]
+
+    def _could_restore(self, job: Job, host: Host, runner: Host | None) -> bool:
+        """The last free hosts of a busy lab would otherwise get so many copies that no job fitted there."""
+        return (
+            host in host.lab.free
+            and len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
+            and host.has_slot_for(job.spec, job.room_on(host))
+            and disk_for(job, host, self._state) >= job.room_on(host).disk + job.size
+            and _rivals(host, runner) < host.unbooked.slots
+        )
+
+
+def wants_spare(job: Job, runner: Host, tuning: Tuning) -> bool:
+    """Whether a whole copy takes long, and a delta is a small part of it."""
+    is_slow = job.size / runner.links[0].outward.budget > tuning.spare_from_seconds
+    return is_slow and 0 < job.pace.delta.size < job.size / 3
+
+
+def _rivals(host: Host, runner: Host | None) -> int:
+    """Jobs that fail together need different holders, or their restores queue for one slot."""
+    return sum(lab == runner.lab.name for lab in host.holder_of.values()) if runner else 0

@@ -1,0 +1,125 @@
+"""Chooses the host that runs a job."""
+
+from collections.abc import Callable, Sequence
+from itertools import chain
+from math import inf
+
+from tidepool.model.fleet import least_room
+from tidepool.site.fleet import Host, Lab
+from tidepool.site.job import Job
+from tidepool.site.placement.disk import can_fetch, is_cramped_by_copy, room_beside_copy
+from tidepool.site.placement.scoring import draw, fetch_seconds, is_closing, noisy, throttled
+from tidepool.site.state import CampusState
+
+
+class RunnerPlacement:
+    def __init__(self, state: CampusState) -> None:
+        self._state = state
+
+    def runner(
+        self, job: Job, holders: Sequence[Host], patience: float, barred: Callable[[Host], bool]
+    ) -> Host | None:
+        """A host with a slot. On another campus, a copy from `holders` must get there within `patience`."""
+        state, needs = self._state, job.record.needs
+        failed = state.health.failed_on(job)
+
+        def will_do(host: Host) -> bool:
+            wanted = room_beside_copy(job, host, holders)
+            if not host.has_slot_for(job.spec, wanted) or barred(host) or state.health.avoids(job, host):
+                return False
+            if is_cramped_by_copy(job, host, holders, state):
+                return False
+            room = host.room_for(job.id) if host.earmarks or host.booked_copies else host.unbooked
+            kept = host.unbooked.free.disk - room.free.disk  # which its copy may not take either
+            return (
+                room.fits(wanted) and host.could_run(job.spec, needs) and can_fetch(job, host, holders, -kept)
+            )
+
+        def loss_on(host: Host) -> float:
+            others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
+            others += sum(each not in state.jobs for each in host.holdings)  # other campuses' replicas
+            spoilt = others * fetch_seconds(state, job, host) / state.tuning.jobs_a_free_slot
+            unfit = state.tuning.failure_loss_seconds * (host in failed)
+            return (
+                state.tuning.restore_chance * spoilt
+                + throttled(state, job, host)
+                + self._cramped(job, host)
+                + unfit
+            )
+
+        def loss_on_holder(host: Host) -> float:
+            return self._hazard(job, host.lab, ()) + self._away(host.lab) + loss_on(host)
+
+        best = min((h for h in holders if will_do(h) and h not in failed), key=loss_on_holder, default=None)
+        if best and best.local and not self._cramped(job, best):
+            return best  # it needs no fetch, which outweighs whatever its lab's link is like
+        least = loss_on_holder(best) if best else inf
+        for lab_loss, lab in self._labs_to_run(job, holders, patience, failed):
+            if lab_loss >= least:
+                break
+            if drawn := draw(state, list(lab.free), will_do):
+                host = min(drawn, key=loss_on)
+                if (loss := lab_loss + throttled(state, job, host) + self._cramped(job, host)) < least:
+                    best, least = host, loss
+        ready = (host for host in job.run.kept_afar if job.id in host.ready_for and host.takes_more)
+        return best or next((h for h in ready if not (barred(h) or state.health.avoids(job, h))), None)
+
+    def _labs_to_run(
+        self, job: Job, holders: Sequence[Host], patience: float, failed: Sequence[Host]
+    ) -> list[tuple[float, Lab]]:
+        """Those with a free slot, best first."""
+        fleet, tuning = self._state.fleet, self._state.tuning
+        scored = []
+        for lab in chain(fleet.home_labs, fleet.other_labs if patience else ()):
+            if not lab.free:
+                continue
+            journey = journey_seconds(self._state, job, holders, lab)
+            if lab.campus != fleet.campus and journey >= patience:
+                continue
+            # The lab's jobs share its link, and each one more makes their checkpoints older.
+            age = (lab.slots - lab.free_slots + 1) * tuning.usual_delta / lab.link.outward.budget
+            wait = min(journey, tuning.failure_loss_seconds) + lab.link.inward.backlog_seconds * bool(holders)
+            # A lab's free slots are where the jobs whose copies it holds would be restored.
+            crowding = tuning.full_lab_loss_seconds * (1 - lab.free_slots / lab.slots)
+            loss = noisy(self._state, tuning.restore_chance * age + crowding) + wait + self._away(lab)
+            scored.append((loss + self._hazard(job, lab, failed), lab))
+        return sorted(scored, key=lambda each: each[0])
+
+    def _cramped(self, job: Job, host: Host) -> float:
+        free, tuning = host.unbooked.free, self._state.tuning
+        loss = tuning.write_back_loss_seconds * (least_room(job.record.footprint) > free.memory)
+        spare = host.spare_cores(job.record.needs.cores) or 0
+        alone = spare + (host.offer.total.cores - free.cores if host.offer else 0)
+        return loss + tuning.last_core_loss_seconds * (tuning.cpu_share(spare) - tuning.cpu_share(alone))
+
+    def _away(self, lab: Lab) -> float:
+        """On another campus a job takes a slot that is promised there, and needs new holders."""
+        return self._state.tuning.remote_loss_seconds * (lab.campus != self._state.fleet.campus)
+
+    def _hazard(self, job: Job, lab: Lab, failed: Sequence[Host]) -> float:
+        """What broke one host may have broken its lab, and what broke two labs their campus."""
+        state, tuning = self._state, self._state.tuning
+        loss = tuning.closing_loss_seconds * is_closing(state, lab)
+        loss += tuning.power_off_loss_seconds * (job.is_restore and state.detector.may_be_off(lab))
+        if failed:
+            labs_there = {host.lab for host in failed if host.lab.campus == lab.campus}
+            loss += tuning.failure_loss_seconds * (
+                2 * sum(h.lab is lab for h in failed) + (len(labs_there) > 1)
+            )
+        return loss
+
+
+def journey_seconds(state: CampusState, job: Job, holders: Sequence[Host], lab: Lab) -> float:
+    """Seconds for a copy to reach that lab's campus. One that cannot set out soon stays where it is."""
+    if not holders or any(lab.uplink is holder.lab.uplink for holder in holders):
+        return 0.0
+    out, way_in = holders[0].lab.uplink.outward, lab.uplink.inward
+    # A copy that the other campus has refused for now is on no link's books.
+    far = state.fleet.other_campuses.get(lab.campus)
+    queues = (
+        (out, out.owed_bytes),
+        (way_in, max(way_in.owed_bytes, sum(far.expects.values()) if far else 0)),
+    )
+    if any(owed > state.tuning.move_backlog_seconds * link.budget for link, owed in queues):
+        return inf
+    return max((owed + job.size) / link.budget for link, owed in queues)

@@ -1,0 +1,40 @@
+"""What the choices of a runner and of a holder have in common."""
+
+from collections.abc import Callable
+from itertools import chain, islice
+from math import inf
+
+from tidepool.site.fleet import Host, Lab
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+LEAST_SIZE = 1 << 20  # so that a job with next to nothing to save still prefers an idle link
+
+
+def is_closing(state: CampusState, lab: Lab) -> bool:
+    return lab.closes - state.clock.now < state.tuning.closing_seconds
+
+
+def fetch_seconds(state: CampusState, job: Job, host: Host) -> float:
+    return max(job.size, LEAST_SIZE) / state.fleet.plans.campus(host.lab.campus).host_link
+
+
+def throttled(state: CampusState, job: Job, host: Host) -> float:
+    """What an owner's limits would cost the job, if that is more than is worth avoiding the host for."""
+    if not host.is_limited:
+        return 0.0
+    link = host.links[0].inward.budget
+    rate = min(link, host.wear.budget if host.wear else inf)
+    inputs = job.spec.inputs.size if job.spec.inputs and not job.record.saved else 0
+    seconds = max((job.pace.delta_size or job.size) / rate, inputs / link)
+    tuning = state.tuning
+    return min(seconds, tuning.remote_loss_seconds) if seconds > tuning.bearable_save_seconds else 0.0
+
+
+def draw(state: CampusState, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:
+    start = state.random.randrange(len(hosts))
+    return list(islice(filter(will_do, chain(hosts[start:], hosts[:start])), state.tuning.draws))
+
+
+def noisy(state: CampusState, value: float) -> float:
+    return value * (1 + state.tuning.noise * state.random.random())
