@@ -18,7 +18,7 @@ from tidepool.config.node_file import BrokerSettings, HostSettings, NodeFile
 from tidepool.config.reader import read_toml
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
-from tidepool.net.addresses import source_ip
+from tidepool.net.addresses import is_wildcard, join_address, source_ip, split_address
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
 from tidepool.node.checked_file import read_checked
@@ -120,6 +120,17 @@ class Folder:
     def address(self) -> Address:
         """Where others reach this broker or controller."""
         return self.settings.advertise or self.settings.listen
+
+    @property
+    def local_address(self) -> Address:
+        """Where its own machine reaches it. Many NATs do not lead back in from their public address."""
+        host, port = split_address(self.listen)
+        loopback = "::1" if ":" in host else "127.0.0.1"
+        return join_address(loopback, port) if is_wildcard(host) else self.listen
+
+    def route_to(self, address: Address) -> Address:
+        """What this machine dials to reach the node that advertises `address`."""
+        return self.local_address if address == self.address else address
 
     @property
     def source_ip(self) -> str | None:
