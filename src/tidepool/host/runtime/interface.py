@@ -14,16 +14,18 @@
 Call everything from the main thread's event loop: a sandbox dies with the thread that started it.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
+from tidepool.checkpoint.carried import Carried, Extract
 from tidepool.host.runtime.looks import LookFolder
 from tidepool.model.ids import JobId
 from tidepool.model.job import Outcome
+from tidepool.model.platforms import Platform
 from tidepool.model.spec import JobSpec, Resources
 
 
@@ -71,6 +73,7 @@ class Launch:
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     signal_after: float = 0.0  # as in the job's record
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
+    carried: Carried | None = None  # what the snapshot in `directory` has beside it, until `start` returns
 
 
 @dataclass(frozen=True)
@@ -79,6 +82,22 @@ class OutputPositions:
 
     stdout: int
     stderr: int
+
+
+@dataclass(frozen=True)
+class Frozen(OutputPositions):
+    """What `freeze` gives for a snapshot. The descriptors stay open until `resume` or `kill`."""
+
+    platform: Platform
+    carried: Mapping[str, Extract] = field(default_factory=dict)  # by name: `memory/NAME` or `host/HASH`
+
+
+class Declined(Exception):
+    """A checkpoint at this safe point might be wrong. The text says why, to the job's owner."""
+
+    def __init__(self, reason: str, output: OutputPositions | None = None) -> None:
+        super().__init__(reason)
+        self.output = output  # so far, which may still be uploaded
 
 
 @dataclass(frozen=True)
@@ -117,7 +136,8 @@ class Sandbox(Protocol):
         """At a safe point, stills the directory. The positions cover all output before the safe point.
 
         None means that there is nothing to capture, as the job has ended or would not stop: just `resume`.
-        So too after `safe_points.Declined`, which it raises if a checkpoint here might be wrong.
+        So too after `Declined`, which it raises if a checkpoint here might be wrong.
+        A sandbox that takes snapshots gives a `Frozen`, after exit 85 too.
         """
 
     async def stayed_frozen(self) -> bool:

@@ -3,18 +3,10 @@
 import platform
 import re
 
-from tidepool.host.runtime.interface import OutputPositions
+from tidepool.host.runtime.interface import Declined as Declined
 from tidepool.model.spec import FEATURES, RESTART_FILES, SNAPSHOTS
 
 RESTART_FILES_LINUX = (5, 19)  # before it, a signal could have a rename that was being held made twice
-
-
-class Declined(Exception):
-    """A checkpoint at this safe point might be wrong. The text says why, to the job's owner."""
-
-    def __init__(self, reason: str, output: OutputPositions | None = None) -> None:
-        super().__init__(reason)
-        self.output = output  # so far, which may still be uploaded
 
 
 def offered_features() -> tuple[str, ...]:
