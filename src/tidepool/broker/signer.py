@@ -17,6 +17,7 @@ from tidepool.model.job import (
     Stamp,
     Stream,
 )
+from tidepool.model.platforms import Platform
 from tidepool.model.spec import Bundle
 from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
@@ -33,11 +34,20 @@ class Signer:
     def results(self, job: JobId, bundle: Bundle) -> ResultsReceipt:
         return ResultsReceipt(bundle, self._mac("results", job, bundle))
 
-    def save(self, job: JobId, checkpoint: Checkpoint, end: Outcome | None, output: Output) -> str:
-        return self._mac("save", job, checkpoint, end and (end.cause, end.exit_code), output)
+    def save(
+        self,
+        job: JobId,
+        checkpoint: Checkpoint,
+        end: Outcome | None,
+        output: Output,
+        platform: Platform | None,
+    ) -> str:
+        facts = ("save", job, checkpoint, end and (end.cause, end.exit_code), output)
+        return self._mac(*facts, platform) if platform else self._mac(*facts)
 
     def made_save(self, job: JobId, save: CommittedSave) -> bool:
-        return _same(save.saved.mac, self.save(job, save.saved.checkpoint, save.saved.end, save.output))
+        saved = save.saved
+        return _same(saved.mac, self.save(job, saved.checkpoint, saved.end, save.output, saved.platform))
 
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))

@@ -8,7 +8,7 @@ from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.job import JobRecord
 from tidepool.model.platforms import Platform
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import SNAPSHOTS, JobSpec, Resources
 
 GBIT = 125_000_000
 LENT_DISK_IS_FULL = "the host's lent disk is full"
@@ -65,6 +65,16 @@ def disk_to_start(record: JobRecord, spec: JobSpec, copy: int, lent: int) -> int
     return max(least, min(least + spec.extra_disk + unpacking, lent))
 
 
+def bound_platform(record: JobRecord, spec: JobSpec) -> Platform | None:
+    """That of the checkpoint from which the job's next instance starts."""
+    origin = record.saved or spec.resume
+    return origin.platform if origin else None
+
+
+def describe_platform(platform: Platform) -> str:
+    return f"{platform.os or 'any OS release'} on CPU class {platform.cpu.name}"
+
+
 class Offer(Struct, frozen=True):
     """What a host lends when nothing is on it."""
 
@@ -80,6 +90,17 @@ class Offer(Struct, frozen=True):
     features: tuple[str, ...] = ()
     machine_cores: int = 0  # lent or not; 0 from a host of 0.3.0
     platform: Platform | None = None  # None from a host of 0.4.0
+
+    @property
+    def snapshot_platform(self) -> Platform | None:
+        return self.platform if SNAPSHOTS in self.features else None
+
+    def lacks(self, saved: Platform | None) -> str:
+        """What the host would need to resume a checkpoint that is bound to that. Empty if it can."""
+        if saved is None:
+            return ""
+        own = self.snapshot_platform
+        return own.lacks(saved) if own else "a working snapshot engine"
 
     def has(self, features: tuple[str, ...]) -> bool:
         return all(feature in self.features for feature in features)

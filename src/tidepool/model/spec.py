@@ -4,6 +4,7 @@ from msgspec import Struct, field
 
 from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Digest
+from tidepool.model.platforms import Platform
 
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
@@ -46,6 +47,7 @@ class Origin(Struct, frozen=True, array_like=True, omit_defaults=True):
     bundle: Bundle
     number: int
     is_end: bool = False  # its command had exited with 0, so only its results remain to be sent
+    platform: Platform | None = None  # if it is a snapshot
 
 
 class Resources(Struct, frozen=True):
@@ -90,6 +92,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def snapshots(self) -> bool:
         """Whether its processes are saved. A VM's memory is one of its files."""
         return self.checkpoint == SNAPSHOT and self.runtime != VM
+
+    @property
+    def checkpoint_kind(self) -> str:
+        return SNAPSHOT if self.snapshots or self.runtime == VM else FILES
 
     @property
     def resume_end(self) -> bool:

@@ -7,7 +7,7 @@ from msgspec import Struct
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
-from tidepool.model.spec import Bundle, JobSpec, Resources
+from tidepool.model.spec import FILES, Bundle, JobSpec, Resources
 
 
 class Request(Struct, frozen=True, forbid_unknown_fields=True):
@@ -101,6 +101,7 @@ class JobView(Struct, frozen=True):
     draft_age_seconds: float | None = None  # of newer work on one peer, which a restore would save first
     gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
     may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
+    checkpoint: str = FILES  # what a checkpoint of it holds
 
     @property
     def is_over(self) -> bool:

@@ -81,6 +81,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     closing_loss_seconds: float = 800.0  # a lab that is about to close
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
     last_core_loss_seconds: float = 200.0  # a host with no core to spare, whose jobs pay for its agent's CPU
+    stranding_loss_seconds: float = 1200.0  # a host whose snapshots no other lab could resume
     failure_loss_seconds: float = 2000.0  # a place like those where the job has failed
     usual_size: int = 3 << 30  # of a job that has not yet been captured
     usual_delta: int = 400 << 20

@@ -7,12 +7,14 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room, disk_with_copy
+from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
 from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.platforms import Platform
+from tidepool.model.spec import Resources
 from tidepool.policy.links import Duplex, Link, Plans
+from tidepool.policy.platform_census import PlatformCensus
 from tidepool.policy.timetable import DAY
 
 NO_ROOM = Room(0, Resources(0, 0, 0))
@@ -113,6 +115,7 @@ class Host:
         self.rival_heard_at = 0.0
         self.holder_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
+        self.counted_platform: Platform | None = None  # under which `Fleet.platforms` has it
         self.counted = (0, 0)  # the slots and free slots that its lab's totals include
 
     @property
@@ -200,18 +203,6 @@ class Host:
             bool(self.misfits),
         )
 
-    def could_run(self, spec: JobSpec, needs: Resources) -> bool:
-        """Whether the job could run here once whatever is here has ended."""
-        return self.offer is not None and self.offer.suits(spec) and needs.within(self.offer.total)
-
-    def could_restore(self, spec: JobSpec, needs: Resources, copy: int) -> bool:
-        """As `could_run`, from a copy of that size."""
-        lent = self.offer.total.disk if self.offer else 0
-        return self.could_run(spec, needs) and disk_with_copy(needs.disk, copy, lent) <= lent
-
-    def has_slot_for(self, spec: JobSpec, needs: Resources) -> bool:
-        return self.takes_more and self.unbooked.fits(needs) and self.could_run(spec, needs)
-
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:
         holding = self.holdings.get(job)
         return holding is not None and checkpoint in holding.copies
@@ -246,6 +237,7 @@ class Fleet:
         self._uplinks: dict[CampusName, Duplex] = {}
         self.uplink = self._uplink(campus)
         self.has_broker = False
+        self.platforms = PlatformCensus()  # of the hosts that are neither drained nor revoked
         self.slots_freed_at: deque[float] = deque(maxlen=20)  # on this campus
         self._broker_link = Link(campus, self._broker_budget())
 
@@ -302,11 +294,20 @@ class Fleet:
         lab.slots += slots - host.counted[0]
         lab.free_slots += free - host.counted[1]
         host.counted = (slots, free)
+        self._count_platform(host)
         if free:
             lab.free[host] = None
         else:
             lab.free.pop(host, None)
         return free > 0
+
+    def _count_platform(self, host: Host) -> None:
+        is_usable = not (host.drained or host.is_revoked)
+        platform = host.offer.snapshot_platform if host.offer and is_usable else None
+        if platform is not host.counted_platform:
+            self.platforms.count(host.counted_platform, host.lab.name, -1)
+            self.platforms.count(platform, host.lab.name, +1)
+            host.counted_platform = platform
 
     def _broker_budget(self) -> float:
         """No plan gives a broker's link. It is taken to be as good as a desktop's, and as the uplink."""

@@ -11,10 +11,11 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
-from tidepool.model.fleet import disk_to_start
+from tidepool.model.fleet import bound_platform, disk_to_start, disk_with_copy
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
+from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import JobSpec, Resources
 from tidepool.policy.cadence import Delta
@@ -68,6 +69,7 @@ class Run:
         self.phase = RunPhase.WAITING
         self.candidate: Candidate | None = None
         self.berth: Host | None = None  # has a slot booked, while the job is saved for a move
+        self.platform: Platform | None = None  # that its runner's snapshots are bound to, while it is at work
         self.kept_afar: list[Host] = []  # of other campuses, while it waits for room
         self.asked_afar_at = -inf
         self.unanswered = 0  # candidates in a row whose host did not answer in time
@@ -93,6 +95,7 @@ class Run:
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
+        self.platform = None
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
         self._may_have_paused, self._paused_seconds, self.freshness = False, inf, Freshness()
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0
@@ -238,8 +241,16 @@ class Job:
 
     @property
     def is_restore(self) -> bool:
-        """A recovered ledger may have a job's save, and no word of its ever having run."""
-        return self.record.epoch > 0 or self.record.saved is not None
+        """A recovered ledger may have a job's save, and no word of its ever having run.
+
+        A job that carries on from another's snapshot counts too, as the broker's queue knows no platforms.
+        """
+        return self.record.epoch > 0 or self.record.saved is not None or self.platform is not None
+
+    @property
+    def platform(self) -> Platform | None:
+        """What its next host must match. A runner has all that its origin needed, and may have more."""
+        return self.run.platform or bound_platform(self.record, self.spec)
 
     @property
     def has_lost_its_host(self) -> bool:
@@ -269,6 +280,21 @@ class Job:
         """What must be free there for it to start, besides a copy of that size."""
         needs, lent = self.record.needs, host.offer.total.disk if host.offer else 0
         return replace(needs, disk=disk_to_start(self.record, self.spec, copy, lent) - copy)
+
+    def could_run_on(self, host: Host) -> bool:
+        """Once whatever is there has ended."""
+        offer = host.offer
+        if offer is None or offer.lacks(self.platform):
+            return False
+        return offer.suits(self.spec) and self.record.needs.within(offer.total)
+
+    def could_be_restored_on(self, host: Host, copy: int) -> bool:
+        """As `could_run_on`, from a copy of that size."""
+        lent = host.offer.total.disk if host.offer else 0
+        return self.could_run_on(host) and disk_with_copy(self.record.needs.disk, copy, lent) <= lent
+
+    def has_slot_on(self, host: Host, room: Resources | None = None) -> bool:
+        return host.takes_more and host.unbooked.fits(room or self.room_on(host)) and self.could_run_on(host)
 
     def instance_on(self, host: Host) -> InstanceReport | None:
         holding = host.holdings.get(self.id)

@@ -17,7 +17,7 @@ from tidepool.site.state import CampusState
 REST_SECONDS = 1.0  # after a refusal that the record does not explain
 
 log = logging.getLogger(__name__)
-_OF_HOSTS = (Cause.LOST, Cause.NO_ROOM, Cause.HOST_FAULT)
+_OF_HOSTS = (Cause.LOST, Cause.NO_ROOM, Cause.HOST_FAULT, Cause.CANNOT_RESTORE)
 _for_hosts = attrgetter("saved", "runner", "trial", "campus")
 
 

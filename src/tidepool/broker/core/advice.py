@@ -18,8 +18,10 @@ _WAYS = {
 
 
 def way_to_save(spec: JobSpec, unsaved_seconds: float) -> str:
-    """Nothing while it is early."""
-    if spec.runtime == VM or unsaved_seconds < min(LONG_SECONDS, 3 * (spec.checkpoint_every or LONG_SECONDS)):
+    """Nothing while it is early, or if the job has nothing to do to be saved."""
+    if spec.runtime == VM or spec.snapshots:
+        return ""
+    if unsaved_seconds < min(LONG_SECONDS, 3 * (spec.checkpoint_every or LONG_SECONDS)):
         return ""
     if spec.restart_files:
         return "It has finished no set of `restart_files`. Check the globs, and have it write them more often"

@@ -16,8 +16,8 @@ from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.signer import Signer
-from tidepool.model.fleet import HostInfo
-from tidepool.model.ids import CampusName, HostName
+from tidepool.model.fleet import HostInfo, bound_platform
+from tidepool.model.ids import CampusName, HostName, task_of
 from tidepool.model.job import (
     FINAL_STATES,
     Cause,
@@ -88,7 +88,7 @@ class Changes:
         action = change.action
         try:
             _check_standing(old, campus, change)
-            new = self._decide(old, family.submission.spec, action)
+            new = self._decide(old, family.submission.spec_of(task_of(old.id)), action)
             if is_oversized(new):
                 raise RefusedError("the record would be too large")
         except RefusedError as refusal:
@@ -160,7 +160,10 @@ class Changes:
                 proposal.ran_seconds,
                 save.age + on_the_way,
                 proposal.cost,
-                self._signer.save(record.id, proposal.checkpoint, proposal.end, proposal.output),
+                self._signer.save(
+                    record.id, proposal.checkpoint, proposal.end, proposal.output, proposal.platform
+                ),
+                proposal.platform,
             ),
             holders=save.holders,
             former_holders=(),
@@ -177,6 +180,8 @@ class Changes:
             raise RefusedError("the candidate does not descend from the saved checkpoint")
         if host.offer and not host.offer.suits(spec):
             raise RefusedError(f"{host.name} does not suit the job")
+        if host.offer and (lack := host.offer.lacks(bound_platform(record, spec))):
+            raise RefusedError(f"{host.name} lacks {lack}")
         promotes = _names(record.trial, claim)
         if _names(record.runner, claim) or (promotes and claim.on_trial):
             raise RefusedError("that ticket has already been granted an epoch")

@@ -77,6 +77,7 @@ class Viewer:
             time_limit,
             counts,
             reason_code=code,
+            checkpoint=submission.spec.checkpoint_kind,
         )
 
     def job(self, family: Family, record: JobRecord) -> JobView:
@@ -103,6 +104,7 @@ class Viewer:
             exit_code=record.exit_code,
             retries_used=record.failures,
             reason_code=code,
+            checkpoint=submission.spec.checkpoint_kind,
             warning=MAY_LACK_OUTPUT if record.gaps or may_lack_end else "",
             gaps=record.gaps,
             may_lack_end=may_lack_end,

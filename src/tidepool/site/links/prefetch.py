@@ -68,7 +68,7 @@ class Prefetch:
         if not (saved and large and runner.local and runner.in_touch and runner.address):
             return
         for holder in self._state.holders(job, saved.checkpoint):
-            could_resume = holder is not runner and holder.could_run(job.spec, job.record.needs)
+            could_resume = holder is not runner and job.could_run_on(holder)
             lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
             if holder.local and could_resume and lacking:
                 size = sum(each.size for each in lacking)

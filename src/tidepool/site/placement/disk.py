@@ -51,7 +51,7 @@ def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) ->
     """What a restore from that capture would need, or 0 if some host of the pool could make one."""
     needs, copy = job.record.needs, proposal.stored or proposal.size
     hosts = (host for host in state.fleet.hosts.values() if not host.is_revoked)
-    if any(host.could_restore(job.spec, needs, copy) for host in hosts):
+    if any(job.could_be_restored_on(host, copy) for host in hosts):
         return 0
     return disk_with_copy(needs.disk, copy, 0)
 

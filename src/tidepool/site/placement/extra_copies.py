@@ -11,7 +11,7 @@ def host_for_replica(state: CampusState, job: Job, campus: Campus) -> Host | Non
     """A host on that campus, for a copy that no save waits for."""
 
     def will_do(host: Host) -> bool:
-        is_able = not host.is_limited and host.could_run(job.spec, job.record.needs)
+        is_able = not host.is_limited and job.could_run_on(host)
         return is_able and host not in job.save.holders and takes_copy(state, job, host, None)
 
     labs = [lab for lab in campus.labs if lab.in_touch and not is_closing(state, lab)]

@@ -100,12 +100,12 @@ class HolderPlacement:
         will_do: Callable[[Host], bool],
     ) -> Host | None:
         def can_resume(host: Host) -> bool:
-            """Whole labs may lack a VM's flavour. They get its copies only if no lab as near has it."""
-            return will_do(host) and host.could_run(job.spec, job.record.needs)
+            """Whole labs may lack its flavour or platform, and get copies only if none as near has it."""
+            return will_do(host) and job.could_run_on(host)
 
         returned = [host for host in self._state.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in tiers:
-            for test in (can_resume, will_do) if job.spec.flavour else (will_do,):
+            for test in (can_resume, will_do) if job.spec.flavour or job.platform else (will_do,):
                 if known := [
                     host for host in returned if host.lab in labs and test(host)
                 ]:  # needs only a delta
@@ -148,7 +148,7 @@ class HolderPlacement:
         """A restore must fetch the copy, unless this host has a slot that no other job takes first."""
         tuning = self._state.tuning
         fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
-        fetches += not host.has_slot_for(job.spec, job.room_on(host))
+        fetches += not job.has_slot_on(host)
         wait = fetches * fetch_seconds(self._state, job, host)
         worn = self._worn(job, host.disk.weight)
         worn += tuning.failure_loss_seconds * (host.written > tuning.daily_write_bytes)
@@ -181,7 +181,7 @@ class HolderPlacement:
         return (
             host in host.lab.free
             and len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
-            and host.has_slot_for(job.spec, job.room_on(host))
+            and job.has_slot_on(host)
             and disk_for(job, host, self._state) >= job.room_on(host).disk + job.size
             and _rivals(host, runner) < host.unbooked.slots
         )

@@ -20,20 +20,18 @@ class RunnerPlacement:
         self, job: Job, holders: Sequence[Host], patience: float, barred: Callable[[Host], bool]
     ) -> Host | None:
         """A host with a slot. On another campus, a copy from `holders` must get there within `patience`."""
-        state, needs = self._state, job.record.needs
+        state = self._state
         failed = state.health.failed_on(job)
 
         def will_do(host: Host) -> bool:
             wanted = room_beside_copy(job, host, holders)
-            if not host.has_slot_for(job.spec, wanted) or barred(host) or state.health.avoids(job, host):
+            if not job.has_slot_on(host, wanted) or barred(host) or state.health.avoids(job, host):
                 return False
             if is_cramped_by_copy(job, host, holders, state):
                 return False
             room = host.room_for(job.id) if host.earmarks or host.booked_copies else host.unbooked
             kept = host.unbooked.free.disk - room.free.disk  # which its copy may not take either
-            return (
-                room.fits(wanted) and host.could_run(job.spec, needs) and can_fetch(job, host, holders, -kept)
-            )
+            return room.fits(wanted) and can_fetch(job, host, holders, -kept)
 
         def loss_on(host: Host) -> float:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
@@ -43,7 +41,7 @@ class RunnerPlacement:
             return (
                 state.tuning.restore_chance * spoilt
                 + throttled(state, job, host)
-                + self._cramped(job, host)
+                + self._ill_suited(job, host)
                 + unfit
             )
 
@@ -51,7 +49,7 @@ class RunnerPlacement:
             return self._hazard(job, host.lab, ()) + self._away(host.lab) + loss_on(host)
 
         best = min((h for h in holders if will_do(h) and h not in failed), key=loss_on_holder, default=None)
-        if best and best.local and not self._cramped(job, best):
+        if best and best.local and not self._ill_suited(job, best):
             return best  # it needs no fetch, which outweighs whatever its lab's link is like
         least = loss_on_holder(best) if best else inf
         for lab_loss, lab in self._labs_to_run(job, holders, patience, failed):
@@ -59,7 +57,7 @@ class RunnerPlacement:
                 break
             if drawn := draw(state, list(lab.free), will_do):
                 host = min(drawn, key=loss_on)
-                if (loss := lab_loss + throttled(state, job, host) + self._cramped(job, host)) < least:
+                if (loss := lab_loss + throttled(state, job, host) + self._ill_suited(job, host)) < least:
                     best, least = host, loss
         ready = (host for host in job.run.kept_afar if job.id in host.ready_for and host.takes_more)
         return best or next((h for h in ready if not (barred(h) or state.health.avoids(job, h))), None)
@@ -84,6 +82,20 @@ class RunnerPlacement:
             loss = noisy(self._state, tuning.restore_chance * age + crowding) + wait + self._away(lab)
             scored.append((loss + self._hazard(job, lab, failed), lab))
         return sorted(scored, key=lambda each: each[0])
+
+    def _ill_suited(self, job: Job, host: Host) -> float:
+        return self._cramped(job, host) + self._confined(job, host)
+
+    def _confined(self, job: Job, host: Host) -> float:
+        """A snapshot is bound to its host's platform, which may leave it few places to resume."""
+        fleet, tuning = self._state.fleet, self._state.tuning
+        if not (job.spec.snapshots and host.counted_platform) or host.counted_platform == job.platform:
+            return 0.0
+        labs = fleet.platforms.resuming(host.counted_platform)
+        if len(labs) < 2:
+            return tuning.stranding_loss_seconds * (1 + 1 / labs[host.lab.name])
+        is_near = any(lab != host.lab.name and fleet.labs[lab].campus == host.lab.campus for lab in labs)
+        return 0.0 if is_near else tuning.full_lab_loss_seconds
 
     def _cramped(self, job: Job, host: Host) -> float:
         free, tuning = host.unbooked.free, self._state.tuning

@@ -65,7 +65,7 @@ class Candidates:
         """A job that stands still goes before one that only wants to move."""
         for job in self._state.jobs.values():
             berth = job.run.berth
-            if berth and berth.local and berth.could_run(restore.spec, restore.record.needs):
+            if berth and berth.local and restore.could_run_on(berth):
                 self.give_up_berth(job)
                 return
 
@@ -74,7 +74,12 @@ class Candidates:
         state, run, candidate = self._state, job.run, job.run.candidate
         assert candidate is not None
         host, instance = candidate.host, job.instance_on(candidate.host)
-        if not host.in_touch or host.drained or candidate.origin != job.record.checkpoint:
+        if (
+            not host.in_touch
+            or host.drained
+            or candidate.origin != job.record.checkpoint
+            or not job.could_run_on(host)
+        ):
             self.abandon(job)
         elif state.detector.has_lacked_brokers(host, 0.0) or self._inputs.is_outdated(job):
             self.abandon(job)  # what the host has fetched stays in its cache

@@ -33,7 +33,7 @@ def hosts_to_keep(waited: float, state: CampusState) -> int:
 def room_wanted(job: Job, host: Host, holders: list[Host]) -> Resources | None:
     """With the disk for a copy that has yet to come. None if the host would not do even when empty."""
     needs = job.record.needs
-    if not (host.offer and host.could_run(job.spec, needs)):
+    if not (host.offer and job.could_run_on(host)):
         return None
     if holders and not can_fetch(job, host, holders, host.offer.total.disk):
         return None
@@ -80,7 +80,7 @@ class Earmarks:
         """The hosts on which it most nearly fits."""
         state, needs, saved = self._state, job.record.needs, job.record.checkpoint
         free = (host for lab in state.fleet.home_labs if lab.closes > open_past for host in lab.free)
-        suitable = [host for host in free if host.could_run(job.spec, needs)]
+        suitable = [host for host in free if job.could_run_on(host)]
         if not suitable:
             return
         holders = state.holders(job, saved) if saved else []

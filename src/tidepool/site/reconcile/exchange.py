@@ -121,7 +121,7 @@ class Exchange:
         state, freed = self._state, job.room_on(runner)
         for each in restores if runner.takes_more else ():
             needs, saved = each.room_on(runner), each.record.checkpoint
-            if needs.within(freed) and runner.could_run(each.spec, needs):
+            if needs.within(freed) and each.could_run_on(runner):
                 holders = state.holders(each, saved) if saved else []
                 if can_fetch(each, runner, holders, freed.disk) and not state.health.avoids(each, runner):
                     return each

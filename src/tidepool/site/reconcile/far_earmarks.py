@@ -35,7 +35,7 @@ def gather_afar(job: Job, waited: float, patience: float, open_past: float, stat
     for host in (host for lab in state.fleet.other_labs for host in lab.free):
         if len(kept) >= hosts_to_keep(waited, state):
             break
-        if host.could_run(job.spec, job.record.needs) and will_do(host):
+        if job.could_run_on(host) and will_do(host):
             wanted = room_wanted(job, host, holders)
             if wanted and not host.unbooked.fits(wanted):
                 kept[host] = wanted

@@ -143,7 +143,7 @@ class Holders:
 
     def _lacks_free_slot(self, job: Job, kept: list[Host]) -> bool:
         """Whether a restore would have to fetch its copy, though there are slots to spare."""
-        if any(host.has_slot_for(job.spec, job.room_on(host)) for host in kept):
+        if any(job.has_slot_on(host) for host in kept):
             return False
         labs, share = self._state.fleet.home_labs, self._state.tuning.standby_free_share
         return sum(lab.free_slots for lab in labs) > share * sum(lab.slots for lab in labs)

@@ -72,18 +72,18 @@ class SlotQueue:
 
     def makes_room_for(self, job: Job) -> bool:
         """A new job. In the broker's queue it would see smaller ones take each slot that came free."""
-        fleet, needs = self._state.fleet, job.record.needs
+        fleet = self._state.fleet
         if job in self.misfits:
             hosts = (host for lab in fleet.home_labs for host in lab.hosts if host.takes_more)
             far = (host for lab in fleet.other_labs for host in lab.free)
             has_waited = self._state.clock.reached(
                 self._waiters[job].since + self._state.tuning.recheck_seconds
             )
-            fits_afar = has_waited and any(host.has_slot_for(job.spec, job.room_on(host)) for host in far)
-            return not fits_afar and any(host.could_run(job.spec, needs) for host in hosts)
+            fits_afar = has_waited and any(job.has_slot_on(host) for host in far)
+            return not fits_afar and any(job.could_run_on(host) for host in hosts)
         free = (host for lab in fleet.home_labs for host in lab.free)
         if len(self.misfits) < MOST_MISFITS and any(
-            host.could_run(job.spec, needs) and not host.unbooked.fits(job.room_on(host)) for host in free
+            job.could_run_on(host) and not host.unbooked.fits(job.room_on(host)) for host in free
         ):
             self.misfits[job] = None
             self._state.has_free_slot = True

@@ -4,7 +4,8 @@ from collections.abc import Iterable
 from math import inf
 from typing import TypeAlias
 
-from tidepool.model.fleet import HostState
+from tidepool.model.fleet import HostState, describe_platform
+from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint
 from tidepool.model.reasons import Reason
 from tidepool.model.units import counted, format_size
@@ -26,10 +27,18 @@ CUT_OFF = (Reason.CAMPUS_CUT_OFF, "Its whole campus is out of touch, and keeps i
 _AT_RISK = "Its latest work is not saved and is at risk"
 
 
-def why_unsaved(job: Job, runner: Host, trouble: str, awaited: Link | None, state: CampusState) -> Why:
+def why_unsaved(
+    job: Job, runner: Host, at_work: InstanceReport | None, awaited: Link | None, state: CampusState
+) -> Why:
     """For a running job. Nothing, if its saves go as asked."""
+    trouble = at_work.trouble if at_work else ""
     if runner.cut_off_since < inf and not state.detector.is_in_grace():
         trouble = "It cannot reach any broker."
+    elif trouble and at_work and at_work.is_declined:
+        return (
+            Reason.SNAPSHOT_DECLINED,
+            f"Its latest work is at risk, as its snapshot was declined. {trouble}",
+        )
     if trouble:
         return (
             Reason.CAPTURE_FAILED,
@@ -73,10 +82,10 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
         return Reason.FAILED_ON_HOSTS, why + _copies_in_the_way(job, state)
     if not job.is_restore:
         return Reason.NO_FREE_SLOT, "waiting for a free slot"
-    lack = "a suitable host"
+    lack = _suitable_host(job, state)
     holders = state.holders(job, job.record.saved.checkpoint) if job.record.saved else []
     for host in fleet.hosts.values():
-        if host.in_touch and host.offer and host.could_run(job.spec, job.record.needs):
+        if host.in_touch and host.offer and job.could_run_on(host):
             if holders and (disk := disk_to_restore(job, host, holders)) > host.offer.total.disk:
                 lack = f"a host that lends {format_size(disk)} of disk, for its files and their copy"
                 continue
@@ -84,11 +93,12 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
                 lack = "a host with the disk for its files and their copy, or a third lab to hold that copy"
                 continue
             if not host.drained:
-                why = f"Waiting for a free slot. On {fleet.campus} it goes before any new job."
+                why = f"Waiting for a free slot{_bound_to(job)}."
+                why += f" On {fleet.campus} it goes before any new job."
                 if fleet.other_labs:
                     why += " It moves to another campus only if its copy would get there sooner."
                 return Reason.RESTORE_WAITS_FOR_SLOT, why + _copies_in_the_way(job, state)
-            lack = "a suitable host that is not drained"
+            lack = f"a suitable host that is not drained{_bound_to(job)}"
     return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
 
 
@@ -133,12 +143,24 @@ def fate_of(runner: Host) -> str:
     return f"its host {fates.get(runner.state, 'was lost')}"
 
 
+def _suitable_host(job: Job, state: CampusState) -> str:
+    """For a job that no host in touch could run."""
+    offers = (host.offer for host in state.fleet.hosts.values() if host.in_touch and host.offer)
+    lacks = {offer.lacks(job.platform) for offer in offers} - {""}
+    others = f", and the hosts in touch lack {' or '.join(sorted(lacks)[:3])}" if lacks else ""
+    return f"a suitable host{_bound_to(job)}{others}"
+
+
+def _bound_to(job: Job) -> str:
+    return f": its snapshot needs {describe_platform(job.platform)}" if job.platform else ""
+
+
 def _copies_in_the_way(job: Job, state: CampusState) -> str:
     cleared = (host for lab in state.fleet.home_labs for host in lab.free if host.cleared_for)
     names = (
         host.name
         for host in cleared
-        if host.could_run(job.spec, job.record.needs) and host.unbooked.free.disk < job.room_on(host).disk
+        if job.could_run_on(host) and host.unbooked.free.disk < job.room_on(host).disk
     )
     if name := min(names, default=None):
         return f" {name} has a free slot, but copies take its disk until another lab can hold them."

@@ -44,7 +44,10 @@ class Running:
         instance = job.instance_of(placement, runner)
         ending = instance.ending if instance else None
         job.run.note_runner(runner, instance is not None, self._state.clock.now)
+        job.run.platform = None
         if runner.in_touch and instance and not ending:
+            if job.spec.snapshots and runner.offer and instance.phase is not Phase.FINISHING:
+                job.run.platform = runner.offer.platform
             self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None
@@ -103,9 +106,10 @@ class Running:
             return
         elif is_at_work:
             self._move_or_order_save(job, placement, runner, move)
-        trouble = "" if has_ended else instance.trouble
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
-        state.note(job, shown, *reasons.why_unsaved(job, runner, trouble, link, state))
+        state.note(
+            job, shown, *reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)
+        )
 
     def _prove(self, job: Job, runner: Host, instance: InstanceReport) -> None:
         """Only the host's own word will do, since the report of an early end may be on its way."""

@@ -381,11 +381,7 @@ class Health:
         )
         for host in self._fleet.hosts.values():
             is_there = host.in_touch or (host.since > away_since and not host.is_revoked)
-            if (
-                is_there
-                and (drained_too or not host.drained)
-                and host.could_restore(job.spec, record.needs, copy)
-            ):
+            if is_there and (drained_too or not host.drained) and job.could_be_restored_on(host, copy):
                 yield host
 
     def _are_enough(self, witnesses: set[Host], labs: int, eligible: Iterable[Host]) -> bool:
@@ -461,7 +457,7 @@ def _kind_of(outcome: Outcome, *, started: bool) -> Kind | None:
     match outcome.cause:
         case Cause.LOST | Cause.NO_ROOM:
             return Kind.NO_ROOM
-        case Cause.HOST_FAULT:
+        case Cause.HOST_FAULT | Cause.CANNOT_RESTORE:
             return Kind.SET_UP
         case Cause.CANNOT_START:
             return Kind.START if started else Kind.INPUTS
