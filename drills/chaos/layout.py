@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
+from tidepool.model.platforms import Cpu, Platform
 from tidepool.model.spec import FEATURES, Resources
 from tidepool.policy.tuning import Tuning
 
 MIB = 1 << 20
 SLOT = Resources(256 * MIB, 128 * MIB, 1)
+PLATFORM = Platform("debian-12", Cpu(b"\x01", ""))
 MIDNIGHT = 20_000 * 86_400.0  # the wall clock when a run begins
 
 
@@ -28,11 +30,14 @@ class Desktop:
     dialable: bool = True
     network_rate: int | None = None
     daily_writes: int | None = None
+    platform: Platform = PLATFORM
 
     @property
     def offer(self) -> Offer:
         total = Resources(self.slots * SLOT.memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
-        offer = Offer(self.slots, total, self.architecture, self.labels, features=FEATURES)
+        offer = Offer(
+            self.slots, total, self.architecture, self.labels, features=FEATURES, platform=self.platform
+        )
         return replace(offer, network_rate=self.network_rate, daily_writes=self.daily_writes)
 
 

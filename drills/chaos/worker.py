@@ -118,6 +118,9 @@ class Worker:
 
     async def _execute(self) -> None:
         agent, run, program, random = self._agent, self.run, self.run.program, self._world.random
+        if run.origin and agent.machine.trouble is Cause.CANNOT_RESTORE:
+            run.met_a_broken_host, run.mishap = True, "its host cannot restore it"
+            return self.signal(Outcome(Cause.CANNOT_RESTORE, detail=run.mishap))
         if not program.starts or agent.machine.trouble is Cause.CANNOT_START:
             run.met_a_broken_host = program.starts
             return self._exit(Outcome(Cause.CANNOT_START))
@@ -158,6 +161,7 @@ class Worker:
             order.ran_seconds,
             order.end,
             base=order.base if agent.streams else None,
+            platform=agent.core.offer.platform if self._order.spec.snapshots and not order.end else None,
         )
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
         return None

@@ -1,0 +1,138 @@
+"""A snapshot resumes only on a host whose OS release and CPU match those of the host that took it."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import PLATFORM, grid
+from tests.chaos.scripted import Pool
+from tidepool.model.job import Cause
+from tidepool.model.views import ReleaseRequest
+from tidepool.site.job import Job
+
+NEWER = replace(PLATFORM, cpu=replace(PLATFORM.cpu, features=b"\x03"))
+OTHER = replace(PLATFORM, cpu=replace(PLATFORM.cpu, features=b"\x02"))
+UPGRADED = replace(PLATFORM, os="debian-13")
+
+
+def labs(*platforms, campus="north", hosts=1):
+    desktops = grid(campus, len(platforms), hosts)
+    return tuple(dataclasses.replace(d, platform=platforms[n // hosts]) for n, d in enumerate(desktops))
+
+
+def drain(pool, name, drained=True):
+    return pool.call(lambda core: core.drainer.set(name, drained))
+
+
+def saved_in(pool, lab):
+    others = {machine.desktop.lab for machine in pool.machines.values()} - {lab}
+    for other in sorted(others):
+        drain(pool, other)
+    pool.run(2)
+    job = pool.submit(checkpoint="snapshot")
+    pool.until_state(job, "running")
+    for other in sorted(others):
+        drain(pool, other, False)
+    pool.until_saved(job)
+    return job
+
+
+def lose_runner(pool, job):
+    lost = pool.runner(job)
+    lost.power_off()
+    pool.until(lambda: pool.status(job).host not in (None, lost.node))
+    return pool.runner(job)
+
+
+@pytest.mark.parametrize("unlike", [OTHER, UPGRADED])
+def test_a_job_waits_for_a_like_host_and_says_what_it_needs(unlike):
+    pool = Pool(labs(PLATFORM, unlike, unlike))
+    job = saved_in(pool, "north-a")
+    (runner := pool.runner(job)).power_off()
+    pool.run(100)
+    view = pool.status(job)
+    assert (view.state, view.reason_code, len(pool.starts(job))) == ("restoring", "restore_waits_for_host", 1)
+    assert f"debian-12 on CPU class {PLATFORM.cpu.name}" in view.reason
+    assert f"lack {unlike.lacks(PLATFORM)}" in view.reason
+    runner.start()
+    pool.finish(job)
+    assert pool.starts(job)[-1].began_with
+
+
+def test_while_it_waits_the_unlike_hosts_take_new_jobs():
+    pool = Pool(labs(PLATFORM, OTHER, OTHER))
+    pool.runner(job := saved_in(pool, "north-a")).power_off()
+    pool.until_state(job, "restoring")
+    array = pool.submit(checkpoint="snapshot", array=2)
+    pool.until(lambda: pool.status(array).counts == {"running": 2})
+
+
+def test_a_checkpoint_of_files_resumes_anywhere():
+    pool = Pool(labs(PLATFORM, OTHER, UPGRADED))
+    lose_runner(pool, job := pool.saved_job(checkpoint="files"))
+    pool.finish(job)
+
+
+def test_a_job_crosses_to_the_campus_that_has_its_class():
+    pool = Pool((*labs(PLATFORM, OTHER, OTHER), *labs(OTHER, OTHER, PLATFORM, campus="south")))
+    assert lose_runner(pool, saved_in(pool, "north-a")).node == "south-c1"
+
+
+def test_a_job_that_has_saved_on_a_newer_cpu_does_not_go_back():
+    pool = Pool(labs(PLATFORM, NEWER, OTHER, OTHER))
+    older = pool.runner(job := saved_in(pool, "north-a"))
+    newer = lose_runner(pool, job)
+    older.start()
+    pool.until_saved(job)
+    drain(pool, newer.node)
+    pool.run(100)
+    pool.until_saved(job)
+    newer.power_off()
+    pool.run(100)
+    assert [run.machine for run in pool.oracle.runs.values()] == [older, newer]
+
+
+def test_jobs_start_where_they_have_somewhere_to_go_and_their_holders_could_resume_them():
+    pool = Pool(labs(OTHER, PLATFORM, UPGRADED, PLATFORM, PLATFORM, hosts=4))
+    for job in [pool.saved_job(checkpoint="snapshot") for _ in range(12)]:
+        assert {each.desktop.platform for each in (pool.runner(job), *pool.holders(job))} == {PLATFORM}
+    assert pool.runner(pool.saved_job(checkpoint="snapshot")).desktop.platform != PLATFORM
+
+
+def test_the_ledger_refuses_an_unlike_host_whatever_the_controller_thinks(monkeypatch):
+    pool = Pool(labs(PLATFORM, OTHER, OTHER))
+    job = saved_in(pool, "north-a")
+    monkeypatch.setattr(Job, "platform", None)
+    pool.runner(job).power_off()
+    pool.run(60)
+    assert len(pool.oracle.runs) > len(pool.starts(job)) == 1
+
+
+def test_a_restore_that_fails_is_tried_elsewhere_from_the_same_checkpoint():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint="snapshot")
+    for holder in (holders := pool.holders(job)):
+        holder.trouble = Cause.CANNOT_RESTORE
+    pool.runner(job).kill()
+    pool.until(lambda: len(pool.starts(job)) > 1 and pool.starts(job)[-1].machine not in holders)
+    _, *restores = pool.starts(job)
+    assert len(restores) > 1 and len({run.origin for run in restores} - {None}) == 1
+    pool.finish(job)
+    assert pool.status(job).retries_used == 0
+
+
+def test_one_that_fails_everywhere_holds_the_job_with_its_checkpoint():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint="snapshot")
+    (runner := pool.runner(job)).kill()
+    runner.start()
+    for machine in pool.machines.values():
+        machine.trouble = Cause.CANNOT_RESTORE
+    pool.until_state(job, "held", 600)
+    assert "cannot restore" in pool.status(job).reason
+    for machine in pool.machines.values():
+        machine.trouble = None
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.finish(job)
+    assert all(run.origin for run in pool.starts(job)[1:])
