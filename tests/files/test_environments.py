@@ -9,6 +9,10 @@ from tidepool.client import TidepoolError
 from tidepool.files.environments import packed_software, unreachable_paths
 from tidepool.files.tree import READ_BYTES
 from tidepool.files.unpack import unpack
+from tidepool.host.runtime.software_links import lay_links
+from tidepool.model.limits import check_spec
+from tidepool.model.software_links import SoftwareLink
+from tidepool.model.spec import Bundle, JobSpec
 
 
 def make_venv(path):
@@ -30,57 +34,98 @@ def as_sent(folder, into):
     return into
 
 
-def test_a_venv_runs_in_a_job_even_if_it_was_moved(pool, tidepool, tmp_path):
-    venv = make_venv(tmp_path / "made").rename(tmp_path / "moved")
-    script = "tool && . /software/bin/activate && command -v python"
-    job = tidepool("submit", "--software", venv, "--", "sh", "-c", script, config=pool.client_file)
-    tidepool("wait", job.stdout.strip(), config=pool.client_file)
-    output = tidepool("logs", job.stdout.strip(), config=pool.client_file).stdout
-    assert (output, job.stderr) == ("found /software\n/software/bin/python\n", "")
-    assert "made" in (venv / "bin" / "tool").read_text()
+@pytest.fixture
+def output_of(pool, tidepool):
+    def output_of(software, script, *options):
+        run = partial(tidepool, config=pool.client_file)
+        job = run("submit", "--software", software, *options, "--", "sh", "-ec", script).stdout.strip()
+        assert not run("wait", job, check=False).returncode, run("logs", "--stderr", job).stdout
+        return run("logs", job).stdout
+
+    return output_of
 
 
-def test_a_conda_environment_names_its_new_folder(tmp_path):
-    made = tmp_path / "env"
-    (made / "conda-meta").mkdir(parents=True)
-    (made / "conda-meta" / "program-1.0.json").write_text('{"name": "program", "files": ["program"]}')
-    old = bytes(made)
-    (made / "program").write_bytes(b"\x7fELF\0%b/lib:%b/lib64\0next\0" % (old, old))
-    (made / "flags").write_bytes(b"-L%b/lib %b-other /mnt%b" % (old, old, old))
-    (made / "cache.pyc").write_bytes(b"\0" + old)
+def test_a_venv_runs_in_a_job_even_if_it_was_moved(output_of, tmp_path):
+    venv = make_venv(made := tmp_path / "made").rename(tmp_path / "moved")
+    script = "tool; python /software/bin/tool; . /software/bin/activate; command -v python"
+    assert output_of(venv, script) == f"found {made}\nfound /software\n{made}/bin/python\n"
+
+
+def copied_venv(venv, made_at):
+    """One that was made in that folder, as in a container, and copied here."""
+    (venv / "bin").mkdir(parents=True)
+    (venv / "pyvenv.cfg").write_text("home = /usr/bin\n")
+    (venv / "bin/activate").write_text(f'VIRTUAL_ENV="{made_at}"\n')
+    (venv / "bin/shell").symlink_to("/bin/sh")
+    (venv / "bin/tool").write_text(
+        f"#!{made_at}/bin/shell\necho ${{HOME}}{made_at}; ls ${{wl}}{made_at}/bin/t*"
+    )
+    (venv / "bin/tool").chmod(0o755)
+    return venv
+
+
+def test_software_is_found_wherever_it_was_made_and_adds_no_result(output_of, pool, tidepool, tmp_path):
+    (tmp_path / "ref").mkdir()
+    (tmp_path / "ref/table").touch()
+    tops = (
+        "",
+        "/opt",
+        "/work/ann",
+        "/tmp/a",
+        "/var/tmp/a",
+        "/dev/shm",
+        "/usr/local",
+        "/software/bin",
+        "/data/ref",
+    )
+    script = """[ -e once ] || { touch once; exit 85; }; tool; ls /usr/local/bin /data/ref/table >/dev/null
+        for at in /usr/local /software/bin /data/ref /opt; do ! touch $at/new 2>/dev/null || exit 1; done"""
+    for job, top in enumerate(tops, start=1):
+        venv = copied_venv(tmp_path / f"venv{job}", f"{top}/env")
+        assert output_of(venv, script, "--data", tmp_path / "ref") == f"/tmp{top}/env\n{top}/env/bin/tool\n"
+        if top == "/work/ann":
+            tidepool("fetch", job, tmp_path / "results", config=pool.client_file)
+            assert [path.name for path in (tmp_path / "results").iterdir()] == ["once"]
+
+
+def test_no_file_of_a_conda_environment_is_changed(tmp_path):
+    (made := tmp_path / "env").joinpath("conda-meta").mkdir(parents=True)
+    files = {"program": b"\x7fELF\0Using%b/table0.25\0" % bytes(made), "flags": b"-L%b/lib" % bytes(made)}
+    for name, content in files.items():
+        (made / name).write_bytes(content)
     (made / "link").symlink_to(made / "flags")
     sent = as_sent(made, tmp_path / "sent")
-    new = b"/software".ljust(len(old), b"/")
-    assert (sent / "program").read_bytes() == b"\x7fELF\0%b/lib:%b/lib64\0next\0" % (new, new)
-    assert not (sent / "env").exists()
-    assert (sent / "flags").read_bytes() == b"-L/software/lib %b-other /mnt%b" % (old, old)
-    assert (sent / "cache.pyc").read_bytes() == b"\0" + old
+    assert {name: (sent / name).read_bytes() for name in files} == files
     assert str((sent / "link").readlink()) == "flags"
-    assert (sent / "flags").stat().st_mtime_ns == (made / "flags").stat().st_mtime_ns
 
 
-@pytest.mark.parametrize("name", ["solver", "share", "x"])
-def test_no_byte_of_a_users_own_program_moves_and_its_folders_name_stays(tmp_path, name):
-    made = tmp_path / name
-    for folder in ("conda-meta", "share"):
-        (made / folder).mkdir(parents=True)
-    (made / "share" / "table").write_text("found")
-    old = bytes(made)
-    program = b"\x7fELF\0Using%b/share/table0.25(F8.2)\0%b\0" % (old, old)  # Fortran's, and then C's
-    (made / "program").write_bytes(program)
-    sent = as_sent(made, tmp_path / "sent")
-    changed = (sent / "program").read_bytes()
-    new = changed[10 : 10 + len(old)]
-    assert changed == program.replace(old, new)
-    assert new.startswith(b"/software/") and new.endswith(name[-4:].encode())
-    assert (sent / f".{new[9:].decode()}/share/table").read_text() == "found"
+def test_only_software_that_names_its_folder_gets_a_link_and_needs_a_new_host(tmp_path):
+    def spec():
+        with packed_software(tmp_path) as packed:
+            return JobSpec(("true",), software=packed.bundle)
+
+    (tmp_path / "cache.pyc").write_bytes(bytes(tmp_path))
+    assert "software_links" not in spec().features
+    (tmp_path / "program").write_bytes(b"x" * (READ_BYTES - 3) + bytes(tmp_path))
+    assert spec().software_links == ((str(tmp_path), "/software"),)
+    assert "software_links" in spec().features
 
 
-def test_a_script_that_carries_an_archive_is_left_alone(tmp_path):
-    (made := tmp_path / "env").joinpath("conda-meta").mkdir(parents=True)
-    content = b"#!/bin/sh\n# %b\n%b\0" % (bytes(made), b"x" * (READ_BYTES + 1))
-    (made / "installer").write_bytes(content)
-    assert (as_sent(made, tmp_path / "sent") / "installer").read_bytes() == content
+@pytest.mark.parametrize("path", ["/work", "/var", "/usr/local", "/usr/lib/python3", "/etc/ld.so.preload"])
+def test_software_cannot_take_the_place_of_what_the_sandbox_needs(tmp_path, path):
+    with pytest.raises(TidepoolError, match=f"installed in '{path}'"):
+        as_sent(copied_venv(tmp_path / "venv", path), tmp_path / "sent")
+    for hidden in (path, f"/opt/..{path}", f"/{path}"):
+        with pytest.raises(TidepoolError, match="cannot have a link"):
+            check_spec(JobSpec(("true",), software=Bundle("0" * 64, 1, (SoftwareLink(hidden, "/software"),))))
+
+
+def test_no_link_is_laid_through_one_of_the_jobs_own(tmp_path):
+    for name in ("work", "owners"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "work/ann").symlink_to(tmp_path / "owners")
+    lay_links([SoftwareLink("/work/ann/envs/a", "/software")], tmp_path / "work", "/work")
+    assert not list((tmp_path / "owners").iterdir())
 
 
 def test_a_line_that_leads_out_of_the_software_is_named(tmp_path):
@@ -94,49 +139,6 @@ def test_a_line_that_leads_out_of_the_software_is_named(tmp_path):
     (venv / "pyvenv.cfg").write_text("version = 3.13\nhome = /home/ann/.pyenv/bin\n")
     with pytest.raises(TidepoolError, match=r"Line 2 of .*pyvenv.cfg' names '/home/ann/.pyenv/bin'"):
         as_sent(venv, tmp_path / "sent")
-
-
-def sent_script(tmp_path, made_at, line):
-    """From a venv that was made in that folder, as in a container, and copied here."""
-    (venv := tmp_path / "venv").joinpath("bin").mkdir(parents=True)
-    (venv / "pyvenv.cfg").write_text("home = /usr/bin\n")
-    (venv / "bin" / "activate").write_text(f'VIRTUAL_ENV="{made_at}"\n')
-    (venv / "bin" / "tool").write_text(line)
-    return (as_sent(venv, tmp_path / "sent") / "bin" / "tool").read_text()
-
-
-def test_a_top_level_folders_name_stays_where_it_ends_another_path(tmp_path):
-    script = """#!/usr/bin/env sh
-        ls ${PREFIX}/env "$PREFIX"/env $(pwd)/env `pwd`/env "$(dirname "$0")"/env ~/env */env /data/run-a/env
-        sed 's/^/env /'; python3 -c 'print(root + "/env", f"{root}/env", "https://env")'
-    """
-    assert sent_script(tmp_path, "/env", script) == script
-
-
-def test_a_top_level_folder_is_renamed_wherever_a_path_begins(tmp_path):
-    script = """/env/src
-        #!/env/bin/python
-        '''exec' "/env/bin/python" `/env/bin/x` $(/env/bin/x) </env/a |/env/b;/env/c file:///env/d
-        A=/env B='/env' PATH="$PATH":/env/bin C=${C:+$C:}/env/lib D=${D:+/env} E=\\"/env\\"
-        cc -L/env/lib "-I/env/include" -L"/env/lib" -Wl,-rpath,/env/lib
-        {"a":"/env", 'b': [r"/env", Path('/env')]}
-    """
-    assert sent_script(tmp_path, "/env", script) == script.replace("/env", "/software")
-
-
-def test_a_longer_name_is_renamed_after_a_variable_too(tmp_path):
-    assert sent_script(tmp_path, "/opt/env", "${wl}/opt/env/lib") == "${wl}/software/lib"
-
-
-@pytest.mark.xfail(strict=True, reason="bug 1133: nothing tells this from a flag or a prefix in a variable")
-def test_a_longer_name_stays_where_it_ends_another_path(tmp_path):
-    assert sent_script(tmp_path, "/opt/env", "${HOME}/opt/env") == "${HOME}/opt/env"
-
-
-@pytest.mark.parametrize("made_at", ["/env", "/opt/env"])
-def test_a_path_that_is_a_variables_default_is_renamed(tmp_path, made_at):
-    line = "A=${A:-HERE/a.conf} B=${B-HERE} " + f"C=/data/run-{made_at}"
-    assert sent_script(tmp_path, made_at, line.replace("HERE", made_at)) == line.replace("HERE", "/software")
 
 
 @pytest.mark.parametrize(

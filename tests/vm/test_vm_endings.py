@@ -15,6 +15,7 @@ from itertools import count
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tidepool import process_tree
 from tidepool.client.drives import drives_of
@@ -22,7 +23,7 @@ from tidepool.host.runtime.interface import Launch, SafePoint
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import Bundle, JobSpec
 
 IMAGE = os.environ.get("TIDEPOOL_TEST_IMAGE")
 MIB = 1 << 20
@@ -121,14 +122,14 @@ print(json.dumps([
 async def run_with_data(prepare, command, software=None, **data):
     launch = await prepare(command)
     with drives_of(software, data) as drives:
-        copies = {name: Path(shutil.copy(path, launch.stdout.parent)) for name, path in drives.items()}
-    assert await finish(dataclasses.replace(launch, data=copies)) == Outcome(Cause.EXITED, 0), (
+        copies = {name: Path(shutil.copy(path, launch.stdout.parent)) for name, (path, _) in drives.items()}
+    spec = replace(launch.spec, data={name: drive.described(Bundle("", 0)) for name, drive in drives.items()})
+    assert await finish(dataclasses.replace(launch, spec=spec, data=copies)) == Outcome(Cause.EXITED, 0), (
         launch.stderr.read_text()
     )
     return launch.stdout.read_text()
 
 
-@needs_overlay
 async def test_data_has_its_exact_times_and_its_hard_links(prepare, tmp_path):
     deep = (ref := tmp_path / "ref") / ("x" * 200) / "a folder"
     deep.mkdir(parents=True)
@@ -153,7 +154,6 @@ async def test_data_has_its_exact_times_and_its_hard_links(prepare, tmp_path):
     assert list(map(json.loads, seen.splitlines())) == list(map(json.loads, given))
 
 
-@needs_overlay
 async def test_so_has_software(prepare, tmp_path):
     (tmp_path / "tools/bin").mkdir(parents=True)
     (tmp_path / "tools/bin/when").write_text("#!/bin/sh\nstat -c %.9Y $0\n")
@@ -171,26 +171,30 @@ def many_files(tmp_path):
     return folder
 
 
-async def test_many_files_of_data_take_none_of_a_small_guests_memory(prepare, many_files):
-    script = "ls /data/many | wc -l; grep -c overlay /proc/mounts || :"
-    assert await run_with_data(prepare, script, many=many_files) == "4000\n0\n"
+async def test_many_files_have_exact_times_and_take_none_of_a_small_guests_memory(prepare, many_files):
+    script = "ls /data/many | wc -l; stat -c %.9Y /data/many/0; grep -c overlay /proc/mounts || :"
+    assert await run_with_data(prepare, script, many=many_files) == "4000\n1000000000.000000007\n0\n"
 
 
 @needs_overlay
-async def test_a_folder_counts_once_towards_that_limit(prepare, tmp_path):
-    for number in range(700):
-        (folder := tmp_path / "many" / str(number)).mkdir(parents=True)
-        (folder / "a").touch()
-        os.utime(folder / "a", ns=(0, 10**18 + 7))
-    seen = await run_with_data(prepare, "stat -c %.9Y /data/many/0/a", many=tmp_path / "many")
-    assert seen == "1000000000.000000007\n"
+async def test_a_squashfs_drive_of_an_earlier_release_keeps_its_exact_times(prepare, tmp_path):
+    (tmp_path / "stage").mkdir()
+    (tmp_path / "stage/data").touch()
+    (tmp_path / "stage/times").write_bytes(b"1000000000000000007 data\0")
+    subprocess.run(["gensquashfs", "-qeD", tmp_path / "stage", "-c", "lz4", tmp_path / "drive"], check=True)
+    launch = dataclasses.replace(await prepare("stat -c %.9Y /data/old"), data={"old": tmp_path / "drive"})
+    assert await finish(launch) == Outcome(Cause.EXITED, 0)
+    assert launch.stdout.read_text() == "1000000000.000000007\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 995: so many files get whole seconds")
-async def test_they_have_their_exact_times_too(prepare, many_files):
-    assert (
-        await run_with_data(prepare, "stat -c %.9Y /data/many/0", many=many_files) == "1000000000.000000007\n"
-    )
+async def test_software_is_found_wherever_it_was_made(prepare, tmp_path):
+    tops = ("", "/opt", "/home/ann", "/work/ann", "/tmp/a", "/var/lib/a", "/usr/local", "/software/0")
+    for number, top in enumerate(tops):
+        (venv := tmp_path / "tools" / str(number)).joinpath("bin").mkdir(parents=True)
+        (venv / "pyvenv.cfg").write_text(str(number))
+        (venv / "bin/activate").write_text(f"VIRTUAL_ENV={top}/env\n")
+    script = f"touch /tmp/a/x /var/tmp/x && ! touch /opt/x && cat {'/env/pyvenv.cfg '.join((*tops, ''))}"
+    assert await run_with_data(prepare, script, tmp_path / "tools") == "01234567"
 
 
 async def test_a_job_written_for_the_process_runtime_runs_unchanged(prepare):

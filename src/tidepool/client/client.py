@@ -3,7 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -134,11 +134,15 @@ class Client:
             if software is not None:
                 check_spec(spec)
                 spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
-            with ExitStack() as temporary:
-                if spec.runtime == VM:
-                    from tidepool.client.drives import drives_of
+            if spec.runtime == VM:
+                from tidepool.client.drives import drives_of
 
-                    sources = temporary.enter_context(drives_of(guest_software, sources))
+                with drives_of(guest_software, sources) as drives:
+                    for name, drive in drives.items():
+                        check_spec(spec)
+                        bundle = drive.described(self.upload_data(drive.file, progress=progress))
+                        spec = structs.replace(spec, data=spec.data | {name: bundle})
+            else:
                 for name, path in sources.items():
                     check_spec(spec)
                     bundle = self.upload_data(path, progress=progress)
@@ -180,7 +184,7 @@ class Client:
         return upload_inputs(self._transport, input_sources(inputs), progress)
 
     def upload_folder(self, folder: Path | str, *, progress: Progress = ignore) -> Bundle:
-        """Software, or an image. A venv or a conda environment in it is made to work at /software."""
+        """Software, or an image. The bundle also says where it was installed, for jobs to find it there."""
         from tidepool.client.vault import upload_software
 
         if not os.path.isdir(folder):

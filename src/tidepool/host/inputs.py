@@ -22,6 +22,7 @@ from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.retry import with_retries
+from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.tasks import Spawn, in_thread
 from tidepool.host.unpacked import Unpacked, disk_for
 from tidepool.host.vault import VaultClient
@@ -30,6 +31,7 @@ from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
 from tidepool.model.ids import Digest, HostName, JobId
+from tidepool.model.job_paths import WORK
 from tidepool.model.spec import DATA_ENTRY, Bundle
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role, tls_name
@@ -104,6 +106,8 @@ class Inputs:
                         await in_thread(_unpack_and_drop, bundle, cached.blobs, directory)
                 else:
                     await in_thread(unpack, bundle, cached.blobs.get, directory)
+        if (links := order.spec.software_links) and not order.spec.resume:
+            await in_thread(lay_links, links, directory, WORK)
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
@@ -156,6 +160,9 @@ class Inputs:
 
     async def index(self, order: Prepare) -> list[Entry]:
         """What the job was given, to tell what it has changed."""
+        return [*laid_entries(order.spec.software_links, WORK), *await self._index_of_inputs(order)]
+
+    async def _index_of_inputs(self, order: Prepare) -> list[Entry]:
         bundle = order.spec.inputs
         if bundle is None:
             return []

@@ -7,7 +7,6 @@ from tidepool.model.errors import Code, TidepoolError
 KERNEL = "kernel"
 INITRD = "initrd"
 ROOT = "root.squashfs"
-SOFTWARE_DRIVE = ".software"  # a VM's `software` goes as data of this name, since its image takes the place
 
 
 def require_image(folder: Path) -> None:

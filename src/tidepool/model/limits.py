@@ -10,6 +10,7 @@ import msgspec
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
 from tidepool.model.restart_files import is_glob
+from tidepool.model.software_links import MAX_SOFTWARE_LINKS
 from tidepool.model.spec import FILES, SNAPSHOT, VM, Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
@@ -82,6 +83,13 @@ def check_bundle(bundle: Bundle) -> None:
     if not re.match(DIGEST_PATTERN, bundle.digest):
         raise _invalid("inputs must name an uploaded bundle by its digest of 64 hex digits.")
     check_range("the size of the inputs", bundle.size, 0, MAX_SIZE_BYTES)
+    check_range(
+        "the number of folders that software was installed in", len(bundle.links), 0, MAX_SOFTWARE_LINKS
+    )
+    for link in bundle.links:
+        overlaps = sum(link.path == other.path or link.is_below(other.path) for other in bundle.links)
+        if overlaps > 1 or not link.is_allowed:
+            raise _invalid(f"A job cannot have a link to its software at {link.path[:200]!r}.")
 
 
 def check_data_names(names: Collection[str], runtime: str) -> None:

@@ -5,12 +5,14 @@ from msgspec import Struct, field
 from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Digest
 from tidepool.model.platforms import Platform
+from tidepool.model.software_links import SoftwareLink
 
 GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
 SNAPSHOT, FILES = "snapshot", "files"  # what a checkpoint holds: the whole sandbox, or only `/work`
 DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the same hash
+SOFTWARE_DRIVE = ".software"  # a VM's `software` goes as data of this name, since its image takes the place
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 # What older releases cannot read in a spec. A host offers them by name, and gets only jobs that it knows.
 RESUME = "resume"
@@ -21,6 +23,8 @@ FEATURES = (
     RESUME,
     RESUME_END,
     "data",
+    "software_links",
+    "ext4_drives",
     RESTART_FILES,
     "checkpoint",
     SNAPSHOTS,
@@ -34,11 +38,14 @@ def architecture_name(text: str) -> str:
     return _LINUX_NAMES.get(name, name)
 
 
-class Bundle(Struct, frozen=True):
+class Bundle(Struct, frozen=True, omit_defaults=True):
     """A set of files in the vault: a job's inputs, its software or its results."""
 
     digest: Digest
     size: int  # of the files once unpacked
+    # The rest say how a job is to see them, and are set only in a spec.
+    links: tuple[SoftwareLink, ...] = ()
+    is_ext4: bool = False  # a VM's drive; those that 0.4.0 made are squashfs
 
 
 class Origin(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -96,6 +103,15 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def checkpoint_kind(self) -> str:
         return SNAPSHOT if self.snapshots or self.runtime == VM else FILES
+
+    @property
+    def software_links(self) -> tuple[SoftwareLink, ...]:
+        software = self.data.get(SOFTWARE_DRIVE) if self.runtime == VM else self.software
+        return software.links if software else ()
+
+    @property
+    def ext4_drives(self) -> bool:
+        return any(bundle.is_ext4 for bundle in self.data.values())
 
     @property
     def resume_end(self) -> bool:

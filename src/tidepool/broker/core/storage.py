@@ -184,7 +184,7 @@ class Storage:
 
     def has_inputs(self, user: UserName, bundle: Bundle) -> bool:
         inputs = self._inputs.get((user, bundle.digest))
-        return inputs is not None and inputs.whole and inputs.bundle == bundle
+        return inputs is not None and inputs.whole and inputs.bundle.size == bundle.size
 
     def require_inputs(self, user: UserName, bundle: Bundle) -> None:
         if not self.has_inputs(user, bundle):

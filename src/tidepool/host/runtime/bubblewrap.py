@@ -12,6 +12,7 @@ from tidepool.host.runtime import looks, machine, own_files, stage
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.safe_points import buffers
+from tidepool.host.runtime.software_links import lay_links, link_options
 from tidepool.model.job_paths import (
     BACKGROUND_FOLDER,
     BACKGROUND_PATH,
@@ -21,6 +22,7 @@ from tidepool.model.job_paths import (
     OFFER_DESCRIPTOR,
     OFFER_PATH,
     OWN_SOFTWARE,
+    SCRATCH,
     SHARED_MEMORY,
     SOFTWARE,
     TMP,
@@ -90,6 +92,8 @@ def prepare(launch: Launch) -> None:
     control = launch.scratch / "control"
     for folder in (launch.scratch / "tmp", launch.scratch / "shm", control, control / looks.FOLDER):
         folder.mkdir(parents=True)
+    lay_links(launch.spec.software_links, launch.scratch / "tmp", TMP)
+    lay_links(launch.spec.software_links, launch.scratch / "shm", SHARED_MEMORY)
     if os.geteuid() == 0:
         for name, shown in zip(_staged_names(launch), _shown(launch).values(), strict=True):
             (launch.scratch / name).mkdir() if shown.is_dir() else (launch.scratch / name).touch()
@@ -133,7 +137,7 @@ class Command(ExitStack):
             self.callback(os.close, namespace := stage.make(scratch, staged))
             scratch, shown = stage.STAGE, dict(zip(shown, map(stage.STAGE.joinpath, staged), strict=True))
             chain = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", *_as_job_user(launch.devices)]
-        options = _mounts(scratch, shown, launch.devices)
+        options = _mounts(scratch, shown, launch.devices) + _software_links(launch, shown)
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
             options += ["--perms", "755" if path.endswith("/tee") else "644", how, self._pass(content), path]
@@ -230,6 +234,13 @@ def _mounts(scratch: Path, shown: dict[str, Path], devices: tuple[Path, ...]) ->
         *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
         *("--chdir", "/"),
     ]
+
+
+def _software_links(launch: Launch, shown: dict[str, Path]) -> list[str]:
+    """Those in the folders that the job may write are there already."""
+    links = [link for link in launch.spec.software_links if not any(map(link.is_below, (WORK, *SCRATCH)))]
+    read_only = {at: (real, shown[at]) for at, real in _shown(launch).items()}
+    return link_options(links, read_only | {at: (Path(at), Path(at)) for at in SOFTWARE})
 
 
 def _oom_score(launch: Launch) -> int:

@@ -26,9 +26,11 @@ from tidepool.host.instance.saving import lay_over
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
 from tidepool.model.job import Cause, Outcome, SaveCost
+from tidepool.model.job_paths import WORK
 from tidepool.model.spec import JobSpec
 
 JOB = "1"
@@ -175,10 +177,12 @@ class Runner:
             await self._save(sandbox, tracker, store, deadline)
 
     async def _lay_inputs(self) -> None:
-        inputs = self._subject.inputs
+        inputs, links = self._subject.inputs, self._subject.spec.software_links
 
         async def unpack_into(folder: Path) -> None:
-            self._given = await in_thread(unpack, inputs.bundle, inputs.blob, folder)
+            unpacked = await in_thread(unpack, inputs.bundle, inputs.blob, folder)
+            await in_thread(lay_links, links, folder, WORK)
+            self._given = [*laid_entries(links, WORK), *unpacked]
 
         self._run.folder.mkdir(parents=True)
         self._directory.mkdir()

@@ -5,7 +5,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -65,14 +65,18 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
             raise TidepoolError(Code.INVALID, f"The software {software!r} must be a folder.")
         with packed_software(Path(software)) as packed:
             unpack(packed.bundle, packed.blob, folder / "software")
+        spec = replace(spec, software=packed.bundle)
         give_to_jobs(folder / "software")
     data, given = {}, data_sources(job.data)
-    with drives_of(job.guest_software(), given) if spec.runtime == VM else nullcontext(given) as sources:
+    with drives_of(job.guest_software(), given if spec.runtime == VM else {}) as drives:
+        sources = given | {name: drive.file for name, drive in drives.items()}
         for number, (name, source) in enumerate(sources.items()):
             packed, into = pack_inputs([(DATA_ENTRY, source)]), folder / f"data{number}"
             unpack(packed.bundle, packed.blob, into)
             give_to_jobs(into)
             data[name] = into / DATA_ENTRY
+            if name in drives:
+                spec = replace(spec, data=spec.data | {name: drives[name].described(packed.bundle)})
     return Subject(
         spec,
         task,

@@ -21,6 +21,8 @@ DISK, PARCEL = "/dev/vdb", "/dev/vdd"
 NEW_ROOT = "/run/root"
 MEMORY_FOR_EACH_TIME = 128 << 10  # of which it takes about a hundredth
 LOCK_WHAT_IS_TOUCHED = 7  # MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT
+BIND_WITH_ALL_BELOW = 0x5000  # MS_BIND | MS_REC
+LIBC = ctypes.CDLL(None, use_errno=True)
 FORMAT = ("-q", "-m0", "-Jsize=16", "-O^resize_inode,sparse_super2", "-Elazy_itable_init,lazy_journal_init")
 
 
@@ -43,7 +45,7 @@ def open_port(name: str) -> int:
 
 
 def times_of(root: str) -> "Iterator[tuple[int, bytes]]":
-    """Those that the drive's squashfs could not hold, with their paths. An older drive has no list."""
+    """Those that a squashfs drive of 0.4.0 could not hold, with their paths. Other drives have no list."""
     with suppress(FileNotFoundError), open(f"{root}/times", "rb") as file:
         rest = b""
         while data := file.read(1 << 16):
@@ -82,24 +84,52 @@ def with_exact_times(root: str) -> str:
     return exact
 
 
+def show(source: str, place: str) -> None:
+    os.makedirs(os.path.dirname(place), exist_ok=True)
+    if os.path.islink(source):
+        os.symlink(os.readlink(source), place)
+        return
+    os.mkdir(place) if os.path.isdir(source) else Path(place).touch()
+    bind(source, place)
+
+
+def bind(source: str, place: str) -> None:
+    """Without a command, as there may be hundreds."""
+    if LIBC.mount(os.fsencode(source), os.fsencode(place), None, ctypes.c_ulong(BIND_WITH_ALL_BELOW), None):
+        raise OSError(ctypes.get_errno(), f"cannot show {place}")
+
+
+def add_link(path: str, target: str, scratch: str) -> None:
+    """A read-only folder that must take a new name is put together anew. What the job was given stays."""
+    folder, name = os.path.split(path)
+    while not os.path.isdir(folder):
+        folder, name = os.path.split(folder)
+    if os.statvfs(folder).f_flag & os.ST_RDONLY:
+        os.mkdir(scratch)
+        for other in set(os.listdir(folder)) - {name}:
+            show(f"{folder}/{other}", f"{scratch}/{other}")
+        bind(scratch, folder)
+    os.seteuid(os.stat(folder).st_uid)
+    with suppress(FileExistsError, NotADirectoryError, PermissionError):
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        os.symlink(target, path)
+    os.seteuid(0)
+
+
 def mount_drives(targets: "list[str]") -> None:
     """The job's software and data. An image has no place for them, so they get a new root that shows it."""
     for name in os.listdir("/"):
         if os.path.islink(f"/{name}"):
-            os.makedirs(NEW_ROOT, exist_ok=True)
-            os.symlink(os.readlink(f"/{name}"), f"{NEW_ROOT}/{name}")
+            show(f"/{name}", f"{NEW_ROOT}/{name}")
         elif os.path.isdir(f"/{name}"):
             mount(f"/{name}", f"{NEW_ROOT}/{name}", "-o", "bind")
     roots = [f"/run/vd{letter}" for letter in string.ascii_lowercase[4:][: len(targets)]]
     for root in roots:
-        mount(f"/dev/{os.path.basename(root)}", root, "-t", "squashfs", "-o", "ro")
+        mount(f"/dev/{os.path.basename(root)}", root, "-t", "ext4,squashfs", "-o", "ro")
     if can_mend_times(roots):
         roots = [with_exact_times(root) for root in roots]
     for root, target in zip(roots, targets):  # noqa: B905
-        source, place = f"{root}/data", Path(NEW_ROOT + target)
-        place.parent.mkdir(exist_ok=True)
-        place.mkdir() if os.path.isdir(source) else place.touch()
-        run("busybox", "mount", "-o", "bind", source, str(place))
+        show(f"{root}/data", NEW_ROOT + target)
     os.chroot(NEW_ROOT)
     os.chdir("/")
 
@@ -144,7 +174,7 @@ def live(status: int) -> "list[object]":
         if order["drives"]:
             mount_drives(order["drives"])
         unusable = False
-    except subprocess.CalledProcessError:
+    except (subprocess.CalledProcessError, OSError):
         unusable = True
     run("mke2fs", "-t", "ext4", *FORMAT, DISK)
     mount_disk()
@@ -153,7 +183,9 @@ def live(status: int) -> "list[object]":
     unpack_inputs()
     if unusable:
         return ["cannot_start", "its data is not a drive that `submit` made for a VM"]
-    ctypes.CDLL(None).mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
+    for number, (path, target) in enumerate(order["links"]):
+        add_link(path, target, f"/run/link{number}")
+    LIBC.mlockall(LOCK_WHAT_IS_TOUCHED)  # so that we can still act when memory runs out
     try:
         return guest_job.live(order, open_port, drive, lambda news: report(status, news))
     except guest_job.LostOutput:

@@ -11,12 +11,11 @@ from tidepool.host.core.residence import QEMU_MEMORY_BYTES
 from tidepool.host.runtime import bubblewrap, own_files
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.vm import guest_files, qemu
-from tidepool.image.layout import SOFTWARE_DRIVE
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE
 from tidepool.model.limits import MIN_VM_MEMORY_BYTES
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import SOFTWARE_DRIVE, JobSpec, Resources
 
 MIB = 1 << 20
 # A drive cannot grow, so it leaves room for a release with more disk. Its files may take eight tenths.
@@ -79,6 +78,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         "command": launch.spec.command,
         "environment": _guests_environment(launch),
         "drives": targets,
+        "links": launch.spec.software_links,
     }
     control = {
         "monitor.py": own_files.read("tidepool.host.runtime.vm", "monitor.py"),

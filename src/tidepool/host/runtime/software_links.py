@@ -1,0 +1,71 @@
+"""Puts a job's `SoftwareLink`s where it will find them, in its own folders and among read-only ones."""
+
+import os
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import pairwise
+from pathlib import Path, PurePosixPath
+
+from tidepool.files.bundle import Entry, Kind
+from tidepool.files.cursor import Cursor
+from tidepool.model.software_links import SoftwareLink
+
+_MODE = 0o755
+
+
+def lay_links(links: Iterable[SoftwareLink], folder: Path, seen_at: str) -> None:
+    """In a folder that the job may write. Whatever it has there already stays."""
+    for link in links:
+        if link.is_below(seen_at):
+            *parents, name = link.path[len(seen_at) + 1 :].encode().split(b"/")
+            with suppress(FileExistsError, NotADirectoryError, PermissionError), Cursor(folder) as cursor:
+                for parent in parents:
+                    with suppress(FileExistsError):
+                        os.mkdir(parent, _MODE, dir_fd=cursor.descriptor)
+                    cursor.enter(parent)
+                os.symlink(link.target.encode(), name, dir_fd=cursor.descriptor)
+
+
+def laid_entries(links: Iterable[SoftwareLink], seen_at: str) -> Iterator[Entry]:
+    """What `lay_links` makes, which is none of the job's results."""
+    for link in links:
+        if link.is_below(seen_at):
+            path = PurePosixPath(link.path).relative_to(seen_at)
+            yield from (Entry(str(parent).encode(), Kind.DIRECTORY, _MODE, 0) for parent in path.parents[:-1])
+            yield Entry(str(path).encode(), Kind.SYMLINK, _MODE, 0, link.target.encode())
+
+
+def link_options(links: Sequence[SoftwareLink], read_only: Mapping[str, tuple[Path, Path]]) -> list[str]:
+    """For bubblewrap, after its mounts. `read_only` has each source by the agent's path and by its own."""
+    words = []
+    for at, (real, source) in read_only.items():
+        words += _with_room([link for link in links if link.is_below(at)], at, real, source)
+    return words + [word for link in links for word in ("--symlink", link.target, link.path)] + _sealed(words)
+
+
+def _with_room(links: list[SoftwareLink], at: str, real: Path, source: Path) -> list[str]:
+    """Nothing can be added to a read-only folder, so one that needs a new name is put together anew."""
+    if not links:
+        return []
+    needed = {link.path[len(at) + 1 :].partition("/")[0] for link in links}
+    taken = {os.path.basename(link.path) for link in links if os.path.dirname(link.path) == at}
+    passable = {name for name in needed - taken if not (real / name).is_symlink() and (real / name).is_dir()}
+    words = []
+    if needed != passable:
+        words += ["--tmpfs", at]
+        for name in sorted(set(os.listdir(real)) - (needed - passable)):
+            if (real / name).is_symlink():
+                words += ["--symlink", os.readlink(real / name), f"{at}/{name}"]
+            else:
+                words += ["--ro-bind", str(source / name), f"{at}/{name}"]
+    for name in sorted(passable):
+        inner = f"{at}/{name}"
+        words += _with_room(
+            [link for link in links if link.is_below(inner)], inner, real / name, source / name
+        )
+    return words
+
+
+def _sealed(words: list[str]) -> list[str]:
+    """A tmpfs that stayed writable would be memory that no limit counts."""
+    return [word for option, at in pairwise(words) if option == "--tmpfs" for word in ("--remount-ro", at)]
