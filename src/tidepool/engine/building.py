@@ -18,31 +18,40 @@ MAKE = (
 
 
 @cache
-def program() -> Path:
-    """It is named after its source, so a checkout in which that has changed builds it again."""
-    built = HERE / "built" / f"criu-{_fingerprint()}"
-    if not built.exists():
+def program(name: str = "criu") -> Path:
+    """CRIU, or what NAME.c in this folder compiles to. Raises `NoEngine`.
+
+    Their folder is named after the sources, so a checkout in which those have changed builds them again.
+    """
+    folder = HERE / "built" / _fingerprint()
+    if not folder.exists():
         try:
-            _build(built)
+            _build(folder)
         except OSError as error:
             raise source.NoEngine(f"The engine could not be built: {error}") from error
-    return built
+    return folder / name
 
 
 def _fingerprint() -> str:
-    edits = [(path.name, path.read_bytes()) for path in sorted(editing.FOLDER.iterdir())]
-    return hashlib.sha256(repr((source.SHA256, MAKE, edits)).encode()).hexdigest()[:12]
+    paths = sorted([*editing.FOLDER.iterdir(), *HERE.glob("*.[ch]"), *HERE.glob("*/*.[ch]")])
+    texts = [(path.name, path.read_bytes()) for path in paths]
+    return hashlib.sha256(repr((source.SHA256, MAKE, texts)).encode()).hexdigest()[:12]
 
 
-def _build(built: Path) -> None:
+def _build(folder: Path) -> None:
     with (source.cache() / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if built.exists():
-            return
-        if not (cached := source.cache() / built.name).exists():
-            _compile().replace(cached)
-        built.parent.mkdir(exist_ok=True)
-        Path(shutil.copy(cached, built.with_name("new"))).replace(built)
+        if not (cached := source.cache() / folder.name).exists():
+            with source.new_folder(cached) as new:
+                _compile().replace(new / "criu")
+                for path in HERE.glob("*.c"):
+                    flags = path.read_text().partition("// cc:")[2].partition("\n")[0].split()
+                    source.run(
+                        "gcc", "-O2", "-Wall", "-s", "-o", new / path.stem, path.name, *flags, folder=HERE
+                    )
+        if not folder.exists():
+            with source.new_folder(folder) as new:
+                shutil.copytree(cached, new, dirs_exist_ok=True)
 
 
 def _compile() -> Path:

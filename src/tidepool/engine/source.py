@@ -4,6 +4,8 @@ import hashlib
 import os
 import subprocess
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 NAME = "criu_4.1.1.orig.tar.xz"
@@ -18,6 +20,16 @@ def cache() -> Path:
     folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "tidepool", "engine")
     folder.mkdir(parents=True, exist_ok=True)
     return folder
+
+
+@contextmanager
+def new_folder(path: Path) -> Iterator[Path]:
+    """It gets its name only once it is whole."""
+    path.parent.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=path.parent) as parent:
+        (new := Path(parent, path.name)).mkdir()
+        yield new
+        new.rename(path)
 
 
 def run(*command: str | Path, folder: Path | None = None, env: dict[str, str] | None = None) -> str:
@@ -54,7 +66,6 @@ def pristine() -> Path:
     """A folder to read, never to change."""
     folder = cache() / f"source-{SHA256[:12]}"
     if not folder.exists():
-        new = Path(tempfile.mkdtemp(dir=cache()))
-        unpack(new)
-        new.rename(folder)
+        with new_folder(folder) as new:
+            unpack(new)
     return folder
