@@ -6,11 +6,14 @@ Each is named FOLDER/NAME, with one of `FOLDERS`.
 
 from __future__ import annotations
 
+import os
+from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import Protocol
 
+from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import Array
+from tidepool.model.errors import Code, TidepoolError
 
 FOLDERS = ("host", "memory")
 
@@ -25,15 +28,35 @@ class Extract:
     pages: Array | None = None  # the numbers of the only pages to read, in order. The rest count as zeros.
 
 
-class Carried(Protocol):
-    """Those of a pinned copy. The methods block, verify what they read, and raise `BadCopy`."""
+class Carried(ABC):
+    """Those of a saved checkpoint. The methods block, verify what they read, and raise `TidepoolError`."""
 
-    @property
-    def sizes(self) -> Mapping[str, int]:
-        """By name. Like the content, they come from another host and prove nothing."""
+    sizes: Mapping[str, int]  # by name. Like the content, they come from another host and prove nothing.
 
     def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
-        """The pages between those offsets that are not zeros: each run's offset and content, in order."""
+        """What is not zeros between those offsets: each run's offset and content, in order."""
+        size = self._size(name)
+        stop = size if stop is None else min(stop, size)
+        for offset, content in self._runs_over(name, start, stop) if start < stop else ():
+            first, last = max(offset, start), min(offset + len(content), stop)
+            if first < last:
+                yield first, content[first - offset : last - offset]
 
     def write(self, name: str, descriptor: int) -> None:
         """Fills an empty file."""
+        os.ftruncate(descriptor, self._size(name))
+        for offset, content in self.runs(name):
+            write_all(descriptor, content, offset)
+
+    @abstractmethod
+    def _runs_over(self, name: str, start: int, stop: int) -> Iterator[tuple[int, memoryview]]:
+        """As `runs`, but they may reach further."""
+
+    def _size(self, name: str) -> int:
+        if name not in self.sizes:
+            raise malformed(f"it lacks {name[:200]!r}")
+        return self.sizes[name]
+
+
+def malformed(why: str) -> TidepoolError:
+    return TidepoolError(Code.INVALID, f"The snapshot is malformed: {why}.")

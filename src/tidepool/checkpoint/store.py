@@ -15,6 +15,7 @@ from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room, unl
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.restore.directory import restore
+from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import throw_away, trash_of
@@ -163,6 +164,18 @@ class CopyStore:
             reader.watch.check()
         job_store.credit(checkpoint)
         return reader.manifest.extra
+
+    def materialise_snapshot(
+        self, job: JobId, checkpoint: Checkpoint, directory: Path, pin: ExitStack
+    ) -> PinnedFiles:
+        """As `materialise`, but the carried files stay here, not yet verified, until `pin` is closed."""
+        job_store = self.existing_job_store(job)
+        reader = pin.enter_context(job_store.open(checkpoint))
+        pinned = PinnedFiles(reader, partial(job_store.guarding, checkpoint))
+        with full_disk_as_no_room(), job_store.guarding(checkpoint):
+            restore(reader, directory, pinned.entries)
+            reader.watch.check()
+        return pinned
 
     def manifest(self, job: JobId, checkpoint: Checkpoint) -> Manifest:
         with self.existing_job_store(job).open(checkpoint) as reader:

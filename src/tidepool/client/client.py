@@ -366,7 +366,13 @@ class Client:
                 Code.CONFLICT, f"No checkpoint of {job.id} can be fetched. {job.reason}{again}"
             )
         return fetch_checkpoint(
-            self._transport, job.id, job.files, Path(directory), progress, overwrite=overwrite
+            self._transport,
+            job.id,
+            job.files,
+            Path(directory),
+            progress,
+            overwrite=overwrite,
+            folder=job.folder,
         )
 
     def cancel(self, job: JobId) -> int:

@@ -16,6 +16,7 @@ from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import BundleManifest, read_index, read_manifest
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed, pack_inputs
+from tidepool.files.selection import Data, Rename, inside, same_path, select
 from tidepool.files.syncing import sync_unpacked
 from tidepool.files.unpack import survey, taking_turns, unpack
 from tidepool.model.errors import Code, TidepoolError
@@ -94,11 +95,20 @@ def fetch_results(
 
 
 def fetch_checkpoint(
-    transport: Transport, job: JobId, bundle: Bundle, directory: Path, progress: Progress, *, overwrite: bool
+    transport: Transport,
+    job: JobId,
+    bundle: Bundle,
+    directory: Path,
+    progress: Progress,
+    *,
+    overwrite: bool,
+    folder: str = "",
 ) -> list[str]:
-    """As `fetch_results`."""
+    """As `fetch_results`, for what is in that folder of the bundle."""
     download = partial(_download, transport, f"/vault/jobs/{job}/checkpoint/{bundle.digest}")
-    return _fetch(download, {}, bundle, directory, progress, overwrite)
+    return _fetch(
+        download, {}, bundle, directory, progress, overwrite, inside(folder) if folder else same_path
+    )
 
 
 def _fetch(
@@ -108,6 +118,7 @@ def _fetch(
     directory: Path,
     progress: Progress,
     overwrite: bool,
+    rename: Rename = same_path,
 ) -> list[str]:
     spool = BlobFolder(directory / f".tidepool-parts-{bundle.digest[:16]}")
     manifest = _describe(download, described, bundle)
@@ -122,14 +133,16 @@ def _fetch(
     try:
         directory.mkdir(parents=True, exist_ok=True)
         with taking_turns(directory):
-            in_place = survey(index := read_index(bundle, source), directory, overwrite=overwrite)
+            index, starts = select(read_index(bundle, source), rename)
+            in_place = survey(index, directory, overwrite=overwrite)
             if spool.path.is_symlink():
                 raise TidepoolError(Code.CONFLICT, f"Remove the link {spool.path}, which is in the way.")
-            sizes = {part.digest: part.size for part in manifest.data if part.digest not in described}
+            parts = Data(manifest.data, source).parts_of(index, starts)
+            sizes = {part.digest: part.size for part in parts if part.digest not in described}
             lacking = {digest: size for digest, size in sizes.items() if not spool.holds_intact(digest)}
             if any(entry.path not in in_place for entry in index):  # or the folder's time would change
                 _move(keep, lacking, sum(sizes.values()), progress)
-            entries = unpack(bundle, source, directory, overwrite=overwrite)
+            entries = unpack(bundle, source, directory, overwrite=overwrite, rename=rename)
             if spool.path.exists():
                 shutil.rmtree(spool.path)
             sync_unpacked(directory, entries)  # the next command may well be `remove`

@@ -18,14 +18,13 @@ from tidepool.files.bundle import (
     PERMISSIONS,
     Entry,
     Kind,
-    Part,
     parent_of,
     read_index,
     read_manifest,
-    read_part,
     shown,
 )
 from tidepool.files.cursor import Cursor, Place, set_attributes
+from tidepool.files.selection import Data, Rename, Runs, same_path, select
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import Bundle
 
@@ -36,30 +35,34 @@ _LOCK = struct.Struct("hhqqi4x")
 _GET_LOCK, _SET_LOCK = 36, 37  # F_OFD_*, which a Python that was built for an old C library lacks
 
 
-def unpack(bundle: Bundle, source: BlobSource, directory: Path, *, overwrite: bool = False) -> list[Entry]:
-    """Make the bundle's files under `directory`, and return its index. Trouble with the disk is an OSError.
+def unpack(
+    bundle: Bundle,
+    source: BlobSource,
+    directory: Path,
+    *,
+    overwrite: bool = False,
+    rename: Rename = same_path,
+) -> list[Entry]:
+    """Make the bundle's files under `directory`, and return their entries. Disk trouble is an OSError.
 
     What is already there and the same is kept, so a broken unpacking can be repeated. If something else is
     in the way, nothing is changed, unless `overwrite` is set. A directory is never replaced.
     """
-    entries = read_index(bundle, source)
+    entries, starts = select(read_index(bundle, source), rename)
     directory.mkdir(parents=True, exist_ok=True)
     in_place = survey(entries, directory, overwrite=overwrite)
     wanted = [entry for entry in entries if entry.path not in in_place]
     if sum(length for entry in wanted for _, length in entry.extents) > shutil.disk_usage(directory).free:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(directory))
-    data = _Data(read_manifest(bundle, source).data, source)
+    data = Data(read_manifest(bundle, source).data, source)
     stem = f".tidepool-{bundle.digest[:16]}".encode()
     temporary = stem + b"-" + os.urandom(8).hex().encode()  # another may be at work in the same folder
     with Cursor() as cursor:
         for folder in sorted({parent_of(entry.path) for entry in wanted} & in_place):
             _remove_remains(cursor.directory(Place(directory, folder)), stem)
         names = _Names(cursor, directory, in_place, overwrite)
-        for entry in entries:
-            if entry.path in in_place:
-                data.skip(sum(length for _, length in entry.extents))
-            else:
-                _make(cursor, directory, entry, data, temporary, names)
+        for entry in wanted:
+            _make(cursor, directory, entry, data.runs(entry.extents, starts[entry.path]), temporary, names)
         # Last and from the inside out, since a directory's mode may shut us out of it.
         for entry in reversed(wanted):
             if entry.kind is Kind.DIRECTORY:
@@ -118,31 +121,6 @@ def _refusal(paths: list[bytes], directory: Path, overwrite: bool) -> TidepoolEr
     return TidepoolError(Code.CONFLICT, f"{trouble} {remedy}, or use another directory.")
 
 
-class _Data:
-    """The data parts as one stream. A part is read only if some of it is wanted."""
-
-    def __init__(self, parts: tuple[Part, ...], source: BlobSource) -> None:
-        self._parts = iter(parts)
-        self._source = source
-        self._rest = memoryview(b"")
-        self._to_skip = 0
-
-    def skip(self, length: int) -> None:
-        self._to_skip += max(0, length - len(self._rest))
-        self._rest = self._rest[length:]
-
-    def take(self, length: int) -> Iterator[memoryview]:
-        while length:
-            while not self._rest:
-                part = next(self._parts)
-                if self._to_skip < part.size:
-                    self._rest = memoryview(read_part(part, self._source))[self._to_skip :]
-                self._to_skip = max(0, self._to_skip - part.size)
-            run, self._rest = self._rest[:length], self._rest[length:]
-            length -= len(run)
-            yield run
-
-
 class _Names:
     """Finds what has taken a name since the survey: another program, or a twin that differs in case."""
 
@@ -174,7 +152,7 @@ class _Names:
         return None
 
 
-def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: bytes, names: _Names) -> None:
+def _make(cursor: Cursor, root: Path, entry: Entry, runs: Runs, temporary: bytes, names: _Names) -> None:
     parent, name = cursor.beside(Place(root, entry.path))
     if entry.kind is Kind.DIRECTORY:
         names.require_free(entry.path)
@@ -185,7 +163,7 @@ def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: byte
     # A rename replaces a link that is in the way instead of following it, and never shows half a file.
     try:
         if entry.kind is Kind.FILE:
-            _write_file(parent, temporary, entry, data)
+            _write_file(parent, temporary, entry, runs)
         elif entry.kind is Kind.SYMLINK:
             os.symlink(entry.target, temporary, dir_fd=parent)
             os.utime(temporary, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
@@ -205,14 +183,13 @@ def _make(cursor: Cursor, root: Path, entry: Entry, data: _Data, temporary: byte
         raise
 
 
-def _write_file(parent: int, name: bytes, entry: Entry, data: _Data) -> None:
+def _write_file(parent: int, name: bytes, entry: Entry, runs: Runs) -> None:
     descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=parent)
     try:
-        for offset, length in entry.extents:
-            for run in data.take(length):
-                while run:
-                    written = os.pwrite(descriptor, run, offset)
-                    run, offset = run[written:], offset + written
+        for offset, run in runs:
+            done = 0
+            while done < len(run):
+                done += os.pwrite(descriptor, run[done:], offset + done)
         if not entry.extents or sum(entry.extents[-1]) < entry.size:
             os.ftruncate(descriptor, entry.size)
         set_attributes(descriptor, entry.mode, entry.mtime_ns)

@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from tidepool.checkpoint import extra
 from tidepool.checkpoint.errors import NoCopy, NoRoom
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.pack import pack_whole
@@ -96,11 +97,11 @@ class Exports:
         self.disk_bytes += size
         try:
             with self._adapter.noticing_damage(order.job):
-                await in_thread(store.materialise, order.job, order.checkpoint, directory)
+                covered = await in_thread(store.materialise, order.job, order.checkpoint, directory)
             packed = await in_thread(pack_whole, directory)
             job, root = order.job, order.checkpoint.root
             await with_retries(job, lambda: self._vault.upload_checkpoint(job, root, packed, pacer))
-            return Origin(packed.bundle, order.checkpoint.number)
+            return Origin(packed.bundle, order.checkpoint.number, platform=extra.decode(covered)[1])
         finally:
             self.disk_bytes -= size
             await uninterrupted(in_thread(remove_tree, directory))

@@ -16,6 +16,7 @@ import aiohttp
 from aiohttp import web
 
 from tidepool.checkpoint.errors import NoCopy
+from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index, read_manifest
@@ -108,6 +109,14 @@ class Inputs:
                     await in_thread(unpack, bundle, cached.blobs.get, directory)
         if (links := order.spec.software_links) and not order.spec.resume:
             await in_thread(lay_links, links, directory, WORK)
+
+    @asynccontextmanager
+    async def snapshot(self, order: Prepare, bundle: Bundle, directory: Path) -> AsyncIterator[BundledFiles]:
+        """Unpacks an exported snapshot, and lends its carried files, which stay packed."""
+        async with self._using(bundle) as cached:
+            await self._download(order, bundle, cached)
+            await in_thread(unpack, bundle, cached.blobs.get, directory, rename=unless_carried)
+            yield await in_thread(BundledFiles, bundle, cached.blobs.get)
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:

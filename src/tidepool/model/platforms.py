@@ -17,7 +17,7 @@ class Cpu(Struct, frozen=True, array_like=True):
     def lacks(self, other: "Cpu") -> str:
         if int.from_bytes(other.features, "little") & ~int.from_bytes(self.features, "little"):
             return f"the instructions of CPU class {other.name}"
-        return "" if self.registers == other.registers else f"the registers of CPU class {other.name}"
+        return "" if other.registers in ("", self.registers) else f"the registers of CPU class {other.name}"
 
 
 class Platform(Struct, frozen=True, array_like=True, cache_hash=True):
@@ -30,3 +30,6 @@ class Platform(Struct, frozen=True, array_like=True, cache_hash=True):
         if self.format < saved.format:
             return "a later release of Tidepool"
         return saved.os if saved.os not in ("", self.os) else self.cpu.lacks(saved.cpu)
+
+
+ANYWHERE = Platform("", Cpu(b"", ""))  # of a snapshot that has only folders, as after exit 85

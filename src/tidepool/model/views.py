@@ -121,6 +121,7 @@ class CheckpointView(Struct, frozen=True):
     pending: bool = False  # on its way there
     can_ask: bool = False  # it is only on its holders, and has not been asked for
     reason: str = ""  # why there are no files
+    folder: str = ""  # of `files`, that is the job's `/work`. A snapshot has more beside it.
 
 
 class CheckpointPage(Struct, frozen=True):

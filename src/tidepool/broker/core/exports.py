@@ -170,7 +170,9 @@ class Exports:
         assert record.saved is not None
         self._outbox.boundary()
         self._storage.take_salvaged(record.user, bundle, upload)
-        origin = Origin(bundle, record.saved.checkpoint.number, record.saved.end is not None)
+        origin = Origin(
+            bundle, record.saved.checkpoint.number, record.saved.end is not None, record.saved.platform
+        )
         self._store(record.id, Kept(record.user, self._hour + WEEK_HOURS, origin))
         if record.export:
             self._jobs.put(family, record, replace(record, version=record.version + 1, export=None))
@@ -231,7 +233,7 @@ class Exports:
         origin = self._origin(family, record)
         if checkpoint is None:
             if origin:
-                return CheckpointView(job, origin.number, origin.bundle)
+                return CheckpointView(job, origin.number, origin.bundle, folder=_work_folder(origin))
             if record.checkpoint and record.checkpoint.number > 1:
                 return CheckpointView(
                     job, reason=f"{job} has saved its end, in place of its last safe point."
@@ -245,7 +247,9 @@ class Exports:
         is_over = record.state in FINAL_STATES
         if origin and kept:
             until = self._clock.wall + (kept.until - self._hour) * HOUR_SECONDS
-            return CheckpointView(job, origin.number, origin.bundle, kept_until=until)
+            return CheckpointView(
+                job, origin.number, origin.bundle, kept_until=until, folder=_work_folder(origin)
+            )
         lapsed = f"The checkpoint of {job} is no longer kept." if is_over else ""
         reason = (kept and kept.trouble) or lapsed
         return CheckpointView(job, checkpoint.number, reason=reason, can_ask=not reason)
@@ -273,6 +277,10 @@ class Exports:
 
 
 _DROPPED = "The vault dropped the upload, and it will be made again."
+
+
+def _work_folder(origin: Origin) -> str:
+    return "work" if origin.platform else ""
 
 
 def _states_to_resume(family: Family) -> set[JobState]:

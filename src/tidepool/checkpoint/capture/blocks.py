@@ -56,9 +56,12 @@ class Blocks:
 class Files:
     """Where some blocks are read from."""
 
-    names: bytes  # each ends in a zero byte
-    force_open: Callable[[int, bytes], int]
+    names: bytes = b""  # each ends in a zero byte
+    force_open: Callable[[int, bytes], int] | None = None
     mapping: Mapping | None = None
+    file: int = -1  # in place of names: one that is open, from `start` on
+    start: int = 0
+    fetch: Callable[[slice], Array] | None = None  # or this, which gives the pages of some of the blocks
 
 
 def verified(held: HeldPages, key: native.Key, read: Callable[[], Array], prints: Array) -> Array:
@@ -167,13 +170,16 @@ class Readers:
     def _read(self, whole: Blocks, span: slice, files: Files) -> None:
         self._go_on()
         blocks = whole.take(span)
-        task = native.Task(files.names, -1, count=len(blocks.rows))
+        task = native.Task(files.names, files.file, count=len(blocks.rows), start=files.start)
+        if files.fetch:
+            given = files.fetch(span)
+            task.given = address(given)
         task.rows, task.prints, task.slots = map(address, (blocks.rows, self._prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
         if is_tight := self._pass.hold != native.HOLD_NONE and self._is_tight():
             task.scratch = self._held.scratch(getattr(self._own, "number", 0))
-        while (error := self._scan(task)) == errno.EACCES:
+        while (error := self._scan(task)) == errno.EACCES and files.force_open:
             self._read_by_force(task, blocks.rows, files)
         native.check(error)
         if is_tight:
@@ -190,6 +196,7 @@ class Readers:
         return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
 
     def _read_by_force(self, task: native.Task, rows: Array, files: Files) -> None:
+        assert files.force_open
         start, count = int(rows["name"][task.done]), task.count
         task.file = files.force_open(
             int(rows["folder"][task.done]), files.names[start : files.names.index(0, start)]

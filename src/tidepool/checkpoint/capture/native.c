@@ -229,7 +229,8 @@ typedef struct {
     int32_t folder;    /* the descriptor of its file's folder */
     uint32_t scratch;  /* if not 0, the slot from which all of its pages lie, for naming it in the pause */
     Span prints;       /* where its fingerprints go */
-    uint32_t unused;
+    uint16_t skipped;  /* a bit for each page that counts as zeros, and must not be read */
+    uint16_t unused;
 } Row;
 
 enum { HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL }; /* changed pages alone; their blocks; every block */
@@ -253,6 +254,8 @@ typedef struct {
     Print *prints;
     uint32_t (*slots)[PAGES];
     uint64_t count, done;
+    uint64_t start;     /* where the rows' file begins in `file` */
+    const char *given;  /* if not null, the next of the rows' pages that are not skipped, end to end */
 } Task;
 
 static int hold(const Pass *pass, Task *task, const char *block, Row *row, const Print *prints, uint32_t *slots) {
@@ -353,6 +356,21 @@ static int is_resident(const Task *task, Resident *known, uint64_t position) {
     return all;
 }
 
+/* Reading a page that a process has never touched would make the kernel give it one. */
+static int read_block(Task *task, int file, unsigned skipped, char *buffer, size_t size, off_t at) {
+    for (size_t from = 0, to; from < size; from = to) {
+        unsigned is_skipped = skipped >> from / PAGE & 1;
+        for (to = from + PAGE; to < size && (skipped >> to / PAGE & 1) == is_skipped;) to += PAGE;
+        size_t length = (to < size ? to : size) - from;
+        int error = 0;
+        if (is_skipped) memset(buffer + from, 0, length);
+        else if (task->given) memcpy(buffer + from, task->given, length), task->given += to - from;
+        else error = move(0, file, buffer + from, length, task->start + at + from);
+        if (error) return error;
+    }
+    return 0;
+}
+
 /* Goes on from row `done`. Returns 0, or the errno of the row at which it stopped. */
 int scan(const Pass *pass, Task *task) {
     char buffer[BLOCK] __attribute__((aligned(64)));
@@ -365,13 +383,13 @@ int scan(const Pass *pass, Task *task) {
             if (!(error = take_in_mapped(pass, task, task->mapped + at))) continue;
             if (error != EFAULT) break; /* otherwise reading it will tell what is wrong */
         }
-        if (task->file < 0 && (own < 0 || opened != row->name)) {
+        if (task->file < 0 && !task->given && (own < 0 || opened != row->name)) {
             if (own >= 0) close(own);
             opened = row->name;
             own = openat(row->folder, task->names + opened, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
             if (own < 0) return errno;
         }
-        if ((error = move(0, task->file < 0 ? own : task->file, buffer, size, at))) break;
+        if ((error = read_block(task, task->file < 0 ? own : task->file, row->skipped, buffer, size, at))) break;
         memset(buffer + size, 0, -size % PAGE);
         if ((error = take_in(pass, task, buffer, (size + PAGE - 1) / PAGE))) break;
     }

@@ -19,7 +19,7 @@ KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
     *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
     *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("folder", "i4")),
-    *(("scratch", "u4"), ("prints", "u4", 2), ("unused", "u4")),
+    *(("scratch", "u4"), ("prints", "u4", 2), ("skipped", "u2"), ("unused", "u2")),
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
@@ -57,7 +57,7 @@ class Task(Structure):
         *(("names", c_char_p), ("file", c_int64)),
         *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("scratch", c_uint64)),
         *(("rows", c_void_p), ("prints", c_void_p), ("slots", c_void_p)),
-        *(("count", c_uint64), ("done", c_uint64)),
+        *(("count", c_uint64), ("done", c_uint64), ("start", c_uint64), ("given", c_void_p)),
     )
 
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from math import inf
@@ -14,6 +14,7 @@ import msgspec
 
 from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
+from tidepool.checkpoint.capture.extracts import CarriedScan
 from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint
@@ -21,8 +22,10 @@ from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.overlay import merge
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
+from tidepool.checkpoint.carried import Extract
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.errors import NoCopy, TooLarge
+from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
 from tidepool.checkpoint.tables.entries import Entry, NewEntries, require_fits
@@ -80,12 +83,19 @@ class Tracker:
         self.head_starts_barred = 0
         self._preparing, self._is_due = threading.Lock(), False
 
-    def adopt(self, manifest: Manifest, wire_bytes: int | None = None) -> None:
-        """Call when the directory has just been restored from that checkpoint, before the job starts."""
+    def adopt(
+        self, manifest: Manifest, wire_bytes: int | None = None, pinned: PinnedFiles | None = None
+    ) -> None:
+        """Call when the directory has just been restored from that checkpoint, before the job starts.
+
+        Every page of its carried files is read from the copy, and verified.
+        """
         is_small = manifest.page_bytes <= outlook.SMALL_BYTES
         self.latest = None
         self.outlook.packing = min(wire_bytes / max(manifest.page_bytes, 1), 1.0) if wire_bytes else 1.0
         with Capture(self, None, native.HOLD_ALL if is_small else native.HOLD_NONE, UNLIMITED) as capture:
+            if pinned:
+                capture.carry_copy(pinned)
             blocks = capture.in_order(NewEntries())
             places, masks = place_keys(blocks.rows["owner"], blocks.rows["position"]), blocks.rows["present"]
             if np.array_equal(places, manifest.places) and np.array_equal(
@@ -207,11 +217,21 @@ class Capture(ExitStack):
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
+            self._carried = CarriedScan(self._readers, latest.formers if latest else None)
             self._scan.run(tracker.directory)
 
     @property
     def prints(self) -> Array:
         return self._readers.prints
+
+    def carry(self, extracts: Mapping[str, Extract]) -> None:
+        """Adds those files. Call it once, in the pause."""
+        with self._step():
+            self._carried.run(extracts)
+
+    def carry_copy(self, pinned: PinnedFiles) -> None:
+        with self._step():
+            self._carried.run_over_copy(pinned)
 
     def overlay(self, folder: Path, memory: int = UNLIMITED.memory) -> None:
         """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
@@ -274,7 +294,7 @@ class Capture(ExitStack):
     def in_order(self, entries: NewEntries) -> Blocks:
         """Lists the entries, and returns the manifest's rows."""
         found: Iterable[Entry]
-        found, blocks = self._merged or self._scan.finish()
+        found, blocks = self._merged or self._carried.beside(*self._scan.finish())
         for entry in found:
             entries.append(entry)
         rows = blocks.rows

@@ -6,6 +6,7 @@ import os
 import secrets
 import stat
 from collections import Counter
+from collections.abc import Container
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
@@ -23,12 +24,13 @@ _THREADS = 2  # one hashes while the other writes; the kernel lets only one writ
 _CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
 
 
-def restore(reader: Reader, directory: Path) -> None:
+def restore(reader: Reader, directory: Path, left_out: Container[int] = ()) -> None:
+    """`left_out` are entries, by index, with all that lies under them."""
     directory.mkdir(0o700, parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise TidepoolError(Code.CONFLICT, f"{directory} is not empty. Restore into a new directory.")
     with Cursor(directory, stat.S_IRWXU) as cursor:
-        _Builder(reader, cursor).build(directory)
+        _Builder(reader, cursor).build(directory, left_out)
 
 
 class _Builder:
@@ -39,7 +41,7 @@ class _Builder:
         self._next_row = 0
         self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
 
-    def build(self, directory: Path) -> None:
+    def build(self, directory: Path, left_out: Container[int]) -> None:
         entries = self._manifest.entries
         linked = Counter(entry.same_as for entry in entries if entry.kind is Kind.HARD_LINK)
         open_directories = [entries[0]]
@@ -47,6 +49,9 @@ class _Builder:
             # An entry's first name may be too deep or too locked to link from, so it gets a handy one.
             links = _scratch_directory(directory, stack) if linked else -1
             for index, entry in islice(enumerate(entries), 1, None):
+                if index in left_out:
+                    self._next_row += entry.rows
+                    continue
                 self._leave_until(open_directories, entry.depth)
                 parent = self._cursor.descriptor
                 if entry.kind is Kind.HARD_LINK:

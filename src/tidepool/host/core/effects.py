@@ -46,6 +46,7 @@ class UploadOutput(InstanceEffect, frozen=True):
 
     epoch: int
     committed: Output
+    at_safe_point: bool = True  # otherwise the job runs, and only the upload is wanted
 
 
 class Capture(InstanceEffect, frozen=True):

@@ -83,6 +83,8 @@ class CaptureFailed(InstanceEvent, frozen=True):
     """Nothing was captured, and the job goes on."""
 
     reason: str = "The job would not stay stopped."  # empty if a later safe point is to take its place
+    is_declined: bool = False  # the job holds something that a snapshot cannot
+    pause: float = 0.0  # what the attempt cost the job
 
 
 class Stopped(InstanceEvent, frozen=True):

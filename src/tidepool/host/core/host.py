@@ -265,7 +265,7 @@ class HostCore:
             case events.SafePoint():
                 instance.safe_point(record, now, event.piles)
             case events.OutputPiledUp():
-                instance.piled_up()
+                instance.piled_up(record)
             case events.RewritesMuch():
                 most = self.offer.total.memory  # if others have that now, it is restored on another host
                 is_news = not footprint_of(record, instance.spec)  # or it was weighed at the start
@@ -283,7 +283,7 @@ class HostCore:
             case events.Uploading():
                 instance.uploading, share.must_report = event.size, True
             case events.CaptureFailed():
-                instance.capture_failed(event.reason, now)
+                instance.capture_failed(event, now)
             case events.Prepared():
                 instance.prepared()
             case events.Stopped():

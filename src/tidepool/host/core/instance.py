@@ -20,6 +20,7 @@ from tidepool.host.core.effects import (
     UploadEnd,
     UploadOutput,
 )
+from tidepool.host.core.events import CaptureFailed
 from tidepool.model.host_messages import Due, InstanceReport, Phase, Prepare
 from tidepool.model.ids import Ticket
 from tidepool.model.job import (
@@ -39,6 +40,10 @@ SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also 
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
 CAPTURE_RETRY_SECONDS = 5.0
+# What declines a snapshot often lasts a moment, so the first tries come soon. The gaps then grow until they
+# cost the job a thousandth of its time. Their ratio is irrational, so they keep step with no loop of the job.
+SNAPSHOT_RETRY_SECONDS, SNAPSHOT_RETRY_GROWTH = 0.25, 3**0.5
+SNAPSHOT_RETRY_PAUSES = (5, 1000)  # the least and the most
 # Every capture adds receipts to each report until one is saved. With so many, they thin out.
 MANY_RECEIPTS, GAP_OF_UNSAVED = 200, 1 / 16
 LATE_SECONDS = 0.25
@@ -83,6 +88,7 @@ class Instance:
         self.proposal: Proposal | None = None
         self.draft: Proposal | None = None
         self.trouble = ""
+        self._is_declined = False
         self.uploading = 0
         self.wake_at = inf
         self._effects = effects
@@ -96,7 +102,7 @@ class Instance:
         self._capturing = False
         self._capture_after = self._thinned_until = -inf
         self._saved_at = 0.0  # of its running time
-        self._retry_seconds = CAPTURE_RETRY_SECONDS
+        self._retry_seconds = 0.0  # the latest gap after a capture that failed
         self._due: Due | None = None
         self._due_at = inf
         self._due_shown = self._is_piled_up = False
@@ -152,6 +158,7 @@ class Instance:
             self.trouble,
             draft=self.draft,
             uploading=self.uploading,
+            is_declined=self._is_declined,
         )
 
     def learn(self, record: JobRecord) -> None:
@@ -187,8 +194,14 @@ class Instance:
             return
         self._due, self._due_at, self._interval = due, now + due.after, due.interval
 
-    def piled_up(self) -> None:
-        self._is_piled_up = True
+    def piled_up(self, record: JobRecord) -> None:
+        """A snapshot may be dear or declined, and the output need not wait for one to leave the disk."""
+        if not self.spec.snapshots:
+            self._is_piled_up = True
+        elif self.is_runner and self.phase is Phase.RUNNING:
+            self._effects.append(
+                UploadOutput(self.job, self.ticket, self.epoch, record.output, at_safe_point=False)
+            )
 
     def safe_point(self, record: JobRecord, now: float, piles: int) -> None:
         if self.phase is not Phase.RUNNING:
@@ -198,7 +211,7 @@ class Instance:
         rare = now - self._last_safe_point >= rare_gap
         self._last_safe_point = now
         # One that must be let pass is made up for at the next, whether or not that is due.
-        self._owes_capture |= rare
+        self._owes_capture |= rare or (self.spec.snapshots and self._due_shown)
         if self._can_capture(now) and (self._owes_capture or now >= self._wanted_at()):
             self._capture(record, now)
         elif piles > 1 and self.is_runner:  # it prints faster than it can be saved
@@ -219,19 +232,29 @@ class Instance:
         if len(proposal.receipts) > MANY_RECEIPTS:
             self._thinned_until = self._captured_at + GAP_OF_UNSAVED * (proposal.ran_seconds - self._saved_at)
         self._steady_bytes = proposal.size - 2 * proposal.changed
-        self.trouble, self._retry_seconds = "", CAPTURE_RETRY_SECONDS
+        self.trouble, self._is_declined, self._retry_seconds = "", False, 0.0
+        if self.spec.snapshots:  # it answers at once, but the whole pause must come before a time limit
+            self._answer_seconds = max(self._answer_seconds, proposal.pause_seconds)
         if self.phase is not Phase.ENDED:
             self.proposal = replace(proposal, must_be_saved=True) if self._move else proposal
 
-    def capture_failed(self, reason: str, now: float) -> None:
+    def capture_failed(self, failure: CaptureFailed, now: float) -> None:
         """With no reason, it gave way to a later safe point. Tries thin out, as each may cost the job."""
         self._number -= 1
         self._captured_at = -inf
         self._capturing = self._has_tried_to_move = False
         self._owes_capture = True
-        if reason:
-            self.trouble, self._capture_after = reason, now + self._retry_seconds
-            self._retry_seconds = max(min(2 * self._retry_seconds, self._interval / 2), CAPTURE_RETRY_SECONDS)
+        if failure.reason:
+            self.trouble, self._is_declined = failure.reason, failure.is_declined
+            self._retry_seconds = self._next_gap(failure.pause)
+            self._capture_after = now + self._retry_seconds
+
+    def _next_gap(self, pause: float) -> float:
+        if not self.spec.snapshots:
+            return max(min(2 * self._retry_seconds, self._interval / 2), CAPTURE_RETRY_SECONDS)
+        least, most = (pauses * pause for pauses in SNAPSHOT_RETRY_PAUSES)
+        grown = min(SNAPSHOT_RETRY_GROWTH * self._retry_seconds, max(most, CAPTURE_RETRY_SECONDS))
+        return max(grown, least, SNAPSHOT_RETRY_SECONDS)
 
     def stopped(self, outcome: Outcome, now: float) -> None:
         if outcome.cause not in _UPLOADED_CAUSES:
@@ -299,7 +322,7 @@ class Instance:
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
-                self._shown_at = now
+                self._shown_at, self._capture_after, self._thinned_until = now, -inf, -inf
                 self._effects.append(SetDue(self.job, self.ticket))
 
     def _may_move(self, now: float) -> bool:
@@ -350,6 +373,8 @@ class Instance:
     def _can_capture(self, now: float) -> bool:
         saving = self._capturing or self.proposal is not None
         after = self._capture_after if self._outcome else max(self._capture_after, self._thinned_until)
+        if self.spec.snapshots and self._shown_at < self._last_call_at:  # its last chance is worth any pause
+            after = min(after, self._last_call_at)
         return self.is_runner and not saving and self._has_come(after, now)
 
     def _capture(self, record: JobRecord, now: float) -> None:

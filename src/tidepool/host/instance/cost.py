@@ -25,6 +25,7 @@ class CostMeter:
     def __init__(self, looks: LookFolder, spec: JobSpec, origin: SaveCost | None = None) -> None:
         self._looks = Looks(looks)
         self._is_signalled = spec.checkpoint_signal is not None
+        self._is_asked = not spec.snapshots
         self._due_at: float | None = None
         self._quickest_answer = inf
         self._offers_unasked = False
@@ -33,7 +34,7 @@ class CostMeter:
         self._cost = SaveCost()
         self._cores = spec.cores
         self._waits: tuple[dict[str, float], float] = {}, time.process_time()
-        self.can_be_saved = False  # it has looked for TIDEPOOL_DUE, or offered a safe point
+        self.can_be_saved = spec.snapshots  # or it has looked for TIDEPOOL_DUE, or offered a safe point
 
     def falls_due(self) -> None:
         """Call just before the job is told."""
@@ -44,7 +45,7 @@ class CostMeter:
         """A job that saves unasked would do so whether or not the pool took the checkpoint."""
         self.can_be_saved = True
         self._cost, now = SaveCost(), time.monotonic()
-        if self._due_at is None:
+        if self._due_at is None or not self._is_asked:
             self._offers_unasked = True
             return
         self._quickest_answer = min(self._quickest_answer, now - self._due_at)
@@ -75,6 +76,8 @@ class CostMeter:
 
     async def time_start(self) -> None:
         """Call as the command starts. Its first look comes after its start-up, and one step of its work."""
+        if not self._is_asked:
+            return
         began = time.monotonic()
         self._looks.forget()
         if (first := await self._next_look(began)) is None:

@@ -52,6 +52,10 @@ class Spool:
     def positions(self) -> OutputPositions:
         return OutputPositions(self._length(Stream.STDOUT), self._length(Stream.STDERR))
 
+    def marked(self) -> OutputPositions:
+        """How much can be uploaded while the job goes on writing."""
+        return OutputPositions(*(spool_file.last_mark(self.path(stream))[0] for stream in Stream))
+
     def waiting_bytes(self) -> int:
         """What the vault does not have yet, and so takes up the job's disk."""
         return sum(_size(self.path(stream)) - self._uploaded_of(stream) for stream in Stream)

@@ -1,4 +1,4 @@
-"""From a still directory to a proposal, and from a saved checkpoint back to a directory."""
+"""From a still directory to a proposal."""
 
 import asyncio
 import logging
@@ -6,20 +6,18 @@ from concurrent.futures import Future
 from contextlib import ExitStack
 from pathlib import Path
 
-import msgspec
-
+from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import UNLIMITED, Capture, Tracker
-from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
-from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TooLarge
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.interface import OutputPositions, SafePoint, Sandbox
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, Frozen, OutputPositions, SafePoint, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
-from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Checkpoint, Output, Proposal, SaveCost, SegmentReceipt
+from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Output, Proposal, SaveCost, SegmentReceipt
+from tidepool.model.platforms import ANYWHERE, Platform
 
 log = logging.getLogger(__name__)
 
@@ -28,32 +26,15 @@ RECLAIMED_BYTES = 64 * 2**20  # more held memory than this does not outlast its 
 _PASSING_FAULTS = (NoRoom, NoCopy, BadCopy, MemoryError)  # they cost one save, and the job goes on
 
 
-async def restore(place: Workplace, origin: Checkpoint) -> Manifest:
-    adapter = place.services.adapter
-    with adapter.noticing_damage(place.job):
-        manifest = await in_thread(adapter.store.manifest, place.job, origin)
-        covered = await in_thread(adapter.store.materialise, place.job, origin, place.directory)
-    if covered != _covering(place.order.record.output):
-        raise TidepoolError(Code.INVALID, "The saved checkpoint does not go with the committed output.")
-    return manifest
-
-
-def begin_tracking(place: Workplace, origin: Manifest | None) -> Tracker:
-    """Before the job starts, so that a restored directory is still exactly its checkpoint."""
-    tracker, saved = Tracker(place.job, place.directory, place.folder), place.order.record.saved
-    if origin and saved:
-        tracker.adopt(origin, saved.size)
-    return tracker
-
-
 async def get_ready(place: Workplace, tracker: Tracker) -> None:
     """Does what it can of a capture while the job still runs."""
-    budget, directory = place.services.adapter.memory, place.use.directory
-    needed, wanted = tracker.needs(directory)
+    budget = place.services.adapter.memory
+    state = place.use.directory + (place.use.memory if place.order.spec.snapshots else 0)
+    needed, wanted = tracker.needs(state)
     if wanted or needed:
         await budget.make_room(tracker, needed, wanted)
         with budget.granting(tracker) as memory:
-            await in_thread(tracker.prepare, directory, memory)
+            await in_thread(tracker.prepare, state, memory)
         await in_thread(tracker.start_ahead, _limits(place, memory))
 
 
@@ -98,6 +79,8 @@ class SaveAttempt(ExitStack):
         self._uploaded: tuple[Output, tuple[SegmentReceipt, ...]] | None = None
         self._sequel: Future[Path | None] | None = None
         self._trouble = "The job would not stay stopped."
+        self._is_declined = False
+        self._platform: Platform | None = ANYWHERE if place.order.spec.snapshots else None
 
     @property
     def is_dropped(self) -> bool:
@@ -109,12 +92,18 @@ class SaveAttempt(ExitStack):
             try:
                 positions = await sandbox.freeze()
             except Declined as refusal:
-                self._trouble = str(refusal)
+                self._decline(str(refusal))
                 return
             if positions is None:
                 return
+            if isinstance(positions, Frozen) and not point.exited:
+                self._platform = positions.platform
             try:
                 await self.take(positions)
+            except TooLarge as error:
+                if not self._platform:
+                    raise
+                self._decline(error.message)  # it never asked to be saved, so it may run on
             except OSError:
                 if await sandbox.stayed_frozen():
                     raise
@@ -133,6 +122,8 @@ class SaveAttempt(ExitStack):
         def capture(limits: Limits) -> Capture:
             taken = self._tracker.capture(self._order.base, limits)
             self.callback(taken.close)
+            if isinstance(positions, Frozen):
+                taken.carry(positions.carried)
             return taken
 
         try:
@@ -173,7 +164,11 @@ class SaveAttempt(ExitStack):
                 return await uninterrupted(self._seal(self._taken[0], *self._uploaded, cost))
             except _PASSING_FAULTS as error:
                 self._fail(error)
-        return place.services.tell(events.CaptureFailed(place.job, place.ticket, self._trouble))
+        failure = events.CaptureFailed(place.job, place.ticket, self._trouble, self._is_declined, cost.pause)
+        return place.services.tell(failure)
+
+    def _decline(self, why: str) -> None:
+        self._trouble, self._is_declined = why, self._platform is not None
 
     def _fail(self, error: TidepoolError | MemoryError) -> None:
         why = self._trouble = error.message if isinstance(error, TidepoolError) else "Its host had no memory."
@@ -183,7 +178,8 @@ class SaveAttempt(ExitStack):
         self, capture: Capture, output: Output, receipts: tuple[SegmentReceipt, ...], cost: SaveCost
     ) -> None:
         order, adapter = self._order, self._adapter
-        snapshot, sealed = await in_thread(capture.seal, order.epoch, order.number, _covering(output))
+        covered = extra.encode(output, self._platform)
+        snapshot, sealed = await in_thread(capture.seal, order.epoch, order.number, covered)
         adapter.store.lend(order.job, snapshot)
         proposal = Proposal(
             checkpoint=sealed.checkpoint,
@@ -198,13 +194,9 @@ class SaveAttempt(ExitStack):
             base=sealed.base,
             changed=sealed.changed,
             stored=snapshot.manifest.page_bytes + len(snapshot.manifest.encoded),
+            platform=self._platform,
         )
         facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
         log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)
         copy = events.Copy(sealed.checkpoint, 0, 0, in_memory=True, until_saved=not sealed.is_small)
         self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))
-
-
-def _covering(output: Output) -> bytes:
-    """What a root hash covers besides the directory, so that state and output cannot be mixed up (rule 4)."""
-    return msgspec.msgpack.encode(output)

@@ -13,17 +13,16 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
-from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.inputs import OverDiskLimit
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import unless_a_result_is_missing, upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
-from tidepool.host.instance.saving import SaveAttempt, begin_tracking, end_tracking, get_ready, restore
+from tidepool.host.instance.restoring import restore, resume
+from tidepool.host.instance.saving import SaveAttempt, end_tracking, get_ready
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.interface import Gauge, SafePoint, Sandbox
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, Gauge, SafePoint, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Outcome
@@ -87,6 +86,8 @@ class Worker:
             case effects.Continue():
                 self._unwanted_seconds = effect.unwanted_seconds
                 self._may_go_on.set()
+            case effects.UploadOutput(at_safe_point=False):
+                self._begin(lambda: self._upload_pile(effect))
             case effects.UploadOutput():
                 self._begin(lambda: self._upload_output(effect))
             case effects.Capture():
@@ -107,13 +108,13 @@ class Worker:
             case _:
                 assert_never(effect)
 
-    def _begin(self, work: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
+    def _begin(self, work: Callable[[], Awaitable[object]]) -> asyncio.Task[None]:
         task = self._services.spawn(self._guard(work))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
 
-    async def _guard(self, work: Callable[[], Awaitable[None]]) -> None:
+    async def _guard(self, work: Callable[[], Awaitable[object]]) -> None:
         """A job that meets a fault on host after host is held, so an unexpected error counts as one."""
         with self._services.mishaps.containing(
             self.place.job,
@@ -142,19 +143,16 @@ class Worker:
         await place.make_directory(memory_room)
         with self._keeping_refusal():
             place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
-        manifest = None
-        if origin := place.order.record.checkpoint:
-            manifest = await restore(place, origin)
-        elif place.order.spec.resume:  # already a state, whatever the runtime
-            await services.inputs.unpack(place.order, place.directory)
+        if place.order.record.saved:
+            await restore(place, self._track)
+        elif place.order.spec.resume:
+            await resume(place)
         else:
             with self._keeping_refusal():
                 await services.runtime.lay_inputs(
                     place.order.spec, place.directory, lambda into: services.inputs.unpack(place.order, into)
                 )
-        if manifest:
-            await self._track(manifest)
-        else:  # the job need not wait for that
+        if not self._tracker:  # the job need not wait for that
             self._tracking = self._begin(self._track)
         self._prepared = True
         services.tell(events.Prepared(place.job, place.ticket))
@@ -167,8 +165,9 @@ class Worker:
         except OverDiskLimit as error:
             self._refusal = Outcome(Cause.DISK_LIMIT, detail=error.message)
 
-    async def _track(self, origin: Manifest | None = None) -> None:
-        self._tracker = await in_thread(begin_tracking, self.place, origin)
+    async def _track(self) -> Tracker:
+        self._tracker = await in_thread(Tracker, self.place.job, self.place.directory, self.place.folder)
+        return self._tracker
 
     async def _begin_save(self, order: effects.Capture) -> SaveAttempt:
         if self._tracking and not self._tracker:
@@ -187,6 +186,9 @@ class Worker:
         self._begin(lambda: watch_writes(self.place, self._meter))
         while not self._killed:
             event = await sandbox.next_event()
+            if self.place.carried:
+                self.place.carried = None
+                await uninterrupted(self.place.restoring.aclose())
             if isinstance(event, Outcome) and event.cause in _OWN_ENDS and not self._killed:
                 await self.place.require_sound_mounts()
             if self._killed:
@@ -266,6 +268,11 @@ class Worker:
                 await self.place.spool.upload(order.epoch, positions, order.committed)
         self._may_go_on.set()
 
+    async def _upload_pile(self, order: effects.UploadOutput) -> None:
+        spool = self.place.spool
+        async with spool.turn:
+            await spool.upload(order.epoch, spool.marked(), order.committed)
+
     async def _start(self, epoch: int) -> Sandbox:
         launch = self.place.launch(epoch)
         if launch.spec.runtime != VM:  # whose output has room beside its drive
@@ -306,6 +313,8 @@ class Worker:
             if task := asyncio.current_task():
                 self._saving = save, task
             async with self.place.spool.turn:  # before the job goes on, or later output could go first
+                if self.place.order.spec.snapshots and not self._point.exited:
+                    self._paused_at = time.monotonic()  # it has run until now
                 await save.take_frozen(self._sandbox, self._point)
                 if self._killed:
                     save.discard()  # the end's upload may already have passed this safe point

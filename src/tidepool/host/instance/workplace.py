@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from tidepool.checkpoint.carried import Carried
 from tidepool.host import memory_folders
 from tidepool.host.core import events
 from tidepool.host.inputs import Inputs, Mounts
@@ -62,6 +63,9 @@ class Workplace:
         self.reading = asyncio.Lock()
         self.mounts = Mounts(None, {})
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
+        self.carried: Carried | None = None
+        self.restoring = AsyncExitStack()  # keeps that readable
+        self.borrowed.push_async_exit(self.restoring)
 
     async def make_directory(self, memory_room: int) -> None:
         """In memory if the core has set some aside, and no write there can be refused."""
@@ -104,4 +108,5 @@ class Workplace:
             looks=self.looks,
             memory_room=self.memory_room,
             signal_after=record.signal_after,
+            carried=self.carried,
         )

@@ -73,7 +73,7 @@ class Launch:
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     signal_after: float = 0.0  # as in the job's record
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
-    carried: Carried | None = None  # what the snapshot in `directory` has beside it, until `start` returns
+    carried: Carried | None = None  # what the snapshot in `directory` has beside it, until the first event
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@ import zlib
 from pathlib import Path
 
 _MARK = struct.Struct("<QI")
+_MARK_EVERY_BYTES = 256 * 1024  # so that output can be uploaded while the job runs
 _APPEND = os.O_RDWR | os.O_APPEND | os.O_CREAT
 
 
@@ -26,6 +27,8 @@ class SpoolFile:
         rest = memoryview(data)
         while rest:
             rest = rest[os.write(self._descriptor, rest) :]
+        if self._length - self._marked >= _MARK_EVERY_BYTES:
+            self.mark()
 
     def mark(self) -> int:
         """Returns the length."""
@@ -42,7 +45,8 @@ class SpoolFile:
 def last_mark(path: Path) -> tuple[int, int]:
     try:
         with _marks_of(path).open("rb") as marks:
-            marks.seek(-_MARK.size, os.SEEK_END)
+            whole = os.fstat(marks.fileno()).st_size // _MARK.size  # another may be half written
+            marks.seek((whole - 1) * _MARK.size)
             return _MARK.unpack(marks.read())
     except OSError:
         return 0, 0

@@ -1,0 +1,60 @@
+"""What a host's core does differently for a job that is saved by snapshots."""
+
+import pytest
+
+from tests.host.test_host_core import FIRST, Script
+from tidepool.host.core import events
+from tidepool.model.host_messages import Due
+from tidepool.model.spec import SNAPSHOT, JobSpec
+
+SPEC = JobSpec(("true",), checkpoint=SNAPSHOT)
+
+
+def declined_for(host, seconds, pause):
+    """The times of the tries."""
+    tries, asked = [], host.tell(Due("7", 1, 1, 0.0, 120.0))
+    while host.now < seconds:
+        if asked == "SetDue":
+            tries.append(host.now)
+            assert host.step(events.SafePoint) == "Capture"
+            host.now += pause
+            host.step(events.CaptureFailed, "It has a datagram.", True, pause)
+        asked = host.wait(host.core.next_wake - host.now)
+    return tries
+
+
+@pytest.mark.parametrize("pause", [0.002, 0.03, 2.0])
+def test_a_declined_snapshot_is_soon_tried_again_and_then_costs_next_to_nothing(pause):
+    tries = declined_for(Script(spec=SPEC).run(), 86_400, pause)
+    assert tries[1] <= max(0.3, 6 * pause)
+    assert len(tries) > 40
+    assert len(tries) * pause / 86_400 < 0.0015
+
+
+def test_a_decline_is_reported_until_a_snapshot_is_taken():
+    host = Script(spec=SPEC).run()
+    declined_for(host, 1, 0.03)
+    assert (host.instance.trouble, host.instance.is_declined) == ("It has a datagram.", True)
+    assert host.step(events.SafePoint) == "Capture"
+    host.captured(FIRST)
+    assert (host.instance.trouble, host.instance.is_declined) == ("", False)
+
+
+def test_a_long_gap_does_not_cost_the_last_try_before_the_time_limit():
+    tries = declined_for(Script(spec=SPEC, time_limit=5000.0).run(), 5000, 2.0)
+    assert [moment for moment in tries if moment > 4900] == [4970]
+
+
+def test_a_job_that_has_been_asked_is_saved_even_if_the_order_is_put_off():
+    """Its sandbox would report the same safe point for ever."""
+    host = Script(spec=SPEC).run().save(FIRST)
+    assert host.tell(Due("7", 1, 2, 0.0, 120.0)) == "SetDue"
+    host.tell(Due("7", 1, 2, 60.0, 120.0))
+    assert host.step(events.SafePoint) == "Capture"
+
+
+@pytest.mark.parametrize(("role", "work"), [("runner", "UploadOutput"), ("trial", "")])
+def test_output_that_piles_up_is_uploaded_without_a_snapshot(role, work):
+    host = Script(spec=SPEC).run(role)
+    assert host.step(events.OutputPiledUp) == work
+    assert not any(each.at_safe_point for each in host.work)
