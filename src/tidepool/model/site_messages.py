@@ -169,6 +169,7 @@ class Load(Message, frozen=True):
     waiting_moves: int = 0  # off drained or closing hosts, that another campus's slot would serve
     # New jobs that fit none of its free slots, and for which it is making room. None if it never does.
     misfits: tuple[JobId, ...] | None = None
+    slots_wanted: int = 0  # on other campuses, for restores whose copies are expected back shortly
 
 
 class Assign(Message, frozen=True):

@@ -410,8 +410,11 @@ class CampusCore:
         waiting = queue.claims()
         restores = sum(job.is_restore for job in waiting)
         new = sum(not job.is_restore and job not in queue.misfits for job in waiting)
+        expected = queue.expected()
+        # A runner that is still away will bring a slot back with it.
+        homeless = sum(runner is None or runner.in_touch for runner in map(state.runner_of, expected))
         load = Load(
-            self._admission.count_openings(new + queue.earmarks.slots),
+            self._admission.count_openings(new + queue.earmarks.slots + len(expected)),
             self._jobs_seen,
             restores,
             self._link_use,
@@ -419,6 +422,7 @@ class CampusCore:
             self._gauge.granted,
             queue.movers,
             tuple(job.id for job in queue.misfits),
+            slots_wanted=max(0, homeless - sum(lab.free_slots for lab in state.fleet.home_labs)),
         )
         if load != self._load:
             self._load = load

@@ -122,7 +122,8 @@ class Dispatcher:
             return
         self._worth_a_round = self._jobs.queue_grew = False
         room = sum(map(self._allowance, self.intakes.values()))
-        if not room or not self._queue.users_waiting:
+        room -= sum(intake.load.slots_wanted for intake in self.intakes.values())
+        if room <= 0 or not self._queue.users_waiting:
             return
         self._sent_for = {job: demand for job, demand in self._sent_for.items() if self._lacks_slot(job)}
         unripe = set() if self._ripens_at is None else self._unripe | self._directory.freed

@@ -28,6 +28,7 @@ class SlotQueue:
         self._state = state
         self._waiters: dict[Job, _Waiter] = {}
         self._movers: dict[Job, _Waiter] = {}  # running jobs that must leave their hosts
+        self._expected: dict[Job, float] = {}  # whose restores cannot begin yet, and since when
         self.misfits: dict[Job, None] = {}  # new jobs that stay until room has been made
         self.earmarks = Earmarks(state)
 
@@ -53,6 +54,21 @@ class SlotQueue:
         if job.is_restore and waiter.claims_slot:
             gather_afar(job, self._state.clock.now - waiter.since, self.patience(job), -inf, self._state)
         return waiter.since
+
+    def expect(self, job: Job, is_expected: bool) -> None:
+        """Its runner is lost or unheard, and it will ask for a slot once it knows more or has a copy."""
+        if is_expected:
+            self._expected.setdefault(job, self._state.clock.now)
+        else:
+            self._expected.pop(job, None)
+
+    def expected(self) -> list[Job]:
+        """Slots are kept for these, but only while the hosts that they await may be on their way back."""
+        return [
+            job
+            for job, since in self._expected.items()
+            if not (job.run.candidate or self.has(job)) and self._state.detector.awaits_stragglers(since)
+        ]
 
     def is_unripe(self, job: Job, host: Host) -> bool:
         """Of a host that has room for it. As the broker does for the jobs in its own queue (rule 13)."""

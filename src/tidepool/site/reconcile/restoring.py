@@ -23,6 +23,7 @@ RIVAL_GONE_SECONDS = 100.0  # a clone that is turned away calls again within 30 
 _KEEP_CANDIDATE = (RunPhase.PREPARING, RunPhase.MOVING, RunPhase.GRACE)
 _MAY_MOVE = (RunPhase.RUNNING, RunPhase.MOVING)
 _KEEP_PLACE_IN_QUEUE = (RunPhase.WAITING, RunPhase.GRACE)
+_MAY_NEED_SLOT = (RunPhase.GRACE, RunPhase.RESCUING, RunPhase.STRANDED)
 
 
 class Restoring:
@@ -34,6 +35,7 @@ class Restoring:
     def enter(self, job: Job, phase: RunPhase) -> None:
         """Every change of a run's phase comes through here, and gives back what the new one does not need."""
         job.run.phase = phase
+        self._queue.expect(job, phase in _MAY_NEED_SLOT)
         if job.run.candidate and phase not in _KEEP_CANDIDATE:
             self._candidates.abandon(job)
         if phase not in _MAY_MOVE:

@@ -109,6 +109,10 @@ class FailureDetector:
         """The campus's first host is back, and some of its labs may have none yet."""
         return self._clock.now < self._back_at + self._tuning.grace_seconds / 2
 
+    def awaits_stragglers(self, missed_at: float) -> bool:
+        """Whether hosts that were missed then, or in an outage that has just ended, may only be late."""
+        return self._clock.now < max(missed_at, self._grace_until) + self._tuning.straggler_seconds
+
     def may_be_off(self, lab: Lab) -> bool:
         """If it has lost power, its idle hosts are the last to be missed."""
         return self._clock.now < self._lab_silenced_at.get(lab, -inf) + IDLE_BEAT_SECONDS
