@@ -1,20 +1,29 @@
 """The ledger on a disk that is slow to read, full or failing."""
 
+import asyncio
 import mmap
 import os
 import shutil
 import sqlite3
 import subprocess
-from contextlib import closing
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 
 import pytest
 
 from tests.acceptance import test_file_systems
-from tests.server.test_ledger_contract import one_member
+from tests.server.test_ledger_contract import free_address, one_member
 from tidepool.broker.ledger import spare
 from tidepool.broker.ledger.checksum import with_checksum
+from tidepool.broker.ledger.etcd import barrier
 from tidepool.broker.ledger.gateway import FEWEST_PAIRS, delete, put
+from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.sqlite import SqliteLedger, create, files_of, renew_index
+from tidepool.broker.replication.cluster import Cluster
+from tidepool.broker.replication.process import client_endpoint, listening, make_credentials, running_etcd
+from tidepool.broker.replication.storage import Storage
 
 make_disk = test_file_systems.make_disk
 
@@ -27,6 +36,7 @@ async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_pat
 
         async def compact_after_the_first_page(path, body, *arguments, **options):
             answer = await ask(path, body, *arguments, **options)
+            assert "min_mod_revision" not in body  # with which etcd ignores the limit as it loads
             if body.get("limit") and not asked:
                 asked.append(body)
                 changes = {b"r/0001": b"new", b"r/0001a": b"new", b"r/0110": b"new"}
@@ -41,6 +51,58 @@ async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_pat
         gateway.ask = compact_after_the_first_page
         assert await gateway.snapshot(b"r/") == expected
         assert asked
+
+
+def test_a_ledger_that_is_reopened_beside_a_scrub_keeps_its_index_and_its_locks(tmp_path, monkeypatch):
+    create(path := tmp_path / "ledger.sqlite", with_checksum([("term/a-checked", b"\1")]))
+    is_reading, has_reopened, select = threading.Event(), threading.Event(), spare.select_records
+
+    def select_slowly(*arguments):
+        if not is_reading.is_set():
+            is_reading.set()
+            has_reopened.wait(0.5)
+        return select(*arguments)
+
+    monkeypatch.setattr(spare, "select_records", select_slowly)
+    with ThreadPoolExecutor() as thread:
+        scrub = thread.submit(spare.is_damaged, path, 1)
+        is_reading.wait()
+        renew_index(path)
+        spare.mend(path)
+        with closing(SqliteLedger(path)):
+            has_reopened.set()
+            assert not scrub.result()
+            for file in (path, tmp_path / "ledger.sqlite-shm"):
+                lock = f"import fcntl; fcntl.lockf(open('{file}', 'r+b'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+                assert (
+                    b"BlockingIOError"
+                    in subprocess.run([sys.executable, "-c", lock], capture_output=True).stderr
+                )
+
+
+async def test_a_member_that_died_before_its_promotion_is_called_neither_removed_nor_damaged(
+    tmp_path, caplog
+):
+    address, storage = free_address(), Storage(tmp_path / "learner")
+    async with one_member(tmp_path) as cluster:
+        members = await cluster.add_learner(address)
+        names = ",".join(f"{each.broker}={each.peer_urls[0]}" for each in members)
+        settings = {"NAME": address, "INITIAL_CLUSTER_STATE": "existing", "INITIAL_CLUSTER": names}
+        keys = make_credentials(tmp_path / "its keys", b"s" * 32, address.partition(":")[0])
+        async with (
+            running_etcd(storage.etcd, keys, settings | listening(address, address)),
+            asyncio.timeout(60),
+        ):
+            learner, goal = Cluster(cluster.gateway.only(client_endpoint(address))), await cluster.status()
+            while True:
+                with suppress(Unanswered):
+                    if (await learner.status()).raft_applied_index > goal.raft_index + 5:
+                        break
+                    await barrier(cluster.gateway)
+    with caplog.at_level("INFO", "tidepool.broker.replication.storage"):
+        assert await storage.salvage({}) is None
+    [said] = [each.message for each in caplog.records if each.name.endswith("storage")]
+    assert "had no vote" in said
 
 
 @pytest.mark.skipif(not shutil.which("lsattr"), reason="needs lsattr")

@@ -12,6 +12,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.peers import BrokerPeers
 from tidepool.broker.replication.cluster import View
+from tidepool.broker.replication.ports import PortCheck
 from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
 from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import Code, TidepoolError
@@ -24,11 +25,17 @@ VIEW_SECONDS = 0.8
 
 class Departures:
     def __init__(
-        self, me: str, peers: BrokerPeers, vault: Reach[Vault], unheard_mirrors: Callable[[], set[str]]
+        self,
+        me: str,
+        peers: BrokerPeers,
+        ports: PortCheck,
+        vault: Reach[Vault],
+        unheard_mirrors: Callable[[], set[str]],
     ) -> None:
         self._unheard_mirrors = unheard_mirrors
         self._me = me
         self._peers = peers
+        self._ports = ports
         self._vault = vault
         self.view: Callable[[], Awaitable[View | None]] | None = None  # once the ledger has left SQLite
 
@@ -53,6 +60,9 @@ class Departures:
         if self.view is None:
             if not has_etcd():
                 raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
+            self._peers.plan_move()
+            if obstacle := self._ports.obstacle():
+                raise _not_yet(obstacle)
             self._peers.replicate()
         view = await self._view()
         if late := sorted(name for name, address in others.items() if address not in view.voters):

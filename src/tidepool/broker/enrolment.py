@@ -62,8 +62,7 @@ def hand_over_rescue_token(folder: Folder, token: str) -> None:
     """To whoever has this broker's folder, and so the pool's keys."""
     path = folder.path / ADMIN_FILE
     if not (path.exists() and token.encode() in path.read_bytes()):
-        brokers = (folder.address, *folder.brokers)
-        config = {"brokers": brokers, "token": token, "ca": folder.pool_keys().authority}
+        config = {"brokers": folder.admin_addresses, "token": token, "ca": folder.pool_keys().authority}
         write_file(path, msgspec.toml.encode(config))
         log.warning("The pool was left with no administrator. %s has a token for one.", path)
 
@@ -130,9 +129,8 @@ async def _require_standing(session: aiohttp.ClientSession, peers: BrokerPeers, 
     """Only the leader knows who is revoked."""
     for address, report in peers.reports.items():
         if report.leading:
-            if report.filled is not None:  # one from before 0.4.0 answers revoked nodes itself
-                path = _STANDING_PATH + quote(name, safe="")
-                await exchange(session, address, tls_name(Role.BROKER), "GET", path, None, 2.0, 4096)
+            path = _STANDING_PATH + quote(name, safe="")
+            await exchange(session, address, tls_name(Role.BROKER), "GET", path, None, 2.0, 4096)
             return
     raise TidepoolError(Code.UNAVAILABLE, "The brokers are choosing a leader. Try again.")
 

@@ -63,7 +63,7 @@ class LoneLeader:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _lead(self) -> None:
-        renew_index(self._storage.sqlite)
+        await asyncio.to_thread(renew_index, self._storage.sqlite)
         with ExitStack() as stack:
             last = stack.enter_context(closing(LastStamp(self._storage.directory / "last-stamp")))
             acknowledged = stamp.sequence if (stamp := last.read()) else 0
@@ -102,7 +102,7 @@ class LoneLeader:
         """The brokers whose ledger may yet be taken in place of the one that this broker leads from."""
         if not self._leadership.commit_loop().apply(lambda core: core.trust.is_unwitnessed):
             return set()
-        others = self._peers.brokers().keys() - self._peers.keep_no_mirror()
+        others = self._peers.brokers().keys()
         enrolled_since = self._leadership.commit_loop().apply(brokers_in).keys() - self._first_brokers
         return others - enrolled_since - {self._name, *(self.mirrors.heard if self.mirrors else ())}
 
@@ -122,8 +122,7 @@ class LoneLeader:
                 return history
             for name in [each for each in awaited if self._peers.brokers().get(each) in reports]:
                 with suppress(TidepoolError):
-                    keeps_one = reports[self._peers.brokers()[name]].filled is not None
-                    if keeps_one and history.lacks(await self._line.send(name, Step())):
+                    if history.lacks(await self._line.send(name, Step())):
                         had_any = bool(records)
                         history = History(records := await self._line.fetch(name))
                         if had_any:  # or its stamp may be all that shows a mirror to be behind

@@ -5,6 +5,7 @@ import logging
 import secrets
 import time
 from collections import Counter
+from functools import partial
 from typing import NoReturn
 
 import aiohttp
@@ -14,6 +15,7 @@ from msgspec import Struct
 
 from tidepool.broker.replication.cold_start import Rest
 from tidepool.broker.room import lack_of_room
+from tidepool.broker.tasks import first_success
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
@@ -25,11 +27,14 @@ from tidepool.node.checked_file import read_checked, write_checked
 from tidepool.node.folder import Folder
 
 PATH = "/peers"
+DIAL_BACK_PATH = "/peers/dial-back"
 RETIRED = "The pool was restored from a backup without you. Stop, and move this folder aside."
 FILLING = "This broker's vault is catching up with the files of {}."
 REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
 SURVEY_SECONDS = 0.25
 ANSWER_SECONDS = 1.0
+DIAL_BACK_AFTER_SECONDS = 0.1
+MOVE_PLANNED_SECONDS = 30.0
 # Counted in surveys, not seconds, so that a broker that was itself paused condemns nobody.
 DEAD_AFTER_REFUSALS = 12
 DEAD_AFTER_MISSES = 120
@@ -82,8 +87,10 @@ class Report(Struct, frozen=True):
     disk_trouble: str = ""  # what keeps its vault from storing files
     hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
     restored_at: float = 0.0  # of its `PoolKeys`
-    filled: tuple[str, ...] | None = None  # runs of the vaults that its own has filled; None before 0.4.0
+    filled: tuple[str, ...] = ()  # runs of the vaults that its own has filled
     last_led: tuple[int, Stamp] | None = None  # the generation, and its last write there
+    plans_move: bool = False  # of the ledger to etcd, though the pool has fewer than three brokers
+    ports_reached: tuple[Address, ...] | None = None  # see `replication.ports`; None from 0.4.0
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -107,6 +114,8 @@ class BrokerPeers:
         self.vault_run = ""
         self.last_led: tuple[int, Stamp] | None = None
         self.filled: tuple[str, ...] = ()
+        self.ports_reached: tuple[Address, ...] = ()
+        self._plans_move_until = 0.0
         self._filled_by: set[Address] = set()
         self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
         self.seats: tuple[Address, ...] = ()  # more to ask, which a disk names and the roster may not
@@ -153,9 +162,16 @@ class BrokerPeers:
         return lack_of_room(self._folder.name, self._folder.data)
 
     async def rival(self) -> str:
-        """Says so if another process answers at this broker's address, as the original of a copy does."""
-        report = await self._ask(self._folder.address)
-        self._has_rival = report is not None and report.run != self._run
+        """Says so if another process answers at this broker's address, as the original of a copy does.
+
+        A NAT may not lead back to its own public address, so the other brokers are asked to dial it too.
+        """
+        ways = [partial(self._run_at, self._folder.address)]
+        ways += [partial(self._ask_to_dial_back, other) for other in self.reports]
+        try:
+            self._has_rival = await first_success(ways, DIAL_BACK_AFTER_SECONDS) != self._run
+        except TidepoolError:
+            self._has_rival = False
         if not self._has_rival:
             return ""
         return (
@@ -203,12 +219,7 @@ class BrokerPeers:
     def keep_mirrors(self) -> set[str]:
         """The others that answer, and can store what this one sends."""
         reports = ((name, self.reports.get(address)) for name, address in self.brokers().items())
-        return {name for name, each in reports if each and each.filled is not None and not each.disk_trouble}
-
-    def keep_no_mirror(self) -> set[str]:
-        """Those that answer as a release before 0.4.0 does."""
-        reports = ((name, self.reports.get(address)) for name, address in self.brokers().items())
-        return {name for name, each in reports if each and each.filled is None}
+        return {name for name, each in reports if each and not each.disk_trouble}
 
     def others_can_serve(self) -> bool:
         """Whether a majority without this broker votes, and has sound disks."""
@@ -261,6 +272,13 @@ class BrokerPeers:
         is_new = self._folder.name in newcomers and not self.standing.voting
         return is_new and bool(self.roster.brokers.keys() - newcomers)
 
+    def plan_move(self) -> None:
+        self._plans_move_until = time.monotonic() + MOVE_PLANNED_SECONDS
+
+    def is_move_planned(self) -> bool:
+        is_asked = any(report.plans_move for report in self.reports.values())
+        return self.roster.is_for_etcd or is_asked or time.monotonic() < self._plans_move_until
+
     def replicate(self) -> None:
         """Begins the ledger's move to etcd, from which there is no way back."""
         self._adopt(msgspec.structs.replace(self.roster, replicated=True))
@@ -291,6 +309,39 @@ class BrokerPeers:
             self._callers.add(address)
         return json_response(self._report())
 
+    async def dial_back(self, request: web.Request) -> web.Response:
+        """Tells the caller which process answers at the address that it is enrolled with."""
+        if not (address := self.roster.brokers.get(require_member(request, Role.BROKER).name)):
+            raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+        return web.Response(text=await self._run_at(address))
+
+    async def _run_at(self, address: Address) -> str:
+        try:
+            return (await self._fetch_report(address)).run
+        except (OSError, aiohttp.ClientError):
+            raise TidepoolError(Code.UNAVAILABLE, f"No broker answers at {address}.") from None
+
+    async def _ask_to_dial_back(self, other: Address) -> str:
+        try:
+            return (await self._post(other, DIAL_BACK_PATH)).decode()
+        except (OSError, aiohttp.ClientError):
+            raise TidepoolError(Code.UNAVAILABLE, f"No broker answers at {other}.") from None
+
+    async def _fetch_report(self, address: Address) -> Report:
+        answer = await self._post(address, PATH, msgspec.json.encode(self._report()))
+        return self._of_this_pool(_decode(answer))
+
+    async def _post(self, address: Address, path: str, body: bytes = b"") -> bytes:
+        async with self._session.post(
+            f"https://{address}{path}",
+            data=body,
+            server_hostname=tls_name(Role.BROKER),
+            timeout=aiohttp.ClientTimeout(total=ANSWER_SECONDS),
+        ) as response:
+            if not response.ok:
+                raise TidepoolError(Code.UNAVAILABLE, (await response.text())[:300])
+            return await response.read()
+
     def _of_this_pool(self, report: Report) -> Report:
         """Brokers from before and after a restore share their keys, and must share nothing else."""
         if report.restored_at < self._restored_at:
@@ -307,15 +358,7 @@ class BrokerPeers:
 
     async def _ask(self, address: Address) -> Report | None:
         try:
-            async with self._session.post(
-                f"https://{address}{PATH}",
-                data=msgspec.json.encode(self._report()),
-                server_hostname=tls_name(Role.BROKER),
-                timeout=aiohttp.ClientTimeout(total=ANSWER_SECONDS),
-            ) as response:
-                if not response.ok:
-                    raise TidepoolError(Code.UNAVAILABLE, (await response.text())[:300])
-                report = self._of_this_pool(_decode(await response.read()))
+            report = await self._fetch_report(address)
             self._adopt(report.roster)
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
             self._callers.discard(address)
@@ -332,7 +375,7 @@ class BrokerPeers:
             return None
         del self._misses[address], self._refusals[address]
         self._objections.pop(address, None)
-        if report.filled is None or self.vault_run in report.filled:
+        if self.vault_run in report.filled:
             self._filled_by.add(address)
         return report
 
@@ -353,6 +396,8 @@ class BrokerPeers:
             restored_at=self._restored_at,
             filled=self.filled,
             last_led=self.last_led,
+            plans_move=time.monotonic() < self._plans_move_until,
+            ports_reached=self.ports_reached,
         )
 
     def _adopt(self, heard: Roster) -> None:

@@ -105,7 +105,12 @@ class Admin:
             # The file may not name them all, so a leader that appears meanwhile must not make all seem well.
             found = {address: self._health_of(address, age) for address in self._config.brokers}
             return {address: each and replace(each, ready=False) for address, each in found.items()}
-        return {address: self._health_of(address, age) for address in brokers}
+        found = {address: self._health_of(address, age) for address in brokers}
+        # On a broker's own machine, only the file's other address for it may work.
+        for address in () if all(found.values()) else set(self._config.brokers).difference(brokers):
+            if (health := self._health_of(address, age)) and health.address in found:
+                found[health.address] = found[health.address] or health
+        return found
 
     def _health_of(self, broker: Address, age: float) -> BrokerHealth | None:
         config = replace(self._config, brokers=(broker,))

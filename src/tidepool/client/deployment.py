@@ -35,7 +35,7 @@ def write_admin_file(broker: Folder) -> None:
 
 def admin_config(broker: Folder) -> ClientConfig:
     keys = broker.pool_keys()
-    return ClientConfig(brokers=(broker.address, *broker.brokers), token=keys.admin_token, ca=keys.authority)
+    return ClientConfig(brokers=broker.admin_addresses, token=keys.admin_token, ca=keys.authority)
 
 
 def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:

@@ -70,12 +70,12 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     if not certificate.is_well:
         return
     known = Memory(folder.data / "known.json").known if role is Role.HOST else Known()
-    brokers = [*([folder.address] if role is Role.BROKER else []), *known.brokers]
+    brokers = [*([folder.local_address] if role is Role.BROKER else []), *known.brokers]
     brokers += KnownBrokers(folder).addresses
     async with client_session(client_context(folder.credentials), folder.source_ip) as http:
         told = await ask_for_servers(http, list(dict.fromkeys(brokers)))
         neighbours = await ask_for_neighbours(http, told.brokers) if told and role is Role.HOST else []
-        ledger = await _ledger(http, folder.address) if role is Role.BROKER else []
+        ledger = await _ledger(http, folder.local_address) if role is Role.BROKER else []
     servers = told or Servers(tuple(brokers), known.controllers)
     if role is Role.BROKER:
         yield _etcd(needed=len(set(servers.brokers)) > 1)
@@ -208,7 +208,7 @@ async def _reach(folder: Folder, role: Role, addresses: Sequence[Address]) -> li
 
 async def _dial(folder: Folder, role: Role, address: Address) -> Finding:
     subject = "Broker" if role is Role.BROKER else "Controller"
-    error = await _shake_hands(folder, address, tls_name(role))
+    error = await _shake_hands(folder, folder.route_to(address), tls_name(role))
     if error is None:
         return Finding(subject, True, f"{address} answers.")
     if isinstance(error, ssl.SSLError):

@@ -142,6 +142,11 @@ class Folder:
         return self.settings.brokers
 
     @property
+    def admin_addresses(self) -> tuple[Address, ...]:
+        """For the client file in a broker's folder, which is used on its machine and on others."""
+        return tuple(dict.fromkeys((self.address, self.local_address, *self.brokers)))
+
+    @property
     def host(self) -> HostSettings:
         assert self.settings.host is not None
         return self.settings.host

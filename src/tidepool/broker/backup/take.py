@@ -69,10 +69,11 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
     if earlier and earlier.pool_keys.secret != keys.secret:
         raise TidepoolError(Code.CONFLICT, f"{target.path} is a backup of another pool. Name a new folder.")
     roster = read_roster(broker)
-    its_voters = voters(broker.name, roster.brokers, roster.replicated)
+    routes = {name: broker.route_to(address) for name, address in roster.brokers.items()}
+    its_voters = voters(broker.name, routes, roster.replicated)
     async with (
         client_session(client_context(files), broker.source_ip) as session,
-        aclosing(Reader(target.vault, session, roster.brokers, its_voters)) as reader,
+        aclosing(Reader(target.vault, session, routes, its_voters)) as reader,
     ):
         missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):
@@ -167,7 +168,7 @@ async def _read_etcd(broker: Folder) -> list[Record]:
     with tempfile.TemporaryDirectory() as keys:
         tls = client_context(make_credentials(Path(keys), broker.pool_keys().secret, "backup.invalid"))
     async with client_session(tls, broker.source_ip) as session:
-        gateway = Gateway(session, lambda: [client_endpoint(broker.address)])
+        gateway = Gateway(session, lambda: [client_endpoint(broker.local_address)])
         start = await gateway.transact([], [get(OPEN)])
         if not start.pairs:
             raise Unanswered("it is not open yet")

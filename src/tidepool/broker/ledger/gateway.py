@@ -4,7 +4,6 @@ import re
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
-from functools import partial
 from typing import Any, TypeAlias, TypeVar
 
 import aiohttp
@@ -96,7 +95,11 @@ class Gateway:
         return await self.ask("kv/txn", {"compare": guards, "success": then, "failure": otherwise}, Outcome)
 
     async def pages(
-        self, prefix: bytes, revision: int = 0, between: tuple[bytes, bytes] = (b"", b""), **filters: object
+        self,
+        prefix: bytes,
+        revision: int = 0,
+        between: tuple[bytes, bytes] = (b"", b""),
+        keys_only: bool = False,
     ) -> AsyncIterator[list[Pair]]:
         """Without a revision, each page is a linearizable read of its own. With one, it needs no quorum.
 
@@ -106,8 +109,8 @@ class Gateway:
         end = prefix + between[1] if between[1] else prefix[:-1] + bytes([prefix[-1] + 1])
         limit = FEWEST_PAIRS
         while True:
-            body = {"key": start, "range_end": end, "limit": limit, "revision": revision, **filters}
-            body["serializable"] = bool(revision)
+            body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
+            body |= {"serializable": bool(revision), "keys_only": keys_only}
             try:
                 page = await self.ask("kv/range", body, Range, extra_seconds=1.0)
             except Unanswered:
@@ -134,11 +137,7 @@ class Gateway:
             ).header.revision
             try:
                 if start:
-                    read = partial(self.pages, prefix, revision, (b"", start))
-                    keys = [pair.key async for page in read(keys_only=True) for pair in page]
-                    async for page in read(min_mod_revision=read_at + 1):
-                        found.update((pair.key, pair.value) for pair in page)
-                    found = {key: found[key] for key in keys}
+                    found = await self._brought_up(found, read_at, prefix, revision, start)
                 read_at = revision
                 async for page in self.pages(prefix, revision, (start, b"")):
                     found.update((pair.key, pair.value) for pair in page)
@@ -147,6 +146,22 @@ class Gateway:
             except Unanswered as error:
                 if "has been compacted" not in str(error) or read_at != revision:
                     raise
+
+    async def _brought_up(
+        self, found: dict[bytes, bytes], read_at: int, prefix: bytes, revision: int, end: bytes
+    ) -> dict[bytes, bytes]:
+        """Lists the keys, and reads again only the stretches that have changed since `read_at`.
+
+        With the filter `min_mod_revision`, etcd would load all the rest of the range for every page.
+        """
+        listing = self.pages(prefix, revision, (b"", end), keys_only=True)
+        listed = [pair async for page in listing for pair in page]
+        for first in range(0, len(listed), FEWEST_PAIRS):
+            stretch = listed[first : first + FEWEST_PAIRS]
+            if changed := [pair.key.removeprefix(prefix) for pair in stretch if pair.mod_revision > read_at]:
+                async for page in self.pages(prefix, revision, (changed[0], changed[-1] + b"\0")):
+                    found.update((pair.key, pair.value) for pair in page)
+        return {pair.key: found[pair.key] for pair in listed}
 
     async def ask(self, path: str, body: Body, answer: type[T], extra_seconds: float = 0.0) -> T:
         """Of whichever member answers first. More than one may act on it."""

@@ -14,6 +14,7 @@ from tidepool.broker.ledger.checksum import position, verify
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.ledger.sqlite import (
     SCHEMA,
+    exclusively,
     files_of,
     fill,
     prepare_index,
@@ -57,6 +58,7 @@ def is_damaged(path: Path, written: int) -> bool:
     )
 
 
+@exclusively()
 def mend_or_give_up(path: Path, acknowledged: int) -> str:
     """For a ledger that another broker has too. Says what became of any damage."""
     try:
@@ -74,6 +76,7 @@ def mend_or_give_up(path: Path, acknowledged: int) -> str:
     return "was damaged in both its files, and is copied afresh"
 
 
+@exclusively()
 def mend(path: Path, acknowledged: int = 0) -> bool:
     """Call it while the ledger is closed. True if a file was damaged, or had lost a write up to that one."""
     files = files_of(path)
@@ -128,6 +131,7 @@ def _may_be_written(path: Path) -> bool:
         return error.errno == errno.ENOENT
 
 
+@exclusively()
 def _read(path: Path) -> _Copy:
     try:
         return _read_or_fail(path)

@@ -7,9 +7,9 @@ import sqlite3
 import struct
 import threading
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -27,6 +27,7 @@ SMALL_RECORDS = 16
 TABLES = ("main.records", "spare.records")
 _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x40086602, 0x800000
 _SUPERSEDED = "another term has begun"
+_FILES_IN_USE = threading.RLock()
 
 SCHEMA = f"""
 BEGIN IMMEDIATE;
@@ -36,6 +37,16 @@ INSERT INTO term VALUES ('');
 PRAGMA user_version = {Format.LEDGER.version};
 COMMIT;
 """
+
+
+@contextmanager
+def exclusively() -> Iterator[None]:
+    """Keeps readers apart from work on the files themselves. A reader's thread outlives a cancelled task.
+
+    SQLite's locks belong to the process, so they do not do this, and closing any descriptor drops them.
+    """
+    with _FILES_IN_USE:
+        yield
 
 
 class SqliteLedger:
@@ -156,6 +167,7 @@ def files_of(ledger: Path) -> tuple[Path, Path]:
     return ledger, ledger.with_name(f"{ledger.name}.spare")
 
 
+@exclusively()
 def create(ledger: Path, records: list[Record]) -> None:
     for file in files_of(ledger):
         unlink(file)
@@ -167,6 +179,7 @@ def unlink(file: Path) -> None:
         file.with_name(file.name + ending).unlink(missing_ok=True)
 
 
+@exclusively()
 def fill(file: Path, records: list[Record]) -> None:
     """Leaves it with just those. It writes only what differs, so it needs little room."""
     with closing(_open(file)) as database:
@@ -187,6 +200,7 @@ def unusable(path: Path, error: object) -> TidepoolError:
     )
 
 
+@exclusively()
 def renew_index(ledger: Path) -> None:
     """One that a crash or a copy left may lack the flag. SQLite rebuilds it from the log."""
     for path in map(_index_of, files_of(ledger)):

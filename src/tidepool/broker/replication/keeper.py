@@ -82,7 +82,7 @@ class Keeper:
         self._credentials = credentials
         self._session = session
         self._notes = Notes(folder)
-        self._own = self._cluster([self._me])
+        self._own = self._cluster([folder.local_address])
         self._origin = Origin(folder.data)
         self._has_read_after_revocation = False
         self.alarm = asyncio.Event()  # set it when damage has been read from any member
@@ -238,13 +238,8 @@ class Keeper:
         raise MemberStopped("its disk has a later ledger than the one that has halted")
 
     async def _has_newer(self) -> bool:
-        all_would_take_it = all(each.filled is not None for each in self._peers.reports.values())
         with suppress(Unanswered):
-            if (
-                self._storage.has_set_aside()
-                and all_would_take_it
-                and await self._own.records_under(lineage.HALT)
-            ):
+            if self._storage.has_set_aside() and await self._own.records_under(lineage.HALT):
                 return bool(await asyncio.to_thread(self._newer_than, await self._own.records_under("")))
         return False
 

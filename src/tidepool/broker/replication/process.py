@@ -51,8 +51,8 @@ class MemberStopped(Exception):
     """The etcd process has exited, or has no reason to go on."""
 
 
-class MemberRemoved(MemberStopped):
-    """It had heard of its own removal from the cluster, after which etcd cannot run it alone."""
+class MemberHasNoVote(MemberStopped):
+    """Its log says that it was removed, or not yet promoted. etcd cannot run either kind alone."""
 
 
 def client_endpoint(broker: Address) -> Address:
@@ -60,9 +60,13 @@ def client_endpoint(broker: Address) -> Address:
     return join_address(host, port + 1)
 
 
-def peer_url(broker: Address) -> str:
+def peer_endpoint(broker: Address) -> Address:
     host, port = split_address(broker)
-    return f"https://{join_address(host, port + 2)}"
+    return join_address(host, port + 2)
+
+
+def peer_url(broker: Address) -> str:
+    return f"https://{peer_endpoint(broker)}"
 
 
 def broker_at(url: str) -> Address:
@@ -84,7 +88,7 @@ def etcd_version() -> tuple[int, ...]:
     return tuple(map(int, found.groups())) if found else ()
 
 
-def make_credentials(directory: Path, secret: bytes, host: str) -> Credentials:
+def make_credentials(directory: Path, secret: bytes, *hosts: str) -> Credentials:
     """All who know `secret` arrive at the same authority, which is not the one that signs for hosts."""
     seed = blake3(secret, derive_key_context="tidepool etcd authority").digest(31)
     authority_key = (
@@ -97,7 +101,7 @@ def make_credentials(directory: Path, secret: bytes, host: str) -> Credentials:
     authority, _ = new_authority("Tidepool ledger", authority_key)
     key = new_key()
     identity = Identity(Role.BROKER, "member", "ledger")
-    certificate = Authority(authority, authority_key).issue(identity, public_key_of(key), [host])
+    certificate = Authority(authority, authority_key).issue(identity, public_key_of(key), hosts)
     make_directory(directory)
     credentials = Credentials(directory / "ca.pem", directory / "member.pem", directory / "member.key")
     write_file(credentials.authority, authority.encode())
@@ -140,7 +144,7 @@ async def running_etcd(
     except TimeoutError:
         if not scope.expired():
             raise
-        raise (MemberRemoved if await exited else MemberStopped)(
+        raise (MemberHasNoVote if await exited else MemberStopped)(
             f"etcd exited with status {process.returncode}"
         ) from None
     finally:
@@ -153,13 +157,13 @@ async def running_etcd(
 async def _log_until_exit(process: asyncio.subprocess.Process) -> bool:
     """True if it died for want of any voter."""
     assert process.stderr is not None
-    was_removed = False
+    has_no_vote = False
     async for line in process.stderr:
-        was_removed |= line.startswith(b"panic: removed all voters")
+        has_no_vote |= line.startswith(b"panic: removed all voters")
         if not any(chatter in line for chatter in _CHATTER):
             log.warning("etcd: %s", line.decode(errors="replace").rstrip())
     await process.wait()
-    return was_removed
+    return has_no_vote
 
 
 def _environment(settings: Mapping[str, str]) -> dict[str, str]:

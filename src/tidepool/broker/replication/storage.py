@@ -34,7 +34,7 @@ from tidepool.broker.ledger.sqlite import files_of, unlink
 from tidepool.broker.replication.cluster import Cluster, Garbled
 from tidepool.broker.replication.cold_start import Disk
 from tidepool.broker.replication.lineage import has, last_write
-from tidepool.broker.replication.process import MemberRemoved, MemberStopped, make_credentials, running_etcd
+from tidepool.broker.replication.process import MemberHasNoVote, MemberStopped, make_credentials, running_etcd
 from tidepool.broker.room import FULL_BELOW_BYTES, NoRoom, lack_of_room
 from tidepool.durable import make_directory, open_versioned_directory, read_file, sync_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
@@ -236,8 +236,8 @@ class Storage:
             try:
                 async with asyncio.timeout(READ_SECONDS):
                     return await self._read_member_alone()
-            except MemberRemoved:
-                log.info("The others had removed this broker's member, so they have all that it had")
+            except MemberHasNoVote:  # one that a write had counted on would know of its promotion
+                log.info("This broker's member had no vote when it stopped, so no write depends on its disk")
                 return None
             except LedgerDamaged as damage:
                 log.warning("The ledger in %s is damaged: %s", self.etcd, damage)

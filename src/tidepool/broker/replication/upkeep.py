@@ -76,7 +76,12 @@ class Upkeep:
             with suppress(Unanswered):  # it refuses a revision that is compacted already
                 request = {"revision": str(view.disk.revision), "physical": True}
                 await gateway.ask_once("kv/compaction", request, object, DEFRAGMENT_SECONDS)
-        members = [Cluster(gateway.only(client_endpoint(voter))) for voter in view.voters]
+        own_id = (await self._own.status()).header.member_id
+        members = [
+            self._own if each.id == own_id else Cluster(gateway.only(client_endpoint(each.broker)))
+            for each in view.members
+            if not each.learner
+        ]
         statuses = [await member.status() for member in members]  # goes no further if one is away
         for member, status in zip(members, statuses, strict=True):
             if full or _is_wasteful(status):
