@@ -1,0 +1,1 @@
+"""The runtime whose checkpoint is the whole sandbox. CRIU takes it, from inside."""

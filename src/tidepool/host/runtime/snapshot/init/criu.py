@@ -1,0 +1,73 @@
+"""Runs CRIU as a child of process 1. It shares the job's namespaces, and so dumps none of them."""
+
+import _socket
+import os
+
+from tidepool.host.runtime.snapshot import layout
+from tidepool.host.runtime.snapshot.init.job import Job, read
+from tidepool.host.runtime.snapshot.init.privileges import hide
+
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+_OPTIONS = (
+    *("--no-default-config", "--unprivileged", "--manage-cgroups=ignore", "--network-lock=skip"),
+    *("--file-locks", "--tcp-established", "--link-remap", "--ghost-limit=1024G", "-v1"),
+)
+
+
+class Failed(Exception):
+    """CRIU gave up in good order. The text is its first complaint."""
+
+
+class Crashed(Exception):
+    """CRIU may have left its own code or registers in the job."""
+
+
+class Criu:
+    def __init__(self) -> None:
+        self._mounts = [hide(at) for at in (layout.HIDDEN_IMAGE, layout.HIDDEN_ENGINE, layout.HIDDEN_SCRATCH)]
+        self.image, self._program, self._scratch = (f"/proc/self/fd/{each}" for each in self._mounts)
+
+    def run(self, words: "list[str]", passed: "list[int]", stages: "dict[str, Callable[[Job], None]]") -> None:
+        """CRIU waits at each of those stages. If one raises, CRIU backs out and the exception goes on."""
+        ours, theirs = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
+        error = None
+        try:
+            try:
+                pid = self._start(words, passed, theirs.fileno())
+            finally:
+                theirs.close()
+            job = Job(self.image, pid)
+            while stage := ours.recv(64).decode():
+                try:
+                    if stage in stages and not error:
+                        stages[stage](job)
+                except Exception as raised:
+                    error = raised
+                try:
+                    ours.send(b"n" if error else b"y")
+                except ConnectionError:
+                    break
+        finally:
+            ours.close()
+        if (code := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])) < 0:
+            raise Crashed(f"signal {-code}")
+        if error or code:
+            raise error or Failed(self._complaint() or f"exit code {code}")
+
+    def _start(self, words: "list[str]", passed: "list[int]", channel: int) -> int:
+        log = (os.POSIX_SPAWN_OPEN, 2, f"{self._scratch}/log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        copies = [(channel, 0), (2, 1), *((each, each) for each in (*self._mounts, *passed))]
+        return os.posix_spawn(
+            self._program,
+            ["criu", *words, *_OPTIONS, "--images-dir", self.image, "--work-dir", self._scratch],
+            {"TIDEPOOL_HOOKS": "1", "XDG_RUNTIME_DIR": self._scratch, "PATH": "/nowhere"},
+            file_actions=[log, *((os.POSIX_SPAWN_DUP2, *each) for each in copies)],
+            setsigmask=[],
+        )
+
+    def _complaint(self) -> str:
+        errors = [line.partition("Error (")[2] for line in read(f"{self._scratch}/log").split("\n")]
+        return "; ".join([error.partition("): ")[2] for error in errors if error][:3])[:400]

@@ -1,0 +1,125 @@
+"""Starts or restores the job, takes its snapshots, and says how it ended, as `init/main.py` does.
+
+The agent follows each request with a signal. Process 1 has the capabilities that CRIU needs, and the job none.
+"""
+
+import _socket
+import json
+import os
+import select
+import sys
+
+from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init import supervision as init
+from tidepool.host.runtime.init.allocations import Allocations
+from tidepool.host.runtime.init.exits import Exits
+from tidepool.host.runtime.snapshot.init import criu, privileges
+from tidepool.host.runtime.snapshot.init.job import Job, write
+from tidepool.host.runtime.snapshot.init.part import Decline
+from tidepool.host.runtime.snapshot.init.parts import all_parts
+from tidepool.host.runtime.snapshot.init.snapshots import LAST_PID, Snapshots
+from tidepool.host.runtime.snapshot.layout import REAPER, REAPER_PID
+
+PR_SET_CHILD_SUBREAPER = 36
+
+
+def start(command: "list[str]", environment: "dict[str, str]", pid: int, oom_score: int, nice: int) -> None:
+    """Returns once the reaper and the command have both been executed, so that no snapshot has our code."""
+
+    def become_reaper() -> None:
+        os.setsid()
+        seccomp.libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        write(LAST_PID, pid - 1)
+        privileges.keep_only(0)
+        os.nice(nice)
+        ours, theirs = _socket.socketpair()
+        init.signal.pthread_sigmask(init.signal.SIG_SETMASK, init.signal.valid_signals())
+        if not os.fork():
+            init.become_job(command, environment, [*_output(), theirs.fileno()], 0, keeping=executed)
+        os.dup2(ours.fileno(), 0)
+        os.closerange(1, executed)
+        os.closerange(executed + 1, init.MOST_DESCRIPTORS)
+        os.execve(REAPER, ["reaper", str(pid)], {})
+
+    awaited, executed = os.pipe()
+    write(LAST_PID, REAPER_PID - 1)
+    init.start(become_reaper, oom_score)
+    os.close(executed)
+    os.read(awaited, 1)
+    os.close(awaited)
+    os.kill(pid, 0)  # it is there, if only as a zombie, unless the reaper failed
+
+
+def serve(snapshots: Snapshots, exits: Exits) -> None:
+    """Answers "dump" with "held" or "declined". While the job is held, "still" is echoed until "resume"."""
+
+    def hold(job: Job) -> None:
+        if objection := exits.objection():  # which a restore would forget
+            raise Decline(f"{objection}.")
+        init.end_if_signalled()
+        os.write(0, b"held " + json.dumps(job.for_agent).encode())
+        while os.read(0, 64) == b"still":
+            init.end_if_signalled()
+            if os.waitid(os.P_PID, job.engine, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                return
+            init.report("still")
+
+    while select.select([0], [], [], 0)[0] and os.read(0, 64) == b"dump":
+        try:
+            snapshots.take(hold)
+        except criu.Crashed as error:
+            init.end(f"engine_crashed {error}")
+        except Decline as reason:
+            init.report(f"declined {reason}")
+        except Exception as error:
+            init.report(f"failed {_describe(error)}")
+        else:
+            init.report("released")
+
+
+def main(
+    command: "list[str]",
+    environment: "dict[str, str]",
+    max_processes: int,
+    memory: int,
+    disk: int,
+    oom_score: int,
+    nice: int,
+    first_pid: int,
+) -> None:
+    """With no `first_pid`, it restores the image."""
+    privileges.finish_sandbox()
+    parts = all_parts()
+    snapshots = Snapshots(parts, _output())
+    failure = "cannot_watch" if first_pid else "cannot_restore"
+    is_witnessed = init.confine_and_wait(max_processes, memory)
+    exits = Exits(lambda text: init.report(f"left_off {text}"))
+    try:
+        for part in parts:
+            part.begin(environment)
+        if not first_pid:
+            snapshots.open()
+        privileges.keep_only(privileges.FOR_ENGINE)
+        seccomp.listen([exits, allocations := Allocations(disk, init.end, int), init.IdleDisk()])
+        allocations.make_one()
+        if first_pid:
+            snapshots.command = first_pid
+            start(command, environment, first_pid, oom_score, nice)
+        else:
+            init.withdraw()
+            snapshots.restore()
+    except criu.Crashed as error:
+        init.end(f"cannot_restore the engine ended with {error}")
+    except Exception as error:
+        init.end(f"{failure} {_describe(error)}")
+    init.report("started")
+    exits.command = str(snapshots.command)
+    init.end(init.watch(snapshots.command, exits, is_witnessed, lambda: serve(snapshots, exits)))
+
+
+def _output() -> "list[int]":
+    return [int(number) for number in sys.argv[2:]]
+
+
+def _describe(error: Exception) -> str:
+    return str(error) if isinstance(error, (OSError, Decline, criu.Failed)) else repr(error)

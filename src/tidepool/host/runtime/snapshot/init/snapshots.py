@@ -1,0 +1,70 @@
+"""Takes a snapshot of the job, or restores one, with each part's help."""
+
+import json
+import os
+
+from tidepool.host.runtime.snapshot.init import privileges
+from tidepool.host.runtime.snapshot.init.criu import Criu
+from tidepool.host.runtime.snapshot.init.job import Job, read, write
+from tidepool.host.runtime.snapshot.init.part import Part
+from tidepool.host.runtime.snapshot.layout import REAPER_PID, RECORDS
+
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import Any
+
+LAST_PID = "/proc/sys/kernel/ns_last_pid"
+
+
+class Snapshots:
+    def __init__(self, parts: "list[Part]", output: "list[int]") -> None:
+        self.command = 0  # its pid
+        self._criu, self._parts, self._output = Criu(), parts, output
+        self._records: dict[str, Any] = {}
+
+    def take(self, hold: "Callable[[Job], None]") -> None:
+        """`hold` is called when the image is complete, and the job stays frozen until it returns."""
+
+        def check(job: Job) -> None:
+            for part in self._parts:
+                part.check(job)
+
+        def save(job: Job) -> None:
+            records = {
+                "parts": {part.name: part.save(job) for part in self._parts if part.name},
+                "command": self.command,
+                "output": [os.fstat(pipe).st_ino for pipe in self._output],
+                "last_pid": int(read(LAST_PID)),
+                "clocks": privileges.read_clocks(),
+            }
+            write(f"{job.image}/{RECORDS}", json.dumps(records))
+            hold(job)
+
+        try:
+            words = ["dump", "--tree", str(REAPER_PID), "--leave-running"]
+            self._criu.run(words, [], {"frozen": check, "post-dump": save})
+        finally:
+            for part in self._parts:
+                part.release()
+
+    def open(self) -> None:
+        """The first step of a restore, which needs every capability and one thread."""
+        self._records = json.loads(read(f"{self._criu.image}/{RECORDS}"))
+        self.command = int(self._records["command"])
+        privileges.set_clocks(self._records["clocks"])
+
+    def restore(self) -> None:
+        records, self._records = self._records, {}
+
+        def finish(job: Job) -> None:
+            for part in self._parts:
+                part.restore(job, records["parts"].get(part.name))
+            write(LAST_PID, int(records["last_pid"]))
+
+        for part in self._parts:
+            part.prepare(self._criu.image, records["parts"].get(part.name))
+        words = ["restore", "--restore-detached"]
+        for at, pipe in enumerate(self._output):
+            words.append(f"--inherit-fd=fd[{pipe}]:pipe:[{records['output'][at]:d}]")
+        self._criu.run(words, self._output, {"pre-resume": finish})
