@@ -4,6 +4,7 @@ WORK = "/work"
 OWN_SOFTWARE = "/software"
 DATA = "/data"
 TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/dev/shm"
+VAR_TMP = "/var/tmp"
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
 OFFER_PATH, OFFER_SOCKET = "safe-point", "offers"  # in the control folder, where `tidepool.guest` looks too
 PASSING_FLAG, EMPTY_FILE = "passing", "empty"  # likewise. The first exists while no offer is wanted.

@@ -69,15 +69,18 @@ def new_name() -> str:
     return f"tidepool-{secrets.token_hex(5)}"
 
 
+def random_pid() -> int:
+    return secrets.choice(range(_RESERVED_PIDS, int(Path("/proc/sys/kernel/pid_max").read_text()) - 1))
+
+
 def choose_first_pid(init: int) -> None:
     """Before the job starts. It also keeps a restored pid file from naming one of the job's new processes."""
-    last = secrets.choice(range(_RESERVED_PIDS, int(Path("/proc/sys/kernel/pid_max").read_text()) - 1))
     with ExitStack() as stack:
         pids = stack.enter_context(open(f"/proc/{init}/ns/pid", "rb", buffering=0)).fileno()
         owner = fcntl.ioctl(pids, _NS_GET_USERNS)
         stack.callback(os.close, owner)
         as_owner = [f"--user=/proc/self/fd/{owner}", "--preserve-credentials"] if os.geteuid() else []
-        write = ("/bin/sh", "-c", f"echo {last} > /proc/sys/kernel/ns_last_pid")
+        write = ("/bin/sh", "-c", f"echo {random_pid()} > /proc/sys/kernel/ns_last_pid")
         command = ["/usr/bin/nsenter", *as_owner, f"--pid=/proc/self/fd/{pids}", *write]
         done = subprocess.run(command, pass_fds=(pids, owner), env={}, capture_output=True, check=False)
     if done.returncode:

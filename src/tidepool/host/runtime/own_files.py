@@ -2,37 +2,29 @@
 
 import marshal
 import os
+import re
 import subprocess
 from functools import cache
 from importlib.resources import files
 from typing import Any
 
-INIT = "tidepool.host.runtime.init"
-# Each imports only those before it. Unless a job has restart files, that module is left out.
-_MODULES = (
-    "seccomp",
-    "allocations",
-    "inotify",
-    "leavings",
-    "exits",
-    "first_uses",
-    "logs",
-    "call_offs",
-    "restart_files",
-    "main",
-)
+_IMPORT = re.compile(rb"^ *from (tidepool[\w.]*) import (\([^)]*|.*)", re.MULTILINE)
 _COMPILE = """import marshal, sys
 sources = marshal.load(sys.stdin.buffer)
 compiled = {name: marshal.dumps(compile(text, name, 'exec')) for name, text in sources}
 marshal.dump(compiled, sys.stdout.buffer)"""
 # Its arguments are descriptors. The first has the modules, and the job's order.
-RUN_INIT = f"""import marshal, sys
-with open(int(sys.argv[1]), 'rb') as file: modules, order = marshal.loads(file.read())
-for name, code in (('{INIT}', b''), *modules):
-    module = sys.modules[name] = type(sys)(name)
-    sys.modules.setdefault('tidepool', module)
-    code and exec(marshal.loads(code), vars(module))
-module.main(*order)"""
+RUN_INIT = """import marshal, sys
+with open(int(sys.argv[1]), 'rb') as file: modules, name, order = marshal.loads(file.read())
+class Ours:
+    def find_spec(name, *_):
+        if name.partition('.')[0] == 'tidepool': return type(sys.__spec__)(name, Ours, is_package=True)
+    def create_module(spec): pass
+    def exec_module(module):
+        if code := modules.pop(module.__name__, None): exec(marshal.loads(code), vars(module))
+sys.meta_path.insert(0, Ours)
+__import__(name)
+sys.modules[name].main(*order)"""
 
 
 @cache
@@ -40,17 +32,28 @@ def read(package: str, name: str) -> bytes:
     return (files(package) / name).read_bytes()
 
 
-def init_with(order: tuple[Any, ...], python: str, has_restart_files: bool) -> bytes:
-    """What `RUN_INIT` reads. It blocks the first time, and after that Python has been upgraded."""
-    compiled = _compiled(python, os.stat(python).st_mtime_ns)
-    names = (f"{INIT}.{name}" for name in _MODULES if has_restart_files or name != "restart_files")
-    return marshal.dumps(([(name, compiled[name]) for name in names], order), 4)  # any Python 3 reads that
+def init_with(main: str, order: tuple[Any, ...], python: str) -> bytes:
+    """What `RUN_INIT` reads to run that module. It blocks the first time, and after that Python's upgrade."""
+    modules = _compiled(main, python, os.stat(python).st_mtime_ns)
+    return marshal.dumps((modules, main, order), 4)  # any Python 3 reads that
+
+
+def _sources(main: str) -> dict[str, bytes]:
+    """Of that module, and all of ours that it reaches by `from ... import`. Packages are left empty."""
+    found, names = {}, [main]
+    for name in names:
+        path = name.removeprefix("tidepool.").replace(".", "/") + ".py"
+        if name not in found and (files("tidepool") / path).is_file():
+            found[name] = read("tidepool", path)
+            for module, imported in _IMPORT.findall(found[name]):
+                names += [module.decode(), *(f"{module.decode()}.{each}" for each in re.findall(r"\w+", imported.decode()))]
+    return found
 
 
 @cache
-def _compiled(python: str, version: int) -> dict[str, bytes]:
+def _compiled(main: str, python: str, version: int) -> dict[str, bytes]:
     """By the sandbox's Python, which may not be the agent's."""
-    sources = marshal.dumps([(f"{INIT}.{name}", read(INIT, f"{name}.py")) for name in _MODULES], 4)
+    sources = marshal.dumps(list(_sources(main).items()), 4)
     done = subprocess.run(
         [python, "-I", "-S", "-c", _COMPILE], input=sources, capture_output=True, check=False
     )

@@ -7,20 +7,21 @@ import signal
 import socket
 import subprocess
 import threading
+from abc import ABC, abstractmethod
 from contextlib import ExitStack, suppress
 
 from tidepool import linux, process_tree
-from tidepool.host.runtime import autogroups, bubblewrap, inside, machine, usage
+from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.safe_points.lingering import Lingering
 from tidepool.host.runtime.witness import Witness
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 START_SECONDS = 120.0
+LONGEST_REPORT = 1 << 18
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _PROCESS_MRELEASE = 448
 _libc = ctypes.CDLL(None)
@@ -31,7 +32,7 @@ _IN_DOUBT = Outcome(
 )
 
 
-class Run:
+class Run(ABC):
     def __init__(self, command: bubblewrap.Command, launch: Launch, cgroup: JobCgroup | None) -> None:
         self.init: int | None = None  # the pid of the sandbox's process 1, while it lives
         self._launch = launch
@@ -43,7 +44,6 @@ class Run:
         self._killed = threading.Event()
         self._is_dying = False
         self._unfinished = ""
-        self.lingering = Lingering(self.pids)
         self._witness = Witness()
         self._is_in_doubt = False  # process 1 cannot rule out that a signal called off an exit with 85
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -70,7 +70,7 @@ class Run:
                 if is_ready and await self._release():
                     report = await self._next_report()
                 if report == "lingering":
-                    report = await self._let_filters_finish()
+                    report = await self._let_leftovers_finish()
             if not report:  # bubblewrap is failing, and its own exit status will say how
                 with suppress(TimeoutError):
                     await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
@@ -94,8 +94,7 @@ class Run:
     def kill(self) -> None:
         self._killed.set()
         if self._init_handle is not None:
-            with suppress(ProcessLookupError):
-                linux.pidfd_send_signal(self._init_handle, signal.SIGKILL)
+            self._signal_init(signal.SIGKILL)
         elif self._process.returncode is None:
             with suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
@@ -126,27 +125,42 @@ class Run:
         if self._launch.gives_way and not self._cgroup and autogroups.are_used():
             await autogroups.keep_lowest(lambda: [] if self._is_dying else self.pids())
 
-    async def _next_report(self) -> str:
-        while True:
-            report = (await asyncio.get_running_loop().sock_recv(self._reports, 1024)).decode(
-                errors="replace"
-            )
-            kind, _, text = report.partition(" ")
-            if kind == "left_off":
-                self.objection = text
-            elif kind == "in_doubt_if_crashed":
-                self._is_in_doubt = True
-            elif kind == "overtaken":
-                self.is_overtaken = True
-            else:
-                return report
+    @abstractmethod
+    async def _before_start(self, init: int) -> None:
+        """While process 1 waits, and is still open to the agent."""
 
-    async def _let_filters_finish(self) -> str:
-        self.is_lingering = True
-        self._unfinished = await asyncio.to_thread(self.lingering.finish_filters, self._killed)
+    @abstractmethod
+    def _wait_for_leftovers(self) -> str:
+        """Blocks, once the command has ended. Any text says why the job cannot count as finished."""
+
+    def _signal_init(self, number: int) -> None:
         if self._init_handle is not None:
             with suppress(ProcessLookupError):
-                linux.pidfd_send_signal(self._init_handle, signal.SIGUSR1)
+                linux.pidfd_send_signal(self._init_handle, number)
+
+    async def _next_report(self) -> str:
+        while True:
+            packet = await asyncio.get_running_loop().sock_recv(self._reports, LONGEST_REPORT)
+            kind, _, text = (report := packet.decode(errors="replace")).partition(" ")
+            if not self._take_in(kind, text):
+                return report
+
+    def _take_in(self, kind: str, text: str) -> bool:
+        """False for a report of the run's start or end."""
+        if kind == "left_off":
+            self.objection = text
+        elif kind == "in_doubt_if_crashed":
+            self._is_in_doubt = True
+        elif kind == "overtaken":
+            self.is_overtaken = True
+        else:
+            return False
+        return True
+
+    async def _let_leftovers_finish(self) -> str:
+        self.is_lingering = True
+        self._unfinished = await asyncio.to_thread(self._wait_for_leftovers)
+        self._signal_init(signal.SIGUSR1)
         return await self._next_report()
 
     async def _release(self) -> bool:
@@ -155,8 +169,7 @@ class Run:
             init = process_tree.children(self._process.pid)[0]
             self.init, self._init_handle = init, linux.pidfd_open(init)
             inside.open_for(init, self._init_handle)
-            self._launch.looks.open(f"/proc/{init}/root{bubblewrap.LOOKS}")
-            await asyncio.to_thread(machine.choose_first_pid, init)
+            await self._before_start(init)
             is_witnessed = self._witness.begin(init)
             if self._cgroup and not self._killed.is_set():
                 await asyncio.to_thread(self._cgroup.take, init)

@@ -1,14 +1,17 @@
-"""One instance of a job under bubblewrap: its safe points, its restarts in place and its limits."""
+"""One instance of a job whose checkpoints are files, taken at the safe points that it offers."""
 
 import asyncio
 import signal
 import time
 from collections.abc import Callable, Container
+from functools import cached_property
 
 from msgspec.structs import replace
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import bubblewrap, cgroups, usage
+from tidepool.host.runtime import bubblewrap, machine
+from tidepool.host.runtime.life import Life
+from tidepool.host.runtime.safe_points.lingering import Lingering
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.due_file import DueFile
 from tidepool.host.runtime.freezer import Freezer
@@ -22,7 +25,6 @@ from tidepool.host.runtime.signaller import RESTART, Signaller, next_delay
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
 
-LOWEST_NICE = 19
 ASKING_SECONDS = 0.25  # between looks for a handler of the checkpoint signal
 DRAINS = 5  # each may wake a thread that was writing output
 SETTLINGS = 20  # an idle worker may wake before the job is frozen
@@ -35,14 +37,24 @@ _SUCCESS = Outcome(Cause.EXITED, 0)
 _CUT = Outcome(Cause.LOST, detail="a checkpoint cut short a system call, which the host could not finish")
 
 
-class ProcessSandbox:
-    """Implements `Sandbox`. Its one task ends with the job, and `kill` collects it."""
+class FilesRun(Run):
+    @cached_property
+    def lingering(self) -> Lingering:
+        return Lingering(self.pids)
+
+    async def _before_start(self, init: int) -> None:
+        self._launch.looks.open(f"/proc/{init}/root{bubblewrap.LOOKS}")
+        await asyncio.to_thread(machine.choose_first_pid, init)
+
+    def _wait_for_leftovers(self) -> str:
+        return self.lingering.finish_filters(self._killed)
+
+
+class ProcessSandbox(Life[FilesRun]):
+    """Implements `Sandbox`."""
 
     def __init__(self, bwrap: str, launch: Launch) -> None:
-        self._bwrap = bwrap
-        self._launch = launch
-        self._run: Run | None = None
-        self._channels: Channels | None = None
+        super().__init__(bwrap, launch)
         self._gate: Gate | None = None
         self._due_file: DueFile | None = None
         self._is_gathering = False  # other workers must then see that a checkpoint is due
@@ -51,30 +63,12 @@ class ProcessSandbox:
             launch.directory, launch.scratch, launch.epoch, bubblewrap.give_to_jobs, launch.limits.disk
         )
         self._due = self._wanted = self._signalled = False
-        self._safe_point: SafePoint | None = None
-        self._given: SafePoint | None = None  # the one that the caller is working on
         self._freezer: Freezer | None = None
-        self._verdict: Outcome | None = None  # why we ended it, which outranks how it died
-        self._limits: Watch | None = None
-        self._cgroup: cgroups.JobCgroup | None = None
         name = launch.spec.checkpoint_signal
         self._signaller = Signaller(launch, name) if name else None
         self._began_at = time.monotonic()
         self._fell_due = asyncio.Event()
         self._signalling = asyncio.Lock()  # which freezes the job too
-        self._news = asyncio.Event()
-        self._go_on = asyncio.Event()
-        self._life = asyncio.create_task(self._live())
-        self._life.add_done_callback(lambda _: self._news.set())
-
-    async def next_event(self) -> SafePoint | Outcome:
-        while not self._life.done():
-            if self._safe_point and not self._verdict:
-                self._given = self._safe_point
-                return self._safe_point
-            self._news.clear()
-            await self._news.wait()
-        return self._life.result()
 
     def set_due(self, due: bool) -> None:
         if due != self._due:
@@ -91,8 +85,7 @@ class ProcessSandbox:
     async def freeze(self) -> OutputPositions | None:
         self._given = self._safe_point
         if self._safe_point and self._safe_point.exited:
-            sizes = (path.stat().st_size for path in (self._launch.stdout, self._launch.stderr))
-            return None if self._verdict else OutputPositions(*sizes)
+            return self._whole_output()
         run, channels, gate = self._run, self._channels, self._gate
         if not (self._safe_point and run and channels and gate and (init := self._init())):
             return None
@@ -137,15 +130,6 @@ class ProcessSandbox:
             self._gate.answer()
         self._thaw()
 
-    async def kill(self) -> None:
-        self._verdict = self._verdict or Outcome(Cause.LOST, detail="stopped by the host")
-        self._go_on.set()
-        if self._run:
-            await self._run.kill_and_free()
-        self._thaw()
-        await asyncio.shield(self._life)
-        await asyncio.to_thread(self._clear_away)
-
     async def _settle_and_freeze(self, init: int, gate: Gate, channels: Channels) -> OutputPositions | None:
         if not self._freezer:
             self._is_gathering = True
@@ -183,33 +167,13 @@ class ProcessSandbox:
         return Outcome(Cause.LOST, detail=detail, signal_after=wait)
 
     def _set_up(self) -> None:
-        bubblewrap.prepare(self._launch)
+        super()._set_up()
         if not (self._launch.checkpoint or self._launch.spec.resume):
             self._logs.disown_inputs()
-        if jobs := cgroups.claimed():
-            limits, room = self._launch.limits, self._launch.memory_room
-            self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))
-            self._cgroup.make()
-        self._limits = Watch(self._bwrap, self._launch, self._cgroup)
-        use = self._launch.use
-        use.pids = lambda: run.pids() if (run := self._run) else []
-        use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
-
-    def _clear_away(self) -> None:
-        if self._cgroup:
-            self._cgroup.remove()
-        remove_tree(self._launch.scratch)
-
-    def _init(self) -> int | None:
-        return self._run.init if self._run and not self._verdict else None
 
     def _end(self, verdict: Outcome | None) -> None:
         if verdict and not self._verdict:
-            self._verdict = self._background.explain(verdict)
-            self._go_on.set()
-            if self._run:
-                self._run.kill()
-            self._thaw()
+            super()._end(self._background.explain(verdict))
 
     def _new_freezer(self, init: int, held: Callable[[], Container[int]]) -> Freezer:
         loop = asyncio.get_running_loop()
@@ -222,41 +186,25 @@ class ProcessSandbox:
             freezer.thaw()
 
     def _announce(self, point: SafePoint) -> None:
-        self._safe_point = point
+        super()._announce(point)
         if self._signaller and not point.exited:
             self._signaller.offered()
-        self._news.set()
 
     async def _live(self) -> Outcome:
         try:
-            await asyncio.to_thread(self._set_up)
-            while not self._verdict:
-                outcome = await self._run_once()
-                if self._verdict:
-                    break
-                if outcome != RESTART:
-                    return outcome
-                if self._logs.is_on_trial:
-                    continue
-                self._go_on.clear()
-                self._announce(SafePoint(exited=True))
-                await self._go_on.wait()
-        except OSError as error:
-            self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
+            return await super()._live()
         finally:
             self._launch.looks.close()
             self._logs.close()
-        assert self._verdict is not None
-        return self._verdict
+
+    async def _rest_between_runs(self) -> None:
+        if not self._logs.is_on_trial:
+            await super()._rest_between_runs()
 
     async def _run_once(self) -> Outcome:
         loop = asyncio.get_running_loop()
         await asyncio.to_thread(self._logs.begin)
-        channels = self._channels = Channels(
-            self._launch.stdout,
-            self._launch.stderr,
-            on_error=lambda: loop.call_soon_threadsafe(self._end, _cannot_write(channels.error)),
-        )
+        channels = self._open_channels()
         self._launch.looks.close()  # those of the last start
         due_file = self._due_file = DueFile(self._launch)
         delay = loop.call_later(due_file.delay() + 0.01, self._show_due)
@@ -277,7 +225,7 @@ class ProcessSandbox:
             with await asyncio.to_thread(bubblewrap.Command, self._bwrap, self._launch, job_ends) as command:
                 if self._verdict:
                     return self._verdict
-                self._run = Run(command, self._launch, self._cgroup)
+                self._run = FilesRun(command, self._launch, self._cgroup)
                 outcome = await self._watch(self._run)
                 doubt = self._run.objection if self._run.is_overtaken else ""
         finally:
@@ -286,9 +234,7 @@ class ProcessSandbox:
             closing = [each.close for each in (self._gate, channels) if each]
             self._run = self._channels = self._gate = self._due_file = None
             await asyncio.to_thread(lambda: [close() for close in closing])
-        self._end(_cannot_write(channels.error))
-        assert self._limits is not None
-        self._end(await asyncio.to_thread(self._limits.check, []))
+        await self._check_after_run(channels)
         return await asyncio.to_thread(self._judge, outcome, due_file, gate.offers.savers_inside, doubt)
 
     def _judge(self, outcome: Outcome, due_file: DueFile, savers: set[str], doubt: str) -> Outcome:
@@ -317,30 +263,19 @@ class ProcessSandbox:
                 return replace(going_back, detail=detail)
         return judged
 
-    async def _watch(self, run: Run) -> Outcome:
-        ending, asking = asyncio.create_task(run.wait()), asyncio.create_task(self._keep_asking(run))
+    async def _watch(self, run: FilesRun) -> Outcome:
+        asking = asyncio.create_task(self._keep_asking(run))
         asking.add_done_callback(self._end_if_failed)
-        limits, lowered = self._limits, not self._launch.gives_way
-        assert limits is not None
         try:
-            while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
-                if run.init and not limits.can_skip():
-                    await asyncio.to_thread(self._look_over, run)
-                    lowered = lowered or run.set_session_nice(LOWEST_NICE)
-                    self._end(
-                        await asyncio.to_thread(lambda: self._background.check(run.pids(), limits.check))
-                    )
-                    self._end(run.disturbance())
+            return await super()._watch(run)
         finally:
-            run.kill()
             asking.cancel()
-            self._thaw()
-            await asyncio.wait([ending, asking])
-        return ending.result()
+            await asyncio.wait([asking])
 
-    def _look_over(self, run: Run) -> None:
+    def _look_over(self, run: FilesRun, limits: Watch) -> Outcome | None:
         self._logs.look(run.pids(), self._due)
         run.lingering.look()
+        return self._background.check(run.pids(), limits.check)
 
     def _end_if_failed(self, asking: asyncio.Task[None]) -> None:
         """The job would otherwise run on, and never be asked to save."""
@@ -391,10 +326,6 @@ class ProcessSandbox:
                     self._signalled = True
             finally:
                 freezer.thaw()
-
-
-def _cannot_write(error: OSError | None) -> Outcome | None:
-    return Outcome(Cause.LOST, detail=f"the host could not keep the output: {error}") if error else None
 
 
 def _cannot_listen(error: OSError) -> Outcome:

@@ -7,7 +7,7 @@ from tidepool.host.runtime.snapshot.init import privileges
 from tidepool.host.runtime.snapshot.init.criu import Criu
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.part import Part
-from tidepool.host.runtime.snapshot.layout import REAPER_PID, RECORDS
+from tidepool.host.runtime.snapshot.layout import HOST_NAME, REAPER_PID, RECORDS
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -39,6 +39,7 @@ class Snapshots:
                 "clocks": privileges.read_clocks(),
             }
             write(f"{job.image}/{RECORDS}", json.dumps(records))
+            write(f"{job.image}/{HOST_NAME}", os.uname().nodename)
             hold(job)
 
         try:

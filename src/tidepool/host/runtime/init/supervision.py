@@ -1,0 +1,199 @@
+"""How process 1 starts a job and says how it ended. Bubblewrap's own would take `exit 137` for SIGKILL.
+
+Descriptor 0 is a packet socket to the agent. When this process exits, the kernel kills all the others.
+
+It is also the witness of rule 12, because a job may answer SIGTERM by exiting with 0 and its work half done.
+A shutdown signals it along with the rest, and an out-of-memory killer picks it before any of the rest.
+The job cannot kill it, or pass for a sender outside the sandbox.
+"""
+
+import os
+import resource
+import time
+
+from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.exits import Exits
+
+TYPE_CHECKING = False  # importing `typing` would slow every start, and so would the enums of `signal`
+if TYPE_CHECKING:
+    import signal as signal
+    from collections.abc import Callable
+else:
+    import _signal as signal
+
+# SIGCONT ends a stop, which may have cut one of the job's calls short.
+TERMINATIONS = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM, signal.SIGCONT}
+VOUCHED = (signal.SIGCONT, -1)  # with SI_QUEUE, from `freezer/waking.py`
+FINISH = signal.SIGUSR1  # from the agent, once the job's last processes have had their time
+REQUEST = signal.SIGUSR2  # from the agent, once it has sent one
+AWAITED = {signal.SIGCHLD, FINISH, REQUEST, *TERMINATIONS}
+STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
+STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS = 0.5, 2.0  # of the run, if nothing else would notice
+FIRST_VICTIM = 1000  # the highest oom_score_adj
+SEGMENTS = "/proc/sysvipc/shm"
+PR_SET_DUMPABLE = 4
+MOST_DESCRIPTORS = os.sysconf("SC_OPEN_MAX")
+KEYCTL_JOIN_SESSION_KEYRING = 1
+IOPRIO_WHO_PROCESS = 1
+IOPRIO_IDLE = 3 << 13
+KEYCTL, IOPRIO_SET, NARROW_IOPRIO_SET = {"x86_64": (250, 251, 289), "aarch64": (219, 30, 314)}[
+    os.uname().machine
+]
+
+
+class IdleDisk:
+    """Implements `seccomp.Watcher`. Anyone may leave the idle class, and `ionice` ends if it is refused."""
+
+    def __init__(self) -> None:
+        self.rules = {
+            seccomp.NATIVE: {IOPRIO_SET: seccomp.IGNORE},
+            seccomp.COMPATIBLE: {NARROW_IOPRIO_SET: seccomp.IGNORE},
+        }
+
+    def note(self, thread: int, arguments: "list[int]") -> None:
+        pass
+
+    def called_off(self) -> None:
+        pass
+
+    def repeated(self) -> None:
+        pass
+
+
+def report(message: str) -> None:
+    os.write(0, message.encode(errors="replace")[:1000])
+
+
+def end(message: str) -> None:
+    """As process 1, whose kill reaches just its own sandbox."""
+    assert os.getpid() == 1
+    report(message)
+    seccomp.libc.kill(-1, signal.SIGKILL)  # or a call that is held would fail, and its thread go on
+    os._exit(0)
+
+
+def adjust_oom_score(adjustment: int) -> None:
+    try:
+        with open("/proc/self/oom_score_adj", "wb", buffering=0) as score:
+            score.write(b"%d" % adjustment)
+    except PermissionError:  # below the least that the agent was allowed
+        pass
+
+
+def confine_and_wait(max_processes: int, memory: int) -> bool:
+    """For the agent's word. Returns whether the kernel notes signals from outside too: see `witness.py`."""
+    seccomp.libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
+    seccomp.libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
+    resource.setrlimit(resource.RLIMIT_NPROC, (max_processes + 1,) * 2)  # for our listening thread
+    resource.setrlimit(resource.RLIMIT_RSS, (memory // 2, memory))  # not enforced, but `sort` heeds it
+    for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
+        resource.setrlimit(limit, (0, 0))
+    os.setpgid(0, 0)  # `kill 0` must not reach bubblewrap, which is outside
+    signal.pthread_sigmask(signal.SIG_BLOCK, AWAITED)  # for `watch` to take
+    if os.path.exists(SEGMENTS):
+        os.open(SEGMENTS, os.O_RDONLY)  # for the agent to borrow: see `inside.py`
+    report("ready")
+    if not (answer := os.read(0, 1)):
+        os._exit(0)  # the agent died before bubblewrap had tied our life to it
+    return answer == b"w"
+
+
+def become_job(command: list[str], environment: dict[str, str], descriptors: list[int], nice: int, keeping: int = 0) -> None:
+    """Moves stdout, stderr and the safe-point socket into place, and executes the command.
+
+    The descriptor `keeping` stays open until then.
+    """
+    agent = os.dup(0)  # closed by a successful exec
+    try:
+        offers = int(environment["TIDEPOOL_FD"])
+        agent = os.dup2(agent, max(agent, offers, keeping, *descriptors) + 1, inheritable=False)
+        os.dup2(keeping, agent + 1, inheritable=False)
+        for number, descriptor in enumerate([os.open(os.devnull, os.O_RDONLY), *descriptors]):
+            os.dup2(descriptor, number if number < 3 else offers)
+        pipes = (f"pipe:[{os.fstat(number).st_ino}]" for number in (1, 2))
+        environment["TIDEPOOL_OUTPUT"] = " ".join(pipes)  # for the job's `tee`
+        os.closerange(3, offers)
+        os.closerange(offers + 1, agent)
+        for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+            signal.signal(number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        os.nice(nice)  # SCHED_IDLE would slow a pipeline by a sixth: journal/idle-priority.md
+        os.chdir(environment["PWD"])
+        os.execvpe(command[0], command, environment)
+    except (OSError, ValueError) as error:
+        os.dup2(agent, 0)
+        report(f"cannot_start cannot run {command[0]!r}: {getattr(error, 'strerror', error)}")
+    finally:
+        os._exit(127)
+
+
+def withdraw() -> None:
+    """Makes this process the first victim, and puts it out of the job's reach."""
+    adjust_oom_score(FIRST_VICTIM)
+    seccomp.libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)  # or the job could trace it and forge its reports
+
+
+def start(become: "Callable[[], object]", oom_score: int) -> int:
+    """None of the job's code runs before this process has withdrawn."""
+    awaited, go_on = os.pipe()
+    adjust_oom_score(oom_score)
+    if (job := os.fork()) == 0:
+        try:
+            os.close(go_on)
+            if os.read(awaited, 1):
+                become()
+        finally:
+            os._exit(127)
+    withdraw()
+    os.write(go_on, b"g")
+    return job
+
+
+def reap(job: int) -> int | None:
+    """The job's exit code, once it has ended. Orphans end here too."""
+    while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+        if ended[0] == job:
+            return os.waitstatus_to_exitcode(ended[1])
+    return None
+
+
+def has_children() -> bool:
+    try:
+        reap(0)
+    except ChildProcessError:
+        return False
+    return True
+
+
+def is_from_outside(info: "signal.struct_siginfo") -> bool:
+    """A sender outside the sandbox has no pid in it."""
+    return info.si_signo in TERMINATIONS and info.si_pid == 0 and (info.si_signo, info.si_code) != VOUCHED
+
+
+def end_if_signalled() -> None:
+    for number in signal.sigpending() & TERMINATIONS:
+        if is_from_outside(signal.sigwaitinfo({number})):
+            end(f"signalled {number}")
+
+
+def watch(job: int, exits: Exits, is_witnessed: bool, serve: "Callable[[], object]" = int) -> str:
+    """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
+    code, began = None, time.monotonic()
+    while code is None:
+        if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
+            return f"signalled {info.si_signo}"
+        if (code := reap(job)) is None:
+            serve()
+    if has_children():
+        report("lingering")
+        while ((info := signal.sigwaitinfo(AWAITED)).si_signo, info.si_pid) != (FINISH, 0):
+            if is_from_outside(info):
+                return f"signalled {info.si_signo}"
+            has_children()
+    end_if_signalled()
+    wait = (
+        0.0 if is_witnessed else min((time.monotonic() - began) * STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS)
+    )
+    if (late := signal.sigtimedwait(TERMINATIONS, max(wait, STRAGGLER_SECONDS))) and is_from_outside(late):
+        return f"signalled {late.si_signo}"
+    return f"ended {exits.meant(code)}"

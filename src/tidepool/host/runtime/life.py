@@ -1,0 +1,155 @@
+"""What every instance under bubblewrap has: its limits, its output, its restarts in place and its end."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from typing import Generic, TypeVar
+
+from msgspec.structs import replace
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime import bubblewrap, cgroups, usage
+from tidepool.host.runtime.channels import Channels
+from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
+from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.watch import Watch
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE
+
+LOWEST_NICE = 19
+R = TypeVar("R", bound=Run)
+
+
+class Life(ABC, Generic[R]):
+    """Implements a part of `Sandbox`. Its one task ends with the job, and `kill` collects it."""
+
+    def __init__(self, bwrap: str, launch: Launch) -> None:
+        self._bwrap = bwrap
+        self._launch = launch
+        self._run: R | None = None
+        self._channels: Channels | None = None
+        self._safe_point: SafePoint | None = None
+        self._given: SafePoint | None = None  # the one that the caller is working on
+        self._verdict: Outcome | None = None  # why we ended it, which outranks how it died
+        self._limits: Watch | None = None
+        self._cgroup: cgroups.JobCgroup | None = None
+        self._news = asyncio.Event()
+        self._go_on = asyncio.Event()
+        self._life = asyncio.create_task(self._live())
+        self._life.add_done_callback(lambda _: self._news.set())
+
+    async def next_event(self) -> SafePoint | Outcome:
+        while not self._life.done():
+            if self._safe_point and not self._verdict:
+                self._given = self._safe_point
+                return self._safe_point
+            self._news.clear()
+            await self._news.wait()
+        return self._life.result()
+
+    async def kill(self) -> None:
+        self._verdict = self._verdict or Outcome(Cause.LOST, detail="stopped by the host")
+        self._go_on.set()
+        if self._run:
+            await self._run.kill_and_free()
+        self._thaw()
+        await asyncio.shield(self._life)
+        await asyncio.to_thread(self._clear_away)
+
+    @abstractmethod
+    async def _run_once(self) -> Outcome: ...
+
+    def _thaw(self) -> None:
+        """Lets go of any thread that the agent itself holds."""
+
+    def _set_up(self) -> None:
+        bubblewrap.prepare(self._launch)
+        if jobs := cgroups.claimed():
+            limits, room = self._launch.limits, self._launch.memory_room
+            self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))
+            self._cgroup.make()
+        self._limits = Watch(self._bwrap, self._launch, self._cgroup)
+        use = self._launch.use
+        use.pids = lambda: run.pids() if (run := self._run) else []
+        use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
+
+    def _clear_away(self) -> None:
+        if self._cgroup:
+            self._cgroup.remove()
+        remove_tree(self._launch.scratch)
+
+    def _init(self) -> int | None:
+        return self._run.init if self._run and not self._verdict else None
+
+    def _end(self, verdict: Outcome | None) -> None:
+        if verdict and not self._verdict:
+            self._verdict = verdict
+            self._go_on.set()
+            if self._run:
+                self._run.kill()
+            self._thaw()
+
+    def _announce(self, point: SafePoint) -> None:
+        self._safe_point = point
+        self._news.set()
+
+    async def _live(self) -> Outcome:
+        try:
+            await asyncio.to_thread(self._set_up)
+            while not self._verdict:
+                outcome = await self._run_once()
+                if self._verdict:
+                    break
+                if (outcome.cause, outcome.exit_code) != (Cause.EXITED, CHECKPOINT_EXIT_CODE):
+                    return outcome
+                await self._rest_between_runs()
+        except OSError as error:
+            self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
+        assert self._verdict is not None
+        return self._verdict
+
+    async def _rest_between_runs(self) -> None:
+        self._go_on.clear()
+        self._announce(SafePoint(exited=True))
+        await self._go_on.wait()
+
+    def _whole_output(self) -> OutputPositions | None:
+        """Between two runs."""
+        sizes = (path.stat().st_size for path in (self._launch.stdout, self._launch.stderr))
+        return None if self._verdict else OutputPositions(*sizes)
+
+    def _open_channels(self) -> Channels:
+        loop = asyncio.get_running_loop()
+        channels = self._channels = Channels(
+            self._launch.stdout,
+            self._launch.stderr,
+            on_error=lambda: loop.call_soon_threadsafe(self._end, _cannot_write(channels.error)),
+        )
+        return channels
+
+    async def _watch(self, run: R) -> Outcome:
+        ending = asyncio.create_task(run.wait())
+        limits, lowered = self._limits, not self._launch.gives_way
+        assert limits is not None
+        try:
+            while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
+                if run.init and not limits.can_skip():
+                    lowered = lowered or run.set_session_nice(LOWEST_NICE)
+                    self._end(await asyncio.to_thread(self._look_over, run, limits))
+                    self._end(run.disturbance())
+        finally:
+            run.kill()
+            self._thaw()
+            await asyncio.wait([ending])
+        return ending.result()
+
+    def _look_over(self, run: R, limits: Watch) -> Outcome | None:
+        return limits.check(run.pids())
+
+    async def _check_after_run(self, channels: Channels) -> None:
+        self._end(_cannot_write(channels.error))
+        assert self._limits is not None
+        self._end(await asyncio.to_thread(self._limits.check, []))
+
+
+def _cannot_write(error: OSError | None) -> Outcome | None:
+    return Outcome(Cause.LOST, detail=f"the host could not keep the output: {error}") if error else None

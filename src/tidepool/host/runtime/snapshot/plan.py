@@ -1,0 +1,77 @@
+"""How a snapshot sandbox differs from one of files, in what bubblewrap builds."""
+
+import os
+import re
+import stat
+from pathlib import Path
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.engine import building
+from tidepool.host.runtime import bubblewrap, folders, machine
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.snapshot import layout
+
+INIT = "tidepool.host.runtime.snapshot.init.main"
+# Process 1 gives up the last three before the job starts.
+_CAPABILITIES = "CHECKPOINT_RESTORE SYS_PTRACE NET_ADMIN NET_RAW SYS_ADMIN SYS_TIME SYS_RESOURCE"
+_DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
+_LINKS = {"fd": "/proc/self/fd", "ptmx": "pts/ptmx"} | {
+    name: f"/proc/self/fd/{number}" for number, name in enumerate(("stdin", "stdout", "stderr"))
+}
+# Open MPI remembers the user namespace that it began in, and would complain of the next on the job's stderr.
+_VARIABLES = {"OMPI_MCA_btl_vader_single_copy_mechanism": "none"}
+
+
+class BadState(Exception):
+    """No host of ours would have saved it."""
+
+
+def make_folders(directory: Path) -> None:
+    """Those that the state lacks. Bubblewrap would follow a link in place of one."""
+    for name in (*layout.FOLDERS, layout.IMAGE):
+        if not os.path.lexists(directory / name):
+            (directory / name).mkdir()
+        elif not stat.S_ISDIR((directory / name).lstat().st_mode):
+            raise BadState(f"its {name} is not a folder")
+    if not all(stat.S_ISREG(each.lstat().st_mode) for each in (directory / layout.IMAGE).iterdir()):
+        raise BadState("its image has more than files")
+
+
+def saved_host_name(directory: Path) -> str:
+    """Empty if the state has no processes."""
+    if not os.listdir(directory / layout.IMAGE):
+        return ""
+    try:
+        with folders.open_under(directory, f"{layout.IMAGE}/{layout.HOST_NAME}") as file:
+            name = file.read(64)
+    except (FileNotFoundError, PermissionError):
+        name = b""
+    if not re.fullmatch(rb"tidepool-\w+", name):
+        raise BadState("its image has no host name")
+    return name.decode()
+
+
+def clear_image(directory: Path) -> None:
+    for path in (directory / layout.IMAGE).iterdir():
+        path.unlink(missing_ok=True)
+
+
+def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
+    options = [word for name in _CAPABILITIES.split() for word in ("--cap-add", f"CAP_{name}")]
+    options += ["--tmpfs", layout.HIDDEN_SCRATCH, "--dir", "/dev/pts"]
+    for name in _DEVICES:
+        options += ["--dev-bind", f"/dev/{name}", f"/dev/{name}"]
+    for name, target in _LINKS.items():
+        options += ["--symlink", target, f"/dev/{name}"]
+    environment = _VARIABLES | bubblewrap.environment(launch)
+    places = layout.FOLDERS | {layout.IMAGE: layout.HIDDEN_IMAGE}
+    first_pid = 0 if restores else machine.random_pid() + 1
+    return bubblewrap.Plan(
+        host_name,
+        options,
+        writable={at: launch.directory / name for name, at in places.items()},
+        read_only={layout.HIDDEN_ENGINE: building.program()},
+        programs={layout.REAPER: building.helper("reaper").read_bytes()},
+        init=INIT,
+        order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid),
+    )

@@ -1,0 +1,86 @@
+"""The agent's side of the talk with a snapshot sandbox's process 1."""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from tidepool import linux
+from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.cgroups import JobCgroup
+from tidepool.host.runtime.init.supervision import REQUEST
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.leftovers import Leftovers
+from tidepool.host.runtime.run import Run
+from tidepool.model.job import Cause, Outcome
+
+_ANSWERS = ("held", "still", "released", "declined", "failed")
+
+
+class SnapshotRun(Run):
+    def __init__(
+        self, command: bubblewrap.Command, launch: Launch, cgroup: JobCgroup | None, started: asyncio.Event
+    ) -> None:
+        """It sets `started` once the job runs, whether afresh or restored."""
+        super().__init__(command, launch, cgroup)
+        self._started = started
+        self._answer: asyncio.Future[tuple[str, str]] | None = None
+        self._has_ended = False
+        self._leftovers = Leftovers()
+
+    async def wait(self) -> Outcome:
+        try:
+            return await super().wait()
+        finally:
+            self._answer_no_more()
+
+    async def ask(self, request: str) -> tuple[str, str]:
+        """The kind of the answer, and its text. Both are empty if the command has ended."""
+        if self._has_ended:
+            return "", ""
+        self._answer = asyncio.get_running_loop().create_future()
+        with suppress(ConnectionError):
+            self._reports.send(request.encode())
+        self._signal_init(REQUEST)
+        return await self._answer
+
+    def borrow(self, descriptor: int) -> int:
+        """A copy of one that process 1 has open."""
+        if self._init_handle is None:
+            raise ProcessLookupError("the sandbox has ended")
+        return linux.pidfd_getfd(self._init_handle, descriptor)
+
+    async def _before_start(self, init: int) -> None:
+        pass
+
+    def _wait_for_leftovers(self) -> str:
+        self._leftovers = Leftovers.after_grace(self.pids, self._killed)
+        return self._leftovers.note if self._leftovers.were_at_work else ""
+
+    def _take_in(self, kind: str, text: str) -> bool:
+        if kind in _ANSWERS:
+            self._give_answer(kind, text)
+        elif kind == "started":
+            self._started.set()
+        elif not super()._take_in(kind, text):
+            if kind != "ready":
+                self._answer_no_more()
+            return False
+        return True
+
+    def _give_answer(self, kind: str, text: str) -> None:
+        if self._answer and not self._answer.done():
+            self._answer.set_result((kind, text))
+
+    def _answer_no_more(self) -> None:
+        self._has_ended = True
+        self._give_answer("", "")
+
+    def _outcome(self, report: str, complaint: str) -> Outcome:
+        kind, _, detail = report.partition(" ")
+        if kind == "cannot_restore":
+            return self.disturbance() or Outcome(Cause.CANNOT_RESTORE, detail=detail)
+        if kind == "engine_crashed":
+            return Outcome(Cause.LOST, detail=f"the engine ended with {detail} in the middle of a snapshot")
+        outcome = super()._outcome(report, complaint)
+        return replace(outcome, detail=outcome.detail or self._leftovers.note)

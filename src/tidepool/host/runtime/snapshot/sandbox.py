@@ -1,0 +1,159 @@
+"""One instance of a job whose checkpoints are snapshots. Any moment is a safe point."""
+
+import asyncio
+from pathlib import Path
+
+from tidepool.engine.source import NoEngine
+from tidepool.host.runtime import bubblewrap, machine
+from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint
+from tidepool.host.runtime.life import Life
+from tidepool.host.runtime.snapshot import layout, plan
+from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.host.runtime.watch import Watch
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH
+from tidepool.model.platforms import Platform
+
+ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
+_HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
+
+
+class SnapshotSandbox(Life[SnapshotRun]):
+    """Implements `Sandbox`."""
+
+    def __init__(self, bwrap: str, launch: Launch, platform: Platform) -> None:
+        super().__init__(bwrap, launch)
+        self._platform = platform
+        self._host_name = ""
+        self._due = False
+        self._frozen: Frozen | None = None
+        self._is_held = False
+        self._started = asyncio.Event()  # the command's latest run
+        self._life.add_done_callback(lambda _: self._started.set())
+
+    async def started(self) -> None:
+        """Returns once the job runs, or never will."""
+        await self._started.wait()
+
+    def set_due(self, due: bool) -> None:
+        self._due = due
+        if due and not self._safe_point:
+            self._announce(SafePoint())
+        elif not due and (point := self._safe_point) and not point.exited and point is not self._given:
+            self._safe_point = None
+
+    def set_wanted(self, wanted: bool) -> None:
+        pass
+
+    async def freeze(self) -> Frozen | None:
+        await self._started.wait()
+        self._given = self._safe_point
+        if self._safe_point and self._safe_point.exited:
+            output = self._whole_output()
+            return Frozen(output.stdout, output.stderr, self._platform) if output else None
+        if self._safe_point and not self._is_held:
+            self._frozen = await self._dump()
+        return None if self._verdict else self._frozen
+
+    async def stayed_frozen(self) -> bool:
+        if self._safe_point and self._safe_point.exited:
+            return self._given is self._safe_point
+        is_still = self._is_held and (await self._ask("still"))[0] == "still"
+        self._check_host()
+        return is_still and not self._verdict
+
+    async def resume(self) -> None:
+        self._frozen = None
+        if self._is_held:
+            self._is_held = False
+            await self._ask("resume")
+        if self._given is not self._safe_point:
+            return  # it went on to exit 85, which is a safe point of its own
+        point, self._safe_point = self._safe_point, None
+        if point and point.exited and not self._life.done():
+            self._started.clear()
+            self._go_on.set()
+        self.set_due(self._due)
+
+    @property
+    def _image(self) -> Path:
+        return self._launch.directory / layout.IMAGE
+
+    async def _dump(self) -> Frozen | None:
+        if not (self._init() and (channels := self._channels)):
+            return None
+        try:
+            await asyncio.to_thread(self._begin_image)
+        except OSError as error:
+            kind, text = "failed", str(error)
+        else:
+            kind, text = await self._ask("dump")
+        self._is_held = kind == "held"
+        output = await asyncio.to_thread(channels.drain)
+        self._check_host()
+        if self._verdict or not (kind and output):
+            return None
+        if kind == "declined":
+            raise Declined(text, output)
+        if kind == "failed":
+            raise Declined(f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output)
+        return Frozen(output.stdout, output.stderr, self._platform)
+
+    def _begin_image(self) -> None:
+        plan.clear_image(self._launch.directory)
+
+    async def _ask(self, request: str) -> tuple[str, str]:
+        """A job that CRIU has been killed in may have its code or registers, so that is the job's end."""
+        try:
+            async with asyncio.timeout(ANSWER_SECONDS):
+                return await self._run.ask(request) if self._run else ("", "")
+        except TimeoutError:
+            self._end(_HUNG)
+            return "", ""
+        except asyncio.CancelledError:
+            self._end(Outcome(Cause.LOST, detail="stopped by the host"))
+            raise
+
+    def _check_host(self) -> None:
+        """Or we might save half-done work."""
+        self._end(self._limits.check_host() if self._limits else None)
+        self._end(self._run.disturbance() if self._run else None)
+
+    def _set_up(self) -> None:
+        try:
+            plan.make_folders(self._launch.directory)
+            self._host_name = plan.saved_host_name(self._launch.directory)
+        except plan.BadState as error:
+            self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
+            return
+        super()._set_up()
+        for name in (OFFER_PATH, BACKGROUND_PATH):  # a read of either ends at once
+            (self._launch.scratch / "control" / name).touch()
+            (self._launch.scratch / "control" / name).chmod(0o444)
+
+    async def _run_once(self) -> Outcome:
+        saved_name, self._host_name = self._host_name, ""
+        channels = self._open_channels()
+        try:
+            with await asyncio.to_thread(self._command, saved_name, channels.job_ends) as command:
+                if self._verdict:
+                    return self._verdict
+                self._run = SnapshotRun(command, self._launch, self._cgroup, self._started)
+                outcome = await self._watch(self._run)
+        except NoEngine as error:
+            return Outcome(Cause.HOST_FAULT, detail=str(error))
+        finally:
+            self._run = self._channels = None
+            await asyncio.to_thread(channels.close)
+        if outcome.cause is Cause.EXITED:
+            await asyncio.to_thread(plan.clear_image, self._launch.directory)
+        await self._check_after_run(channels)
+        return outcome
+
+    def _command(self, saved_name: str, output: list[int]) -> bubblewrap.Command:
+        layout = plan.plan(self._launch, saved_name or machine.new_name(), restores=bool(saved_name))
+        return bubblewrap.Command(self._bwrap, self._launch, output, layout)
+
+    def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
+        """In mid-restore, pages may be in two places."""
+        return limits.check(run.pids()) if self._started.is_set() else limits.check_host()
