@@ -4,6 +4,7 @@
  * the other end of TIDEPOOL_FD. When the command ends it leaves it uncollected, for process 1 to learn how.
  * Its one argument is the command's pid. It starts as a subreaper, with every signal blocked.
  */
+// cc: -static -nostdlib -fno-stack-protector -ffreestanding -Wl,-z,noseparate-code
 #include <poll.h>
 #include <signal.h>
 #include <sys/socket.h>

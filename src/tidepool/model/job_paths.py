@@ -3,8 +3,8 @@
 WORK = "/work"
 OWN_SOFTWARE = "/software"
 DATA = "/data"
-TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/dev/shm"
-VAR_TMP = "/var/tmp"
+TMP, VAR_TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/var/tmp", "/dev/shm"
+SCRATCH_FOLDERS = {"tmp": TMP, "var-tmp": VAR_TMP, "shm": SHARED_MEMORY}  # by their names on the host
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
 OFFER_PATH, OFFER_SOCKET = "safe-point", "offers"  # in the control folder, where `tidepool.guest` looks too
 PASSING_FLAG, EMPTY_FILE = "passing", "empty"  # likewise. The first exists while no offer is wanted.

@@ -4,6 +4,7 @@ import fnmatch
 import os
 import re
 from contextlib import ExitStack
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from tidepool import linux
@@ -23,9 +24,11 @@ from tidepool.model.job_paths import (
     OFFER_PATH,
     OWN_SOFTWARE,
     SCRATCH,
+    SCRATCH_FOLDERS,
     SHARED_MEMORY,
     SOFTWARE,
     TMP,
+    VAR_TMP,
     WORK,
 )
 from tidepool.model.restart_files import pattern_of
@@ -40,16 +43,32 @@ CONTROL = "/run/tidepool"
 OWN_FILES = "/run/tidepool-files"  # in memory, where files are far cheaper to make than on the disk
 LOOKS = f"{CONTROL}/{looks.FOLDER}"
 # Debian keeps parts of these programs in /etc, and they fail without them.
-SETTINGS = ("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi")
+SETTINGS = (
+    *("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi"),
+    *("protocols", "services", "rpc", "os-release", "debian_version", "lsb-release", "mime.types"),  # any may ask
+)
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 _CUSTOMS = "lib/unbuffered"
 _PYTHONS = {f"python3.{minor}{kind}" for minor in range(7, 20) for kind in ("", "t" * (minor >= 13))}
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
 _ISOLATION = (
-    *("--unshare-all", "--unshare-user", "--disable-userns", "--cap-drop", "ALL"),
+    *("--unshare-all", "--unshare-user", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
 )
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What depends on the kind of checkpoint. The keys are paths in the sandbox."""
+
+    host_name: str
+    options: list[str]  # for bubblewrap. They must fill /dev.
+    writable: dict[str, Path]
+    programs: dict[str, bytes]
+    init: str  # the module of process 1
+    order: tuple[object, ...]  # the arguments of its `main`
+    read_only: dict[str, Path] = field(default_factory=dict)
 
 
 def due_path(launch: Launch) -> Path:
@@ -59,7 +78,7 @@ def due_path(launch: Launch) -> Path:
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
-        "PATH": f"{CONTROL}/bin:" + f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + SYSTEM_PATH,
+        "PATH": f"{CONTROL}/bin:" * (not launch.spec.snapshots) + f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + SYSTEM_PATH,
         "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",
@@ -67,7 +86,7 @@ def environment(launch: Launch) -> dict[str, str]:
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
-    python_path += [f"{CONTROL}/{_CUSTOMS}"] * bool(launch.spec.restart_files)
+    python_path += [f"{CONTROL}/{_CUSTOMS}"] * _is_unbuffered(launch)
     fixed = {
         "PWD": WORK,
         "PYTHONPATH": ":".join(filter(None, python_path)),
@@ -83,20 +102,17 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
     whole = defaults | machine.environment(launch.limits, launch.spec.env) | fixed
-    return buffers.unbuffered_environment(whole) if launch.spec.restart_files else whole
+    return buffers.unbuffered_environment(whole) if _is_unbuffered(launch) else whole
 
 
 def prepare(launch: Launch) -> None:
     """Fills the scratch folder with all that the sandbox mounts from it."""
     remove_tree(launch.scratch)
     control = launch.scratch / "control"
-    for folder in (launch.scratch / "tmp", launch.scratch / "shm", control, control / looks.FOLDER):
-        folder.mkdir(parents=True)
-    lay_links(launch.spec.software_links, launch.scratch / "tmp", TMP)
-    lay_links(launch.spec.software_links, launch.scratch / "shm", SHARED_MEMORY)
-    if os.geteuid() == 0:
-        for name, shown in zip(_staged_names(launch), _shown(launch).values(), strict=True):
-            (launch.scratch / name).mkdir() if shown.is_dir() else (launch.scratch / name).touch()
+    (control / looks.FOLDER).mkdir(parents=True)
+    for name, at in {}.items() if launch.spec.snapshots else SCRATCH_FOLDERS.items():
+        (launch.scratch / name).mkdir()
+        lay_links(launch.spec.software_links, launch.scratch / name, at)
     for name in ("bin", "lib"):
         (control / name).symlink_to(f"{OWN_FILES}/{name}")
     for name, content in ({EMPTY_FILE: b""} | launch.control_files).items():  # TIDEPOOL_DUE leads to that
@@ -118,29 +134,36 @@ class Command(ExitStack):
     Every user of the host can read a command line, so what tells of the job goes by descriptors.
     """
 
-    def __init__(self, bwrap: str, launch: Launch, job_ends: list[int]) -> None:
+    def __init__(self, bwrap: str, launch: Launch, job_ends: list[int], plan: Plan | None = None) -> None:
         super().__init__()
         self.descriptors = list(job_ends)  # to pass on
         self._passed = self.enter_context(ExitStack())
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
-            self.words = self._build(bwrap, launch, job_ends)
+            self.words = self._build(bwrap, launch, job_ends, plan or _plan_for_files(launch))
             on_failure.pop_all()
 
     def has_started(self) -> None:
         self._passed.close()
 
-    def _build(self, bwrap: str, launch: Launch, job_ends: list[int]) -> list[str]:
-        name, scratch, shown, chain = machine.new_name(), launch.scratch.absolute(), _shown(launch), []
+    def _build(self, bwrap: str, launch: Launch, job_ends: list[int], plan: Plan) -> list[str]:
+        name, scratch, chain = plan.host_name, launch.scratch.absolute(), []
+        shown = {at: path.absolute() for at, path in (plan.writable | plan.read_only | _shown(launch)).items()}
         if os.geteuid() == 0:
-            staged = dict(zip(_staged_names(launch), shown.values(), strict=True))
+            staged = {f"shown{number}": source for number, source in enumerate(shown.values())}
             self.callback(os.close, namespace := stage.make(scratch, staged))
             scratch, shown = stage.STAGE, dict(zip(shown, map(stage.STAGE.joinpath, staged), strict=True))
             chain = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", *_as_job_user(launch.devices)]
-        options = _mounts(scratch, shown, launch.devices) + _software_links(launch, shown)
+        options = [*_host_mounts(), "--ro-bind", f"{scratch}/control", CONTROL, *plan.options]
+        for at, source in shown.items():
+            options += ["--bind" if at in plan.writable else "--ro-bind", str(source), at]
+        options += [word for device in map(str, launch.devices) for word in ("--dev-bind", device, device)]
+        options += _software_links(launch, shown)
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
-            options += ["--perms", "755" if path.endswith("/tee") else "644", how, self._pass(content), path]
+            options += ["--perms", "644", how, self._pass(content), path]
+        for path, content in plan.programs.items():
+            options += ["--perms", "755", "--file", self._pass(content), path]
         for other in sorted(
             _PYTHONS - {ours := _python_name()}
         ):  # each seeks a user's packages under its name
@@ -153,7 +176,7 @@ class Command(ExitStack):
             "/",
         ]  # or they would be memory that no limit counts
         packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in options))
-        order = self._pass(own_files.init_with(_order(launch), PYTHON, bool(launch.spec.restart_files)))
+        order = self._pass(own_files.init_with(plan.init, plan.order, PYTHON))
         init = [PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, order, *map(str, job_ends)]
         return [*chain, bwrap, *_ISOLATION, "--hostname", name, "--args", packed, *init]
 
@@ -171,25 +194,33 @@ def _as_job_user(devices: tuple[Path, ...]) -> list[str]:
     return [f"--setuid={JOB_USER}", f"--setgid={JOB_USER}"]
 
 
-def _order(launch: Launch) -> tuple[object, ...]:
-    """The arguments of process 1's `main`."""
-    return (
-        (buffers.unbuffered_command if launch.spec.restart_files else list)(launch.spec.command),
-        environment(launch),
-        MAX_PROCESSES,
-        launch.limits.memory,
-        launch.limits.disk,
-        _oom_score(launch),
-        pattern_of(launch.spec.restart_files),
-        NICE_RANGE if launch.gives_way else 0,
+def confinement(launch: Launch) -> tuple[int, ...]:
+    """For process 1's `main`: the most processes, memory and disk, the job's oom_score_adj, and its nice."""
+    limits = launch.limits
+    return MAX_PROCESSES, limits.memory, limits.disk, _oom_score(launch), NICE_RANGE * launch.gives_way
+
+
+def _plan_for_files(launch: Launch) -> Plan:
+    command = (buffers.unbuffered_command if _is_unbuffered(launch) else list)(launch.spec.command)
+    return Plan(
+        machine.new_name(),
+        ["--disable-userns", "--dev", "/dev", *looks.mount_options(CONTROL)],
+        writable={WORK: launch.directory} | {at: launch.scratch / name for name, at in SCRATCH_FOLDERS.items()},
+        programs={f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh")},
+        init="tidepool.host.runtime.init.main",
+        order=(command, environment(launch), *confinement(launch), pattern_of(launch.spec.restart_files)),
     )
+
+
+def _is_unbuffered(launch: Launch) -> bool:
+    return bool(launch.spec.restart_files) and not launch.spec.snapshots
 
 
 def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
     package = f"{OWN_FILES}/{_site_packages()}/tidepool"
     site = own_files.read("tidepool.host.runtime", "python_site.py")
     customs = {}
-    if launch.spec.restart_files:
+    if _is_unbuffered(launch):
         site = own_files.read("tidepool.host.runtime", "safe_points/whole_writes.py") + site
         # A venv imports only the first, and a script that sets PYTHONPATH only the second.
         names = (f"{_CUSTOMS}/sitecustomize.py", f"{_site_packages()}/usercustomize.py")
@@ -198,7 +229,6 @@ def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
         "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
         "/etc/group": b"job:x:1000:\n",
         "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
-        f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
         **customs,
         f"/etc/{_python_name()}/sitecustomize.py": site,  # Debian's Python imports it even under -I
         f"{package}/__init__.py": b"",
@@ -207,33 +237,19 @@ def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
 
 
 def _shown(launch: Launch) -> dict[str, Path]:
-    """The job's directory, software and data, by where it sees them."""
-    sources = {WORK: launch.directory, OWN_SOFTWARE: launch.software}
-    sources |= {f"{DATA}/{name}": path for name, path in launch.data.items()}
+    """The job's software and data, by where it sees them."""
+    sources = {OWN_SOFTWARE: launch.software} | {f"{DATA}/{name}": path for name, path in launch.data.items()}
     return {at: source.absolute() for at, source in sources.items() if source}
 
 
-def _staged_names(launch: Launch) -> list[str]:
-    return [f"shown{number}" for number in range(len(_shown(launch)))]
-
-
-def _mounts(scratch: Path, shown: dict[str, Path], devices: tuple[Path, ...]) -> list[str]:
+def _host_mounts() -> list[str]:
     words = []
-    for at, source in shown.items():
-        words += ["--bind" if at == WORK else "--ro-bind", str(source), at]
     for path in (*SOFTWARE, *sorted(f"/etc/{name}" for name in os.listdir("/etc") if _SETTING.match(name))):
         if os.path.islink(path) and (target := os.readlink(path)).startswith("usr/"):
             words += ["--symlink", target, path]  # far cheaper than a mount
         elif os.path.exists(path):
             words += ["--ro-bind-try", path, path]
-    return [
-        *words,
-        *("--proc", "/proc", "--dev", "/dev", "--ro-bind", f"{scratch}/control", CONTROL),
-        *looks.mount_options(CONTROL),
-        *("--bind", f"{scratch}/tmp", TMP, "--bind", f"{scratch}/shm", SHARED_MEMORY),
-        *(word for device in map(str, devices) for word in ("--dev-bind", device, device)),
-        *("--chdir", "/"),
-    ]
+    return [*words, "--proc", "/proc", "--chdir", "/"]
 
 
 def _software_links(launch: Launch, shown: dict[str, Path]) -> list[str]:

@@ -1,5 +1,6 @@
 """All of a host's runtimes behind one interface. Each job gets the one that it names."""
 
+import logging
 import os
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
@@ -11,10 +12,16 @@ from tidepool.host import memory_folders
 from tidepool.host.runtime.host_disk import FASTEST_MEMORY_FILL_BYTES_A_SECOND, HostDisk
 from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.safe_points import offered_features
+from tidepool.host.runtime.snapshot.platform import this_platform
+from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.model.errors import TidepoolError
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
-from tidepool.model.spec import VM, JobSpec
+from tidepool.model.spec import SNAPSHOTS, VM, JobSpec
+
+log = logging.getLogger(__name__)
 
 
 class Runtimes:
@@ -25,6 +32,8 @@ class Runtimes:
         self._shared_memory = HostDisk(memory_folders.ROOT, fill_rate=FASTEST_MEMORY_FILL_BYTES_A_SECOND)
         self._vms = vms
         self._process = ProcessRuntime()
+        self._snapshots = SnapshotRuntime()
+        self.snapshot_problem = ""  # why `added_to` left them out
         self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))
 
     @property
@@ -32,7 +41,13 @@ class Runtimes:
         return self._vm.kvm_problem
 
     async def added_to(self, offer: Offer, folder: Path) -> Offer:
-        """The offer, with the virtual machines that this host can run."""
+        """The offer, with the virtual machines that this host can run, and snapshots if it has restored one."""
+        try:
+            await self._snapshots.probe(folder)
+            offer = replace(offer, features=(*offer.features, SNAPSHOTS), platform=this_platform())
+        except TidepoolError as error:
+            self.snapshot_problem = error.message
+            log.warning("This host takes no snapshots: %s", error.message)
         flavours = () if self._vms is Vms.OFF else await self._vm.flavours(folder)
         return replace(offer, runtimes=(*offer.runtimes, VM), flavours=flavours) if flavours else offer
 
@@ -52,4 +67,6 @@ class Runtimes:
         return self._shared_memory.guard(sandbox, launch) if launch.memory_room else sandbox
 
     def _for(self, spec: JobSpec) -> Runtime:
-        return self._vm if spec.runtime == VM else self._process
+        if spec.runtime == VM:
+            return self._vm
+        return self._snapshots if spec.snapshots else self._process

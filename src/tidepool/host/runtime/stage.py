@@ -21,6 +21,7 @@ def _enter(scratch: Path, shown: dict[str, Path]) -> int:
     _require(_libc.unshare(_NEW_MOUNTS))
     _mount(Path("/"), Path("/"), _RECURSIVE | _PRIVATE)
     for name, source in shown.items():
+        (scratch / name).mkdir(exist_ok=True) if source.is_dir() else (scratch / name).touch()
         _mount(source, scratch / name, _BIND)
     _mount(scratch, STAGE, _RECURSIVE | _BIND)
     return os.open("/proc/thread-self/ns/mnt", os.O_RDONLY)

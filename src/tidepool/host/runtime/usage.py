@@ -17,7 +17,7 @@ from tidepool.host.runtime import inside
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Gauge, Launch, Use
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import SHARED_MEMORY, SOFTWARE, TMP, WORK
+from tidepool.model.job_paths import SCRATCH_FOLDERS, SHARED_MEMORY, SOFTWARE, TMP, VAR_TMP, WORK
 from tidepool.model.limits import MAX_FILES
 
 MIB = 1 << 20
@@ -31,7 +31,7 @@ _UNMEASURED = "it has a folder that this host may not read, and so cannot measur
 _WRITTEN = re.compile(rb"\nwrite_bytes: (\d+)")
 _WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
 _DELETED_MAPPING = re.compile(
-    rf"^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +({WORK}|{TMP}|{SHARED_MEMORY})/.* \(deleted\)$".encode(),
+    rf"^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +({WORK}|{TMP}|{VAR_TMP}|{SHARED_MEMORY})/.* \(deleted\)$".encode(),
     re.MULTILINE,
 )
 
@@ -153,7 +153,7 @@ def _totals(pids: Iterable[int], file: str, names: tuple[str, ...]) -> list[int]
 
 
 def _roots(launch: Launch) -> list[Path]:
-    scratch = (launch.scratch / "tmp", launch.scratch / "shm")
+    scratch = () if launch.spec.snapshots else map(launch.scratch.joinpath, SCRATCH_FOLDERS)
     return [launch.directory, *scratch, launch.stdout, launch.stderr]
 
 

@@ -16,8 +16,8 @@ def main(
     memory: int,
     disk: int,
     oom_score: int,
-    restart_files: bytes,
     nice: int,
+    restart_files: bytes,
 ) -> None:
     is_witnessed = confine_and_wait(max_processes + bool(restart_files), memory)  # for its server's thread
     descriptors = [int(number) for number in sys.argv[2:]]

@@ -1,8 +1,8 @@
 """The names that the agent and a snapshot sandbox's process 1 share. Saved snapshots depend on them."""
 
-from tidepool.model.job_paths import SHARED_MEMORY, TMP, VAR_TMP, WORK
+from tidepool.model.job_paths import SCRATCH_FOLDERS, WORK
 
-FOLDERS = {"work": WORK, "tmp": TMP, "var-tmp": VAR_TMP, "shm": SHARED_MEMORY}  # of the state, as seen inside
+FOLDERS = {"work": WORK, **SCRATCH_FOLDERS}  # of the state, as seen inside
 IMAGE = "image"  # of the state too: CRIU's files and our records. It is empty while there are no processes.
 RECORDS, HOST_NAME = "records.json", "host-name"  # in that
 REAPER, REAPER_PID = "/run/tidepool-files/reaper", 299  # lower pids are ours, and higher ones the job's

@@ -26,15 +26,18 @@ class BadState(Exception):
     """No host of ours would have saved it."""
 
 
-def make_folders(directory: Path) -> None:
-    """Those that the state lacks. Bubblewrap would follow a link in place of one."""
+def make_folders(directory: Path) -> list[str]:
+    """Those that the state lacks, which it returns. Bubblewrap would follow a link in place of one."""
+    made = []
     for name in (*layout.FOLDERS, layout.IMAGE):
         if not os.path.lexists(directory / name):
             (directory / name).mkdir()
+            made.append(name)
         elif not stat.S_ISDIR((directory / name).lstat().st_mode):
             raise BadState(f"its {name} is not a folder")
     if not all(stat.S_ISREG(each.lstat().st_mode) for each in (directory / layout.IMAGE).iterdir()):
         raise BadState("its image has more than files")
+    return made
 
 
 def saved_host_name(directory: Path) -> str:
@@ -71,7 +74,7 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
         options,
         writable={at: launch.directory / name for name, at in places.items()},
         read_only={layout.HIDDEN_ENGINE: building.program()},
-        programs={layout.REAPER: building.helper("reaper").read_bytes()},
+        programs={layout.REAPER: building.program("reaper").read_bytes()},
         init=INIT,
         order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid),
     )

@@ -11,7 +11,8 @@ from tidepool.host.runtime.snapshot import layout, plan
 from tidepool.host.runtime.snapshot.run import SnapshotRun
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH
+from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, SCRATCH_FOLDERS
+from tidepool.host.runtime.software_links import lay_links
 from tidepool.model.platforms import Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
@@ -121,11 +122,14 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _set_up(self) -> None:
         try:
-            plan.make_folders(self._launch.directory)
+            made = plan.make_folders(self._launch.directory)
             self._host_name = plan.saved_host_name(self._launch.directory)
         except plan.BadState as error:
             self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
             return
+        for name, at in SCRATCH_FOLDERS.items():
+            if name in made:
+                lay_links(self._launch.spec.software_links, self._launch.directory / name, at)
         super()._set_up()
         for name in (OFFER_PATH, BACKGROUND_PATH):  # a read of either ends at once
             (self._launch.scratch / "control" / name).touch()

@@ -1,0 +1,96 @@
+"""A host offers snapshots only once it has saved a job of its own, killed it, and seen it carry on."""
+
+import asyncio
+import os
+import tempfile
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+from pathlib import Path
+
+from tidepool.checkpoint.carried import Extract
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime.interface import Declined, Frozen, Launch, Runtime, SafePoint
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
+
+PAGE = 4096
+# The pid is random, and is printed before the snapshot and after it. Opening the FIFO waits for the host.
+_SCRIPT = "mkfifo gate; echo $$; read _ <gate; echo $$"
+_SPEC = JobSpec(("sh", "-c", _SCRIPT), checkpoint="snapshot")
+
+
+class CarriedInMemory:
+    """Implements `Carried`, for a small snapshot that is never stored."""
+
+    def __init__(self, extracts: Mapping[str, Extract]) -> None:
+        self.sizes = {name: each.size for name, each in extracts.items()}
+        self._pages = {name: dict(_pages_of(each)) for name, each in extracts.items()}
+
+    def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
+        for offset, page in self._pages[name].items():
+            if start <= offset and (stop is None or offset < stop):
+                yield offset, memoryview(page)
+
+    def write(self, name: str, descriptor: int) -> None:
+        os.ftruncate(descriptor, self.sizes[name])
+        for offset, page in self.runs(name):
+            os.pwrite(descriptor, page, offset)
+
+
+async def save_and_restore(runtime: Runtime, folder: Path) -> None:
+    """Raises a `TidepoolError` that says what went wrong, and leaves nothing in `folder`."""
+    try:
+        own = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
+        try:
+            problem = await _problem(runtime, own)
+        finally:
+            await asyncio.to_thread(remove_tree, own)
+    except (Declined, OSError) as error:
+        problem = str(error)
+    if problem:
+        raise TidepoolError(Code.UNFIT_MACHINE, problem)
+
+
+async def _problem(runtime: Runtime, folder: Path) -> str:
+    state, scratch, stdout, stderr = (folder / name for name in ("state", "scratch", "stdout", "stderr"))
+    state.mkdir()
+    launch = Launch(JobId("probe"), 0, 1, 0, _SPEC, _SPEC.needs, state, scratch, stdout, stderr, gives_way=False)
+    sandbox = await runtime.start(launch)
+    event = asyncio.create_task(sandbox.next_event())
+    try:
+        while not (event.done() or (stdout.exists() and stdout.stat().st_size)):
+            await asyncio.wait([event], timeout=0.005)
+        sandbox.set_due(True)
+        if not isinstance(frozen := isinstance(await event, SafePoint) and await sandbox.freeze(), Frozen):
+            await sandbox.kill()
+            return f"a test job could not be saved: {_describe(await sandbox.next_event())}"
+        carried = await asyncio.to_thread(CarriedInMemory, frozen.carried)
+    finally:
+        await sandbox.kill()
+        await event
+    sandbox = await runtime.start(replace(launch, carried=carried))
+    try:
+        with open(state / "work/gate", "r+b", buffering=0) as gate:
+            gate.write(b"\n")
+            end = await sandbox.next_event()
+    finally:
+        await sandbox.kill()
+    if end != Outcome(Cause.EXITED, 0):
+        return f"a test job could not be restored: {_describe(end)}"
+    first, *rest = stdout.read_bytes().split()
+    return "" if rest == [first] else "a test job was not the same after its restore"
+
+
+def _describe(end: Outcome | SafePoint) -> str:
+    assert isinstance(end, Outcome)
+    return end.detail or f"exit code {end.exit_code}"
+
+
+def _pages_of(extract: Extract) -> Iterator[tuple[int, bytes]]:
+    for number in range(-(-extract.size // PAGE)) if extract.pages is None else extract.pages.tolist():
+        offset = number * PAGE
+        page = os.pread(extract.descriptor, min(PAGE, extract.size - offset), extract.start + offset)
+        if page != bytes(len(page)):
+            yield offset, page

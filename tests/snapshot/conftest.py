@@ -1,0 +1,179 @@
+import asyncio
+import os
+import subprocess
+from dataclasses import dataclass, replace
+from itertools import count
+
+import pytest
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.runtime.interface import Declined, Launch, SafePoint
+from tidepool.host.runtime.snapshot.proof import CarriedInMemory
+from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
+
+# For a job in Python: `move()` waits until the test has saved it, killed it and restored it.
+PRELUDE = """import os, time
+def move():
+    open("/work/waiting", "w").close()
+    while os.access("/work/waiting", os.F_OK): time.sleep(0.005)
+"""
+
+
+@dataclass
+class Result:
+    outcome: Outcome
+    stdout: str
+    stderr: str
+    files: dict
+
+
+class Job:
+    """A job through its sandboxes. A checkpoint is the `Launch` of a copy, and can be restored many times."""
+
+    def __init__(self, folder):
+        self._folders = (folder / str(number) for number in count())
+        self.sandbox = self.launch = None
+        self.saves, self.declines = 0, []
+
+    @property
+    def work(self):
+        return self.launch.directory / "work"
+
+    @property
+    def stdout(self):
+        return self.launch.stdout.read_text(errors="replace")
+
+    async def begin(self, spec, inputs, **launch):
+        folder = next(self._folders)
+        paths = (folder / name for name in ("state", "scratch", "stdout", "stderr"))
+        self.launch = Launch("j1.4", 4, 1, 0, spec, spec.needs, *paths, **launch)
+        self.work.mkdir(parents=True)
+        for name, content in inputs.items():
+            (self.work / name).write_bytes(content.encode() if isinstance(content, str) else content)
+            (self.work / name).chmod(0o755)
+        self.sandbox = await SnapshotRuntime().start(self.launch)
+
+    async def save(self):
+        """None if the job has ended. Raises `Declined`."""
+        self.sandbox.set_due(True)
+        try:
+            if isinstance(await self.sandbox.next_event(), SafePoint) and (frozen := await self.sandbox.freeze()):
+                saved = replace(self._copy(self.launch), carried=CarriedInMemory(frozen.carried))
+                os.truncate(saved.stdout, frozen.stdout)
+                os.truncate(saved.stderr, frozen.stderr)
+                assert await self.sandbox.stayed_frozen()
+                self.saves += 1
+                return saved
+            return None
+        finally:
+            self.sandbox.set_due(False)
+            await self.sandbox.resume()
+
+    async def restore(self, saved):
+        await self.sandbox.kill()
+        lost = self.launch
+        self.launch = replace(self._copy(saved), epoch=lost.epoch + 1, checkpoint=self.saves)
+        remove_tree(lost.directory.parent)
+        self.sandbox = await SnapshotRuntime().start(self.launch)
+
+    async def until(self, condition):
+        """False if the job ends first."""
+        async with asyncio.timeout(100):
+            while not condition():
+                if await self._run_for(0.005):
+                    return False
+        return True
+
+    async def at_move(self):
+        return await self.until((self.work / "waiting").exists)
+
+    def go_on(self):
+        (self.work / "waiting").unlink()
+
+    async def finish(self, gap=None, moves=0):
+        """Saves it after every `gap` seconds, and kills and restores it after the first `moves` saves."""
+        while not (outcome := await self._run_for(gap)):
+            try:
+                if saved := await self.save():
+                    if self.saves <= moves:
+                        await asyncio.sleep(gap / 2)  # work that is lost with the host
+                        await self.restore(saved)
+                    remove_tree(saved.directory.parent)
+            except Declined as reason:
+                self.declines.append(str(reason))
+        files = {str(p.relative_to(self.work)): p.read_bytes() for p in self.work.rglob("*") if p.is_file()}
+        return Result(outcome, self.stdout, self.launch.stderr.read_text(errors="replace"), files)
+
+    async def _run_for(self, seconds):
+        try:
+            async with asyncio.timeout(seconds):
+                while isinstance(event := await self.sandbox.next_event(), SafePoint):
+                    await self.sandbox.resume()
+                return event
+        except TimeoutError:
+            return None
+
+    def _copy(self, launch):
+        (to := next(self._folders)).mkdir()
+        subprocess.run(["cp", "-a", launch.directory, launch.stdout, launch.stderr, to], check=True)
+        return replace(
+            launch, directory=to / "state", scratch=to / "scratch", stdout=to / "stdout", stderr=to / "stderr"
+        )
+
+
+@pytest.fixture
+async def start(tmp_path):
+    """Starts a command, a bash script, or with `python=` a program that may call `move()`."""
+    os.chmod(tmp_path, 0o700)
+    jobs = []
+
+    async def start(command=None, python=None, inputs=None, launch=None, **options):
+        command = command or ("python3", "-c", PRELUDE + python)
+        words = ("bash", "-c", command) if isinstance(command, str) else tuple(command)
+        jobs.append(job := Job(tmp_path / f"job{len(jobs)}"))
+        launch = {"gives_way": False} | (launch or {})  # or other tests would starve it
+        await job.begin(JobSpec(words, checkpoint="snapshot", **options), inputs or {}, **launch)
+        return job
+
+    yield start
+    for job in jobs:
+        if job.sandbox:
+            await job.sandbox.kill()
+
+
+@pytest.fixture
+def exact(start):
+    """Runs a job undisturbed, under constant dumps, and through restores. All three must end alike."""
+
+    async def exact(*command, gap=0.1, moves=3, may_decline=False, **options):
+        jobs = [await start(*command, **options) for _ in range(3)]
+        plain, dumped, moved = await asyncio.gather(
+            jobs[0].finish(), jobs[1].finish(gap / 2), jobs[2].finish(gap, moves)
+        )
+        assert plain.outcome == Outcome(Cause.EXITED, 0), plain.stderr
+        assert dumped == plain
+        assert moved == plain
+        assert may_decline or jobs[1].declines + jobs[2].declines == []
+        assert jobs[1].saves and jobs[2].saves, jobs[2].declines
+        return plain
+
+    return exact
+
+
+@pytest.fixture
+def moved(start):
+    """Runs a job in Python, restored at each `move()`. It must succeed, and its stdout is returned."""
+
+    async def moved(python, **options):
+        job = await start(python=python, **options)
+        while await job.at_move():
+            await job.restore(await job.save())
+            job.go_on()
+        result = await job.finish()
+        assert (result.outcome, result.stderr) == (Outcome(Cause.EXITED, 0), ""), result.stderr or result.outcome
+        assert job.saves
+        return result.stdout
+
+    return moved
