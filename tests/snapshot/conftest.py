@@ -59,7 +59,9 @@ class Job:
         """None if the job has ended. Raises `Declined`."""
         self.sandbox.set_due(True)
         try:
-            if isinstance(await self.sandbox.next_event(), SafePoint) and (frozen := await self.sandbox.freeze()):
+            if isinstance(await self.sandbox.next_event(), SafePoint) and (
+                frozen := await self.sandbox.freeze()
+            ):
                 saved = replace(self._copy(self.launch), carried=CarriedInMemory(frozen.carried))
                 os.truncate(saved.stdout, frozen.stdout)
                 os.truncate(saved.stderr, frozen.stderr)
@@ -172,7 +174,9 @@ def moved(start):
             await job.restore(await job.save())
             job.go_on()
         result = await job.finish()
-        assert (result.outcome, result.stderr) == (Outcome(Cause.EXITED, 0), ""), result.stderr or result.outcome
+        assert (result.outcome, result.stderr) == (Outcome(Cause.EXITED, 0), ""), (
+            result.stderr or result.outcome
+        )
         assert job.saves
         return result.stdout
 

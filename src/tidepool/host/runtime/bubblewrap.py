@@ -25,10 +25,8 @@ from tidepool.model.job_paths import (
     OWN_SOFTWARE,
     SCRATCH,
     SCRATCH_FOLDERS,
-    SHARED_MEMORY,
     SOFTWARE,
     TMP,
-    VAR_TMP,
     WORK,
 )
 from tidepool.model.restart_files import pattern_of
@@ -45,7 +43,15 @@ LOOKS = f"{CONTROL}/{looks.FOLDER}"
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = (
     *("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi"),
-    *("protocols", "services", "rpc", "os-release", "debian_version", "lsb-release", "mime.types"),  # any may ask
+    *(
+        "protocols",
+        "services",
+        "rpc",
+        "os-release",
+        "debian_version",
+        "lsb-release",
+        "mime.types",
+    ),  # any may ask
 )
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 _CUSTOMS = "lib/unbuffered"
@@ -78,7 +84,9 @@ def due_path(launch: Launch) -> Path:
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
-        "PATH": f"{CONTROL}/bin:" * (not launch.spec.snapshots) + f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + SYSTEM_PATH,
+        "PATH": f"{CONTROL}/bin:" * (not launch.spec.snapshots)
+        + f"{OWN_SOFTWARE}/bin:" * bool(launch.software)
+        + SYSTEM_PATH,
         "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",
@@ -148,7 +156,9 @@ class Command(ExitStack):
 
     def _build(self, bwrap: str, launch: Launch, job_ends: list[int], plan: Plan) -> list[str]:
         name, scratch, chain = plan.host_name, launch.scratch.absolute(), []
-        shown = {at: path.absolute() for at, path in (plan.writable | plan.read_only | _shown(launch)).items()}
+        shown = {
+            at: path.absolute() for at, path in (plan.writable | plan.read_only | _shown(launch)).items()
+        }
         if os.geteuid() == 0:
             staged = {f"shown{number}": source for number, source in enumerate(shown.values())}
             self.callback(os.close, namespace := stage.make(scratch, staged))
@@ -205,7 +215,8 @@ def _plan_for_files(launch: Launch) -> Plan:
     return Plan(
         machine.new_name(),
         ["--disable-userns", "--dev", "/dev", *looks.mount_options(CONTROL)],
-        writable={WORK: launch.directory} | {at: launch.scratch / name for name, at in SCRATCH_FOLDERS.items()},
+        writable={WORK: launch.directory}
+        | {at: launch.scratch / name for name, at in SCRATCH_FOLDERS.items()},
         programs={f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh")},
         init="tidepool.host.runtime.init.main",
         order=(command, environment(launch), *confinement(launch), pattern_of(launch.spec.restart_files)),

@@ -46,7 +46,10 @@ def _sources(main: str) -> dict[str, bytes]:
         if name not in found and (files("tidepool") / path).is_file():
             found[name] = read("tidepool", path)
             for module, imported in _IMPORT.findall(found[name]):
-                names += [module.decode(), *(f"{module.decode()}.{each}" for each in re.findall(r"\w+", imported.decode()))]
+                names += [
+                    module.decode(),
+                    *(f"{module.decode()}.{each}" for each in re.findall(r"\w+", imported.decode())),
+                ]
     return found
 
 

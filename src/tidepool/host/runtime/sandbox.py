@@ -8,18 +8,17 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, machine
-from tidepool.host.runtime.life import Life
-from tidepool.host.runtime.safe_points.lingering import Lingering
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.due_file import DueFile
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
+from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.safe_points import Declined
 from tidepool.host.runtime.safe_points.background import Background
 from tidepool.host.runtime.safe_points.gate import Gate
+from tidepool.host.runtime.safe_points.lingering import Lingering
 from tidepool.host.runtime.safe_points.logs import APPEND, Logs
 from tidepool.host.runtime.signaller import RESTART, Signaller, next_delay
 from tidepool.host.runtime.watch import Watch

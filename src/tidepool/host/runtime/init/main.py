@@ -6,7 +6,15 @@ from tidepool.host.runtime.init import logs, seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.call_offs import Backstop, CallOffs
 from tidepool.host.runtime.init.exits import Exits
-from tidepool.host.runtime.init.supervision import IdleDisk, become_job, confine_and_wait, end, report, start, watch
+from tidepool.host.runtime.init.supervision import (
+    IdleDisk,
+    become_job,
+    confine_and_wait,
+    end,
+    report,
+    start,
+    watch,
+)
 
 
 def main(

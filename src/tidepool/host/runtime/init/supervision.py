@@ -98,7 +98,9 @@ def confine_and_wait(max_processes: int, memory: int) -> bool:
     return answer == b"w"
 
 
-def become_job(command: list[str], environment: dict[str, str], descriptors: list[int], nice: int, keeping: int = 0) -> None:
+def become_job(
+    command: list[str], environment: dict[str, str], descriptors: list[int], nice: int, keeping: int = 0
+) -> None:
     """Moves stdout, stderr and the safe-point socket into place, and executes the command.
 
     The descriptor `keeping` stays open until then.

@@ -5,7 +5,6 @@ import re
 import stat
 from pathlib import Path
 
-from tidepool.checkpoint.tree import remove_tree
 from tidepool.engine import building
 from tidepool.host.runtime import bubblewrap, folders, machine
 from tidepool.host.runtime.interface import Launch

@@ -56,7 +56,9 @@ async def save_and_restore(runtime: Runtime, folder: Path) -> None:
 async def _problem(runtime: Runtime, folder: Path) -> str:
     state, scratch, stdout, stderr = (folder / name for name in ("state", "scratch", "stdout", "stderr"))
     state.mkdir()
-    launch = Launch(JobId("probe"), 0, 1, 0, _SPEC, _SPEC.needs, state, scratch, stdout, stderr, gives_way=False)
+    launch = Launch(
+        JobId("probe"), 0, 1, 0, _SPEC, _SPEC.needs, state, scratch, stdout, stderr, gives_way=False
+    )
     sandbox = await runtime.start(launch)
     event = asyncio.create_task(sandbox.next_event())
     try:

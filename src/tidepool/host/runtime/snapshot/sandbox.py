@@ -9,10 +9,10 @@ from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint
 from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.snapshot import layout, plan
 from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.host.runtime.software_links import lay_links
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, SCRATCH_FOLDERS
-from tidepool.host.runtime.software_links import lay_links
 from tidepool.model.platforms import Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
@@ -97,7 +97,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
         if kind == "declined":
             raise Declined(text, output)
         if kind == "failed":
-            raise Declined(f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output)
+            raise Declined(
+                f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
+            )
         return Frozen(output.stdout, output.stderr, self._platform)
 
     def _begin_image(self) -> None:

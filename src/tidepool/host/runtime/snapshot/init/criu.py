@@ -30,7 +30,9 @@ class Criu:
         self._mounts = [hide(at) for at in (layout.HIDDEN_IMAGE, layout.HIDDEN_ENGINE, layout.HIDDEN_SCRATCH)]
         self.image, self._program, self._scratch = (f"/proc/self/fd/{each}" for each in self._mounts)
 
-    def run(self, words: "list[str]", passed: "list[int]", stages: "dict[str, Callable[[Job], None]]") -> None:
+    def run(
+        self, words: "list[str]", passed: "list[int]", stages: "dict[str, Callable[[Job], None]]"
+    ) -> None:
         """CRIU waits at each of those stages. If one raises, CRIU backs out and the exception goes on."""
         ours, theirs = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
         error = None

@@ -17,7 +17,9 @@ def write(path: str, value: object) -> None:
 
 
 def fields(path: str) -> "dict[str, str]":
-    return {name: value.strip() for name, _, value in (line.partition(":") for line in read(path).split("\n"))}
+    return {
+        name: value.strip() for name, _, value in (line.partition(":") for line in read(path).split("\n"))
+    }
 
 
 class Descriptor:
