@@ -146,7 +146,7 @@ class Agent:
         hello = self._core.hello(self.port, known.generation, known.stamp, self._now())
         return replace(
             hello,
-            offer=replace(hello.offer, features=offered_features()),
+            offer=replace(hello.offer, features=(*offered_features(), *hello.offer.features)),
             streams=True,
             advertise=self.advertise,
         )

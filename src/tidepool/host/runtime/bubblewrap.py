@@ -51,7 +51,7 @@ SETTINGS = (
         "debian_version",
         "lsb-release",
         "mime.types",
-    ),  # any may ask
+    ),
 )
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 _CUSTOMS = "lib/unbuffered"

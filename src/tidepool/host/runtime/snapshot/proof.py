@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from pathlib import Path
 
-from tidepool.checkpoint.carried import Extract
+from tidepool.checkpoint.carried import Carried, Extract
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.interface import Declined, Frozen, Launch, Runtime, SafePoint
 from tidepool.model.errors import Code, TidepoolError
@@ -21,22 +21,17 @@ _SCRIPT = "mkfifo gate; echo $$; read _ <gate; echo $$"
 _SPEC = JobSpec(("sh", "-c", _SCRIPT), checkpoint="snapshot")
 
 
-class CarriedInMemory:
-    """Implements `Carried`, for a small snapshot that is never stored."""
+class CarriedInMemory(Carried):
+    """For a small snapshot that is never stored."""
 
     def __init__(self, extracts: Mapping[str, Extract]) -> None:
         self.sizes = {name: each.size for name, each in extracts.items()}
         self._pages = {name: dict(_pages_of(each)) for name, each in extracts.items()}
 
-    def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
+    def _runs_over(self, name: str, start: int, stop: int) -> Iterator[tuple[int, memoryview]]:
         for offset, page in self._pages[name].items():
-            if start <= offset and (stop is None or offset < stop):
+            if start - PAGE < offset < stop:
                 yield offset, memoryview(page)
-
-    def write(self, name: str, descriptor: int) -> None:
-        os.ftruncate(descriptor, self.sizes[name])
-        for offset, page in self.runs(name):
-            os.pwrite(descriptor, page, offset)
 
 
 async def save_and_restore(runtime: Runtime, folder: Path) -> None:

@@ -13,7 +13,7 @@ from tidepool.host.runtime.software_links import lay_links
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, SCRATCH_FOLDERS
-from tidepool.model.platforms import Platform
+from tidepool.model.platforms import ANYWHERE, Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
@@ -51,7 +51,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._given = self._safe_point
         if self._safe_point and self._safe_point.exited:
             output = self._whole_output()
-            return Frozen(output.stdout, output.stderr, self._platform) if output else None
+            return Frozen(output.stdout, output.stderr, ANYWHERE) if output else None
         if self._safe_point and not self._is_held:
             self._frozen = await self._dump()
         return None if self._verdict else self._frozen

@@ -1,6 +1,6 @@
 """Starts or restores the job, takes its snapshots, and says how it ended, as `init/main.py` does.
 
-The agent follows each request with a signal. Process 1 has the capabilities that CRIU needs, and the job none.
+The agent follows each request with a signal. Process 1 has CRIU's capabilities, and the job none.
 """
 
 import _socket

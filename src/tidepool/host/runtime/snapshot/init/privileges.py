@@ -29,7 +29,7 @@ def hide(mount: str) -> int:
 
 
 def finish_sandbox() -> None:
-    """For `--dev` or `--disable-userns`, bubblewrap would nest a user namespace that does not own the pids."""
+    """For `--dev` or `--disable-userns`, bubblewrap would nest a user namespace that owns no pids."""
     options = b"newinstance,ptmxmode=0666,mode=620"
     checked(libc.mount(b"devpts", b"/dev/pts", b"devpts", ctypes.c_ulong(_NO_SETUID_OR_EXEC), options))
     write("/proc/sys/user/max_user_namespaces", 0)
