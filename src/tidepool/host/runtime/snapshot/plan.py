@@ -60,7 +60,7 @@ def clear_image(directory: Path) -> None:
 
 def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
     options = [word for name in _CAPABILITIES.split() for word in ("--cap-add", f"CAP_{name}")]
-    options += ["--tmpfs", layout.HIDDEN_SCRATCH, "--dir", "/dev/pts"]
+    options += ["--tmpfs", layout.HIDDEN_SCRATCH, "--tmpfs", "/dev", "--dir", "/dev/pts"]
     for name in _DEVICES:
         options += ["--dev-bind", f"/dev/{name}", f"/dev/{name}"]
     for name, target in _LINKS.items():
