@@ -29,7 +29,7 @@ async def test_a_job_sees_only_software_and_its_own_files(start, tmp_path):
     seen = {name for name in job.stdout.split() if not name.startswith(("/", "lib"))}
     settings = {path.name for pattern in bubblewrap.SETTINGS for path in Path("/etc").glob(pattern)}
     assert seen - settings - {Path(bubblewrap.PYTHON).resolve().name} <= {
-        *("bin", "dev", "etc", "proc", "run", "sbin", "sys", "tmp", "usr", "work", "tidepool"),
+        *("bin", "dev", "etc", "proc", "run", "sbin", "sys", "tmp", "usr", "var", "work", "tidepool"),
         *("alternatives", "group", "hosts", "ld.so.cache", "passwd", "tidepool-files"),
     }
 

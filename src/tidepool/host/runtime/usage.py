@@ -153,7 +153,7 @@ def _totals(pids: Iterable[int], file: str, names: tuple[str, ...]) -> list[int]
 
 
 def _roots(launch: Launch) -> list[Path]:
-    scratch = () if launch.spec.snapshots else map(launch.scratch.joinpath, SCRATCH_FOLDERS)
+    scratch = filter(Path.exists, map(launch.scratch.joinpath, SCRATCH_FOLDERS))  # or they are in the state
     return [launch.directory, *scratch, launch.stdout, launch.stderr]
 
 
