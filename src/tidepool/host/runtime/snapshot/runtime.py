@@ -7,8 +7,8 @@ from pathlib import Path
 
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.snapshot import proof
-from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.host.runtime.snapshot.sandbox import SnapshotSandbox
+from tidepool.model.platforms import ANYWHERE
 from tidepool.model.spec import JobSpec
 
 
@@ -29,7 +29,7 @@ class SnapshotRuntime:
 
     async def start(self, launch: Launch) -> Sandbox:
         """Any restore is over when this returns."""
-        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
+        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, ANYWHERE)
         try:
             await sandbox.started()
         except BaseException:
