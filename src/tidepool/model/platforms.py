@@ -4,10 +4,12 @@ from zlib import crc32
 
 from msgspec import Struct
 
+from tidepool.model.cpu_features import names_of
+
 
 class Cpu(Struct, frozen=True, array_like=True):
     features: bytes  # a bit for each group of instructions that a program may use
-    registers: str  # the layout of the registers that XSAVE writes
+    registers: str  # the components that XSAVE writes, their offsets, and after a "+" that of PKRU
 
     @property
     def name(self) -> str:
@@ -15,9 +17,12 @@ class Cpu(Struct, frozen=True, array_like=True):
         return f"{crc32(self.features + self.registers.encode()):08x}"
 
     def lacks(self, other: "Cpu") -> str:
-        if int.from_bytes(other.features, "little") & ~int.from_bytes(self.features, "little"):
-            return f"the instructions of CPU class {other.name}"
-        return "" if other.registers in ("", self.registers) else f"the registers of CPU class {other.name}"
+        missing = int.from_bytes(other.features, "little") & ~int.from_bytes(self.features, "little")
+        if names := names_of(missing):
+            return f"a CPU with {', '.join(names[:3])}" + f" and {len(names) - 3} more" * (len(names) > 3)
+        # More registers overflow the buffers that a program sized at its start. Only PKRU may be gained.
+        fits = other.registers in ("", self.registers, self.registers.partition("+")[0])
+        return "" if fits else f"the registers of CPU class {other.name}"
 
 
 class Platform(Struct, frozen=True, array_like=True, cache_hash=True):

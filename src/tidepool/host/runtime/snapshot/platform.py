@@ -1,0 +1,48 @@
+"""The platform to which this host's snapshots are bound. The rule is in journal/snapshot-platforms.md."""
+
+import os
+from functools import cache
+from platform import freedesktop_os_release
+
+import msgspec
+
+from tidepool.engine import building, source
+from tidepool.model.cpu_features import AVX10_VERSION, EBX, WORDS
+from tidepool.model.platforms import Cpu, Platform
+
+# Raise it when a snapshot gains anything that an earlier release would not restore exactly.
+FORMAT = 1
+# For tests and local pools: a `Platform` as JSON, which the host claims in place of its own.
+CLAIM = "TIDEPOOL_TEST_PLATFORM"
+_PKRU = 9  # among the components of XSAVE
+
+
+@cache
+def this_platform() -> Platform:
+    """Raises `NoEngine`."""
+    if claim := os.environ.get(CLAIM):
+        return msgspec.json.decode(claim, type=Platform)
+    return Platform(os_release(), cpu_of(source.run(building.program("cpuid"))), FORMAT)
+
+
+def os_release() -> str:
+    release = freedesktop_os_release()
+    return "-".join(
+        filter(None, (release["ID"], release.get("VERSION_ID") or release.get("VERSION_CODENAME")))
+    )
+
+
+def cpu_of(report: str) -> Cpu:
+    """From what engine/cpuid.c prints."""
+    (enabled,), *rows = ([int(word) for word in line.split()] for line in report.splitlines())
+    leaves = {(leaf, subleaf): registers for leaf, subleaf, *registers in rows}
+    features = b""
+    for word in WORDS:
+        value = leaves.get((word.leaf, word.subleaf), [0] * 4)[word.register]
+        if word is AVX10_VERSION:
+            value = (1 << min(value & 0xFF, 32)) - 1
+        features += word.counted(value).to_bytes(4, "little")
+    offsets = {each: leaves[0xD, each][EBX] for each in range(2, 63) if enabled >> each & 1}
+    keys = f"+{offsets.pop(_PKRU)}" if _PKRU in offsets else ""
+    layout = ",".join([f"{enabled & ~(1 << _PKRU):x}", *map(str, offsets.values())])
+    return Cpu(features.rstrip(b"\0"), layout + keys)
