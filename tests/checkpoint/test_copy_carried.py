@@ -25,8 +25,8 @@ from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
 from tidepool.checkpoint.carried import Extract
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
+from tidepool.files.items import inside
 from tidepool.files.pack import pack_whole
-from tidepool.files.selection import inside
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
 

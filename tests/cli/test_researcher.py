@@ -57,7 +57,13 @@ def test_a_sweep_is_summed_up_fetched_and_has_its_failures_run_again(run, tmp_pa
     assert (waited.returncode, json.loads(waited.stdout)["counts"]) == (1, {"succeeded": 2, "failed": 2})
     assert f"{array}.3" in run("status", array).stdout
     assert len(json.loads(run("history", array, "--json").stdout)) == 4
-    run("fetch", array, "out")
+    assert run("logs", array, "--state", "failed").stdout == "1\n3\n"
+    fetched = run("fetch", array, "out", check=False)
+    assert fetched.returncode == 1 and f"({array}.1, {array}.3)" in fetched.stderr
+    assert sorted(each.name for each in (tmp_path / "out").iterdir()) == [f"{array}.0", f"{array}.2"]
+    assert "may be torn" in run("fetch", array, "out", "--partial").stderr
+    assert (tmp_path / f"out/{array}.3/number").read_text() == "3\n"
+    assert "matches absent" in run("fetch", f"{array}.0", "--only", "absent", check=False).stderr
     assert (tmp_path / f"out/{array}.2/number").read_text() == "2\n"
     assert run("logs", "-f", run("rerun", array).stdout.strip()).stdout == "1\n3\n"
 

@@ -139,6 +139,9 @@ def test_a_missing_input_is_named(tmp_path):
         ('command = ["sh", "plain.sh"]', None),
         ('command = ["./windows.sh"]', "dos2unix"),
         ('command = ["bash", "windows.sh"]', "dos2unix"),
+        ('command = ["bash", "-eo", "pipefail", "windows.sh"]', "dos2unix"),
+        ('command = ["sh", "-c", "exec ./windows.sh $TIDEPOOL_TASK"]', "dos2unix"),
+        ('command = ["env", "A=1", "/bin/bash", "/work/windows.sh"]', "dos2unix"),
         ('command = ["./marked.sh"]', "dos2unix"),
         ('command = ["./plain.sh"]', "chmod +x"),
         ('command = ["good.sh"]', "write ./good.sh"),
@@ -155,6 +158,23 @@ def test_a_slip_that_would_show_only_on_a_host_is_pointed_out(read, tmp_path, in
         (tmp_path / f"{name}.sh").chmod(0o644 if name == "plain" else 0o755)
     problems = list(lint(read(f"inputs = {inputs}\n{text}")))
     assert [warning in problem for problem in problems] == ([True] if warning else [])
+
+
+@pytest.mark.parametrize(
+    ("command", "named"),
+    [
+        ("bash -e outer", "inner"),
+        ("bash mixed", "mixed"),
+        ("timeout 9 ./fit.py", "fit.py"),
+        ("python3 ./fit.py table", ""),
+    ],
+)
+def test_windows_line_ends_are_found_only_where_they_do_harm(read, tmp_path, command, named):
+    files = {"outer": "source inner\n", "inner": "a=1\r\n", "mixed": "#!/bin/sh\ndate >out\r\n"}
+    for name, text in (files | {"fit.py": "#!/usr/bin/env python3\r\n", "table": "a,b\r\n"}).items():
+        (tmp_path / name).write_bytes(text.encode())
+    problems = lint(read(f'inputs = ["."]\ncommand = {command.split()}'))
+    assert [problem.split()[0] for problem in problems] == named.split()
 
 
 @pytest.mark.parametrize(("written", "advice"), [("*.dat", "no wildcards"), ("data\\a.dat", "with /")])

@@ -187,6 +187,22 @@ def test_the_token_is_never_sent_to_another_pools_broker(broker, client_of, tmp_
     assert not stranger.seen
 
 
+def test_a_wait_outlasts_a_login_page_that_answers_in_the_brokers_place(broker, client_of, folder, tmp_path):
+    view = {
+        "id": "7",
+        "user": "ada",
+        "name": "",
+        "state": "succeeded",
+        "reason": "",
+        "submitted_at": 0,
+        "needs": {},
+    }
+    server = broker((200, view), identity=found(tmp_path / "login page"))
+    real = server_context(folder.credentials, members_only=False)
+    threading.Timer(0.3, setattr, (server.socket, "_context", real)).start()
+    assert client_of(server).wait("7", timeout=60).state == "succeeded"
+
+
 def test_a_client_file_reads_back_and_keeps_its_token_out_of_logs(folder, tmp_path):
     config = ClientConfig(("[::1]:7700", "a.example:1"), "s3cret", folder.pool_keys().authority)
     (tmp_path / "client.toml").write_text(config.to_toml())

@@ -11,7 +11,7 @@ import pytest
 
 from tests.files.test_bundles import contents_of, write
 from tidepool import linux
-from tidepool.client import vault
+from tidepool.client import downloads
 from tidepool.files import syncing
 from tidepool.files import unpack as module
 from tidepool.files.unpack import unpack
@@ -20,14 +20,14 @@ from tidepool.model.errors import TidepoolError
 
 def interrupting(monkeypatch, other):
     """Runs `other` once the first file has been written, and before it has its name."""
-    write_file = module._write_file
+    write_file = module._write_extents
 
     def then_other(*arguments):
-        monkeypatch.setattr(module, "_write_file", write_file)
+        monkeypatch.setattr(module, "_write_extents", write_file)
         write_file(*arguments)
         other()
 
-    monkeypatch.setattr(module, "_write_file", then_other)
+    monkeypatch.setattr(module, "_write_extents", then_other)
 
 
 def test_two_unpackings_of_one_bundle_never_swap_files(tmp_path, monkeypatch):
@@ -36,15 +36,15 @@ def test_two_unpackings_of_one_bundle_never_swap_files(tmp_path, monkeypatch):
     def other():
         """It gets as far as writing its second file, and stands still there."""
 
-        def stand_still(parent, name, entry, data):
-            write_file(parent, name, entry, data)
+        def stand_still(descriptor, entry, data):
+            write_file(descriptor, entry, data)
             if entry.path == b"b":
                 patch.setattr(module, "_remove", lambda *_: None)
                 raise InterruptedError
 
-        write_file = module._write_file
+        write_file = module._write_extents
         with monkeypatch.context() as patch, suppress(InterruptedError):
-            patch.setattr(module, "_write_file", stand_still)
+            patch.setattr(module, "_write_extents", stand_still)
             unpack(packed.bundle, packed.blob, here, overwrite=True)
 
     interrupting(monkeypatch, other)
@@ -135,7 +135,7 @@ def test_a_fetch_ends_only_once_its_files_are_on_the_disk(tmp_path, monkeypatch,
         monkeypatch.setattr(syncing, "MOST_SINGLY", 0)
     else:
         monkeypatch.setattr(syncing, "durable", SimpleNamespace(sync_directory=refuse))
-    vault._fetch(packed.blob, {}, packed.bundle, tmp_path / "here", lambda *_: None, False)
+    downloads._fetch(packed.blob, packed.bundle, tmp_path / "here", lambda *_: None, downloads.Fetching())
     assert synced == [["model"]]
 
 
@@ -143,7 +143,7 @@ def test_a_fetch_of_a_few_files_syncs_those_and_their_folders_and_nobody_elses(t
     packed, synced = contents_of(write(tmp_path / "source", {"out/model": b"1"})), []
     monkeypatch.setattr(linux, "sync_file_system", pytest.fail)
     monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.readlink(f"/proc/self/fd/{file}")))
-    vault._fetch(packed.blob, {}, packed.bundle, tmp_path / "new/here", lambda *_: None, False)
+    downloads._fetch(packed.blob, packed.bundle, tmp_path / "new/here", lambda *_: None, downloads.Fetching())
     assert {
         str(tmp_path / each) for each in ("new/here/out/model", "new/here/out", "new/here", "new", "")
     } <= set(synced)

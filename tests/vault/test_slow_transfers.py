@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.client import Client, JobSpec, vault
+from tidepool.client import Client, JobSpec, downloads, vault
 from tidepool.files.blobs import PART_BYTES
 from tidepool.files.pack import pack_inputs
 from tidepool.files.results import pack_results
@@ -42,7 +42,7 @@ async def test_a_part_that_compresses_well_does_not_make_a_link_pass_for_quick(
     (folder / "data").write_bytes(b"".join(bytes([number]) * PART_BYTES for number in range(1, 5)))
     job, packed = one.run_job(), pack_results(folder).packed
     one.end(job, results=await one.host().upload_results(job, 1, packed))
-    monkeypatch.setattr(vault, "_small_results", lambda *_: {})
+    monkeypatch.setattr(downloads, "_small_results", lambda *_: {})
     clock, threads = SimpleNamespace(now=0.0), set()
     monkeypatch.setattr(vault, "time", SimpleNamespace(monotonic=lambda: clock.now))
 
@@ -56,7 +56,7 @@ async def test_a_part_that_compresses_well_does_not_make_a_link_pass_for_quick(
         if way == "upload":
             assert vault.upload_inputs(thin, [(".", folder)]) == pack_inputs([(".", folder)]).bundle
         else:
-            assert vault.fetch_results(thin, job, packed.bundle, tmp_path / "out") == ["data"]
+            assert downloads.fetch_results(thin, job, packed.bundle, tmp_path / "out") == ["data"]
 
     await one.as_user(move)
     assert len(threads) == 1

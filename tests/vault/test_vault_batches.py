@@ -12,7 +12,7 @@ from tidepool.broker.vault import peer_routes
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.questions import Routine, WriteForJob
 from tidepool.broker.vault.service import Vault
-from tidepool.client.vault import fetch_results
+from tidepool.client.downloads import fetch_results
 from tidepool.files import blobs
 from tidepool.files.results import pack_results
 from tidepool.host import vault_line

@@ -17,7 +17,8 @@ from tidepool.broker.vault.questions import AskVerdicts, Authenticate
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.service import OUTPUT_READS
 from tidepool.broker.vault.upkeep import scrub
-from tidepool.client.vault import fetch_results, upload_inputs
+from tidepool.client.downloads import fetch_results
+from tidepool.client.vault import upload_inputs
 from tidepool.files import blobs
 from tidepool.files.results import pack_results
 from tidepool.model.errors import Code, TidepoolError

@@ -8,7 +8,8 @@ import pytest
 
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
-from tidepool.client.vault import fetch_results, upload_inputs
+from tidepool.client.downloads import fetch_results
+from tidepool.client.vault import upload_inputs
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.pack import pack_inputs

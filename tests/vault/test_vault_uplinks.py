@@ -12,7 +12,8 @@ from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import ReadResults
 from tidepool.client import transport
 from tidepool.client import vault as user_vault
-from tidepool.client.vault import fetch_results, upload_inputs
+from tidepool.client.downloads import fetch_results
+from tidepool.client.vault import upload_inputs
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.results import pack_results

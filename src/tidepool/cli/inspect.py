@@ -7,11 +7,10 @@ from itertools import islice
 import click
 
 from tidepool.cli.describe import details, history_table, job_table
-from tidepool.cli.options import complete_job, connect, json_option, user_option
+from tidepool.cli.options import complete_job, connect, json_option, state_option, user_option
 from tidepool.cli.text import note, print_json
-from tidepool.client import Client, Code, JobState, JobView, TidepoolError
+from tidepool.client import Client, JobState, JobView
 from tidepool.model.limits import MAX_PAGE
-from tidepool.model.views import History
 
 ROWS = 50
 ROWS_UNDER_AN_ARRAY = 10
@@ -23,7 +22,7 @@ NOTABLE = (JobState.FAILED, JobState.HELD, JobState.STRANDED, JobState.RESTORING
 @click.command()
 @click.argument("job", required=False, shell_complete=complete_job)
 @click.option("--tasks", is_flag=True, help="List the array's jobs.")
-@click.option("--state", type=click.Choice([state.value for state in JobState]), help="List only these.")
+@state_option
 @click.option("--limit", type=click.IntRange(1), metavar="N", help=f"Default: {ROWS}, or all with --json.")
 @click.option("-a", "--all", "everything", is_flag=True, help="List every one.")
 @click.option("-w", "--watch", is_flag=True, help="Keep it up to date, until JOB is over.")
@@ -32,7 +31,7 @@ NOTABLE = (JobState.FAILED, JobState.HELD, JobState.STRANDED, JobState.RESTORING
 def status(
     job: str | None,
     tasks: bool,
-    state: str | None,
+    state: JobState | None,
     limit: int | None,
     everything: bool,
     watch: bool,
@@ -50,7 +49,7 @@ def status(
             answer = view if as_json else _summary(client, view)
             _show(answer, watch)
         else:
-            _show_listing(client, job, JobState(state) if state else None, limit, as_json, watch)
+            _show_listing(client, job, state, limit, as_json, watch)
         if not watch or (view and view.is_over):
             return
         time.sleep(WATCH_SECONDS)
@@ -64,22 +63,13 @@ def history(job: str, as_json: bool, user: str | None) -> None:
     """Show each instance of a job, or of an array's jobs, and how it ended."""
     client = connect(user)
     is_array = client.status(job).counts is not None
-    histories = _histories(client, job) if is_array else [client.history(job)]
+    histories = list(client.histories(job)) if is_array else [client.history(job)]
     if as_json:
         print_json(histories if is_array else histories[0])
     elif any(each.instances for each in histories):
         click.echo(history_table(histories))
     else:
         click.echo(f"{job} has never started.")
-
-
-def _histories(client: Client, array: str) -> list[History]:
-    try:
-        return list(client.histories(array))
-    except TidepoolError as error:
-        if error.code is not Code.NOT_FOUND:  # which a broker that has yet to be upgraded says
-            raise
-    return [client.history(task.id) for task in client.tasks(array) if task.epoch]
 
 
 def _summary(client: Client, view: JobView) -> str:

@@ -6,7 +6,7 @@ from itertools import islice
 import click
 
 from tidepool.cli.text import note
-from tidepool.client import Client
+from tidepool.client import Client, JobState
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.units import parse_duration, parse_size
@@ -30,6 +30,12 @@ SIZE = Parsed("size", parse_size)
 DURATION = Parsed("duration", parse_duration)
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+state_option = click.option(
+    "--state",
+    type=click.Choice([state.value for state in JobState]),
+    callback=lambda _context, _option, name: name and JobState(name),
+    help="Only the jobs that are in this state.",
+)
 user_option = click.option("--user", metavar="NAME", help="Act on that user's jobs (administrators only).")
 
 

@@ -8,7 +8,7 @@ import click
 
 from tidepool.cli.options import DURATION, SIZE, Parsed, connect, json_option
 from tidepool.cli.progress import progress_bar
-from tidepool.cli.text import note, print_json
+from tidepool.cli.text import note, print_json, show_warnings
 from tidepool.client.job_file import JobFile, read_job_file, signal_name
 from tidepool.client.lint import lint
 from tidepool.model.errors import Code, TidepoolError
@@ -89,6 +89,7 @@ def submit(
 
     Flags win over the job file. Exits 3 if the pool is overloaded.
     """
+    show_warnings()
     job = _job_file(files).overridden_by(_given(flags, ctx.meta[_COMMAND]))
     spec, software = job.spec(), job.software_folder()
     for problem in lint(job):

@@ -47,3 +47,10 @@ def print_json(value: object) -> None:
 
 def _cell(value: object) -> str:
     return "-" if value in (None, "") else printable(str(value))
+
+
+def show_warnings() -> None:
+    """Those that packing a user's files gives."""
+    import logging
+
+    logging.basicConfig(format="Warning: %(message)s")

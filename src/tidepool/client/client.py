@@ -1,5 +1,6 @@
 """Everything that a researcher can ask of a pool."""
 
+import functools
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -308,6 +309,7 @@ class Client:
         job: JobId | JobView,
         directory: Path | str,
         *,
+        only: Sequence[str] = (),
         overwrite: bool = False,
         partial: bool = False,
         progress: Progress = ignore,
@@ -317,12 +319,14 @@ class Client:
         Giving its status, as `tasks` yields it, saves a request. A job that was cut short has no results.
         `partial` then gives its files as they were at that instant, though any of them may be torn.
         """
-        from tidepool.client.vault import fetch_results
+        from tidepool.client.downloads import Fetching, fetch_results
 
         view = job if isinstance(job, JobView) else self.status(job)
         job = view.id
         if view.counts is not None:
-            raise TidepoolError(Code.INVALID, f"{job} is an array. Fetch each of its jobs, such as {job}.0.")
+            raise TidepoolError(
+                Code.INVALID, f"{job} is an array. Use `fetch_array`, or fetch a job such as {job}.0."
+            )
         if not view.is_over:
             raise TidepoolError(
                 Code.CONFLICT, f"{job} is {view.state}, and has results only once it is over. Wait for it."
@@ -330,7 +334,38 @@ class Client:
         files = view.results or (view.partial if partial else None)
         if files is None:
             return []
-        return fetch_results(self._transport, job, files, Path(directory), progress, overwrite=overwrite)
+        return fetch_results(
+            self._transport, job, files, Path(directory), progress, Fetching(overwrite, only)
+        )
+
+    def fetch_array(
+        self,
+        array: JobId,
+        directory: Path | str = ".",
+        *,
+        only: Sequence[str] = (),
+        overwrite: bool = False,
+        partial: bool = False,
+        checkpoints: Sequence[CheckpointView] | None = None,
+        progress: Progress = ignore,
+    ) -> dict[JobId, list[str]]:
+        """As `fetch`, for each of its jobs that has succeeded so far, into a folder that is named by its id.
+
+        `partial` adds the files of those that failed. Given its `checkpoints`, it fetches those instead.
+        """
+        from tidepool.client import arrays, downloads
+
+        saved = None if checkpoints is None else {view.id: view.files for view in checkpoints}
+        state = JobState.SUCCEEDED if saved is None and not partial else None
+        wanted = {
+            view.id: (files, arrays.below(Path(directory), view.id))
+            for view in self.tasks(array, state=state, started=saved is None)
+            if (files := view.results or view.partial if saved is None else saved.get(view.id))
+        }
+        fetch = downloads.fetch_results if saved is None else downloads.fetch_checkpoint
+        folder = next((view.folder for view in checkpoints or () if view.files), "")  # the same for all
+        how = downloads.Fetching(overwrite, only, folder)
+        return arrays.fetch_each(wanted, functools.partial(fetch, self._transport), progress, how)
 
     def checkpoints(self, job: JobId) -> list[CheckpointView]:
         """Have the latest saved checkpoint of a job, or of each job of an array, brought to the vault.
@@ -350,11 +385,12 @@ class Client:
         job: JobId | CheckpointView,
         directory: Path | str,
         *,
+        only: Sequence[str] = (),
         overwrite: bool = False,
         progress: Progress = ignore,
     ) -> list[str]:
         """As `fetch`, for the files of the latest saved checkpoint of one job that has not succeeded."""
-        from tidepool.client.vault import fetch_checkpoint
+        from tidepool.client.downloads import Fetching, fetch_checkpoint
 
         if isinstance(job, str):
             if self.status(job).counts is not None:
@@ -371,8 +407,7 @@ class Client:
             job.files,
             Path(directory),
             progress,
-            overwrite=overwrite,
-            folder=job.folder,
+            Fetching(overwrite, only, job.folder),
         )
 
     def cancel(self, job: JobId) -> int:

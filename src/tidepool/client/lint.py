@@ -1,14 +1,21 @@
 """Mistakes in a job that can be seen before it is queued, and that a host could only report obscurely."""
 
 import os
-from collections.abc import Iterator
+import re
+from collections.abc import Callable, Iterator
+from functools import cache, partial
+from itertools import pairwise
 from pathlib import Path, PurePosixPath
 
 from tidepool.client.inputs import CONTENTS, as_file_name, input_sources
 from tidepool.client.job_file import JobFile
+from tidepool.model.job_paths import WORK
 
-_SHELLS = ("sh", "bash", "dash", "zsh")
-_FIRST_LINE_BYTES = 4096
+_SHELL = re.compile(r"(?:^|[\s/])(?:ba|da|k|z|c|tc)?sh(?!\S)")
+_WORD = re.compile(r"[^\s\"'`;&|()<>=]+")
+_OPTION = re.compile(r"(?<=\s)-\w*o +[a-z]+(?=\s)|(?<=\s)-[\w-]*")  # as in `bash -eo pipefail run`
+_MARK = "\ufeff"
+_SCRIPT_BYTES = 64 << 10
 
 
 def lint(job: JobFile) -> Iterator[str]:
@@ -21,9 +28,10 @@ def lint(job: JobFile) -> Iterator[str]:
 
         yield from unreachable_paths(Path(job.software))
     program, *arguments = map(str, job.command or ("",))
-    if program in _SHELLS and arguments and (script := _input_at(job, arguments[0])):
-        yield from _line_ends(script)
-    elif file := _input_at(job, program):
+    input_at = cache(partial(_input_at, input_sources(job.inputs)))
+    for script in _windows_scripts(" ".join([program, *arguments]), input_at):
+        yield f"{script.name} was saved in Windows's way, which a shell cannot read. Run: dos2unix {script}"
+    if file := input_at(program):
         yield from _of_own_program(program, file)
     elif " " in program and not arguments:
         yield f'{program!r} is taken as one program\'s name. Give each word apart: ["python3", "run.py"].'
@@ -36,21 +44,40 @@ def _of_own_program(program: str, file: Path) -> Iterator[str]:
         yield f"{program} is looked for on the host. To run the input of that name, write ./{program}."
     if not os.access(file, os.X_OK):
         yield f"{program} is not executable. Run: chmod +x {file}"
-    yield from _line_ends(file, start=b"#!")
 
 
-def _line_ends(script: Path, start: bytes = b"") -> Iterator[str]:
-    with script.open("rb") as file:
-        line = file.readline(_FIRST_LINE_BYTES)
-    text = line.removeprefix(b"\xef\xbb\xbf")
-    if text.startswith(start) and (text != line or line.endswith(b"\r\n")):
-        yield f"{script.name} was saved in Windows's way, which a shell cannot read. Run: dos2unix {script}"
+def _windows_scripts(command: str, input_at: Callable[[str], Path | None]) -> Iterator[Path]:
+    """Among the inputs that the command names, and those that its shell scripts name in turn."""
+    texts, judged = [command], set()
+    for text in texts:
+        for before, word in dict.fromkeys(pairwise(["", *_WORD.findall(_OPTION.sub("", text))])):
+            if not (file := input_at(word)) or file in judged:
+                continue
+            with file.open("rb") as reader:
+                content = reader.read(_SCRIPT_BYTES).decode(errors="replace")
+            first_line = content.removeprefix(_MARK).partition("\n")[0]
+            interpreter = first_line if first_line.startswith("#!") else ""
+            if (
+                file.suffix in (".sh", ".bash")
+                or _SHELL.search(f"{before} {interpreter}")
+                or before == "source"
+            ):
+                texts.append(judged_text := content.partition("\0")[0])  # an archive may follow a script
+            elif interpreter and "/" in word and os.path.basename(before or "?") not in interpreter:
+                judged_text = (
+                    f"{interpreter}\n"  # which the kernel reads. Other languages take any line ends.
+                )
+            else:
+                continue
+            judged.add(file)
+            if content.startswith(_MARK) or "\r\n" in judged_text:
+                yield file
 
 
-def _input_at(job: JobFile, path: str) -> Path | None:
+def _input_at(sources: list[tuple[str, Path]], path: str) -> Path | None:
     """The readable file that will be at `path` in the job's directory."""
-    wanted = PurePosixPath(as_file_name(path))
-    for name, source in input_sources(job.inputs):
+    wanted = PurePosixPath(as_file_name(path.removeprefix(f"{WORK}/")))
+    for name, source in sources:
         if not wanted.is_absolute() and (name == CONTENTS or wanted.parts[:1] == (name,)):
             file = source / wanted.relative_to(name)
             if os.path.isfile(file) and os.access(file, os.R_OK):

@@ -57,6 +57,10 @@ class Response(NamedTuple):
     body: bytes
 
 
+class _StrangerError(TidepoolError):
+    """Something else answers at the brokers' addresses, such as a Wi-Fi login page. It was sent nothing."""
+
+
 class _Connection(http.client.HTTPConnection):
     """A verified connection to one broker. It never reopens by itself, which would skip TLS."""
 
@@ -109,6 +113,7 @@ class Transport:
         self._told = False  # of the present outage, which all threads share
         self._move_at = time.monotonic() + random.uniform(0, MOVE_AGAIN_SECONDS)
         self._forwarded = 0
+        self._has_met_pool = False
         self._idle: deque[_Connection] = deque()
 
     def request(
@@ -128,6 +133,7 @@ class Transport:
         the error is `unavailable`, and the request may or may not have taken effect. A read also waits out
         an overload.
         """
+        is_waiting = patience is not None or self._patience == FOREVER
         patience = self._patience if patience is None else patience
         all_headers = {**self._authorization, **self._last_stamp.headers(), **(headers or {})}
         started, outage_began = time.monotonic(), None
@@ -143,6 +149,12 @@ class Transport:
                     return response
                 position = response.headers.get(POSITION_HEADER)
                 raise _error_in(response)
+            except _StrangerError as error:
+                if not (
+                    is_waiting or self._has_met_pool
+                ):  # more likely a wrong client file than a login page
+                    raise
+                trouble = error.message
             except TidepoolError as error:
                 # An overload that the ledger has not recorded says nothing of a copy that was sent before.
                 may_land = bool(outage_began and change and change.position and not position)
@@ -256,13 +268,14 @@ class Transport:
         dial, name = partial(_dial, timeout=timeout), tls_name(Role.BROKER)
         outcome = handshakes.race(self._brokers, dial, self._context, name, hedge, timeout)
         if isinstance(outcome, tuple):
+            self._has_met_pool = True
             return _Connection(*outcome)
         failures = outcome
         if all(isinstance(failure, ssl.SSLCertVerificationError) for failure in failures):
-            raise TidepoolError(
+            raise _StrangerError(
                 Code.UNAUTHENTICATED,
                 f"The server at {self._brokers[0]} is not a broker of the pool that your client file is "
-                f"for ({failures[0]}). Ask your administrator for a current client file.",
+                f"for ({failures[0]}). Log in to your network, or get a current client file.",
             )
         raise failures[0]
 

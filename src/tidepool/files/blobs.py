@@ -170,6 +170,9 @@ class BlobFolder:
         durable.make_directory(self.path)
         durable.write_file(self._file(digest), blob)
 
+    def remove(self, digest: Digest) -> None:
+        self._file(digest).unlink(missing_ok=True)
+
     def _file(self, digest: Digest) -> Path:
         if not is_digest(digest):
             raise TidepoolError(Code.INVALID, "A blob's name is 64 hexadecimal digits.")

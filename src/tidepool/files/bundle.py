@@ -51,6 +51,10 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     extents: tuple[Extent, ...] = ()
     content_hash: bytes = b""  # of the extents' bytes
 
+    @property
+    def data_bytes(self) -> int:
+        return sum(length for _, length in self.extents)
+
 
 class Part(Struct, frozen=True, array_like=True):
     digest: Annotated[Digest, Meta(pattern=DIGEST_PATTERN)]
@@ -125,7 +129,7 @@ def read_index(bundle: Bundle, source: BlobSource) -> list[Entry]:
         if not _is_sound(entry, kinds):
             raise _malformed(f"the entry {shown(entry.path)} is not allowed")
         kinds[entry.path] = entry.kind
-    if sum(length for entry in checked for _, length in entry.extents) != _total(manifest.data):
+    if sum(entry.data_bytes for entry in checked) != _total(manifest.data):
         raise _malformed("its index and its data disagree")
     return checked
 

@@ -39,7 +39,9 @@ def packed_software(folder: Path) -> Iterator[Packed]:
             "environment, which holds its own.",
         )
     with tempfile.TemporaryDirectory(prefix="tidepool-software-") as scratch:
-        chosen = gather([(".", folder.absolute())], partial(_keep_inner_links, folder, Path(scratch)))
+        chosen = gather(
+            [(".", folder.absolute())], partial(_keep_inner_links, folder, Path(scratch)), is_software=True
+        )
         links = _links_needed(folder, chosen)
         packed = pack(chosen)
         packed.bundle = replace(packed.bundle, links=links)

@@ -1,12 +1,13 @@
 """Where a symbolic link leads within a listed tree. No link is followed on the disk."""
 
 import stat
-from collections.abc import Mapping
+from collections.abc import Callable, Container, Mapping
+from functools import cache
 from os.path import join, normpath, relpath
 from typing import NamedTuple
 
 from tidepool.files.bundle import MAX_ENTRIES, parent_of
-from tidepool.files.cursor import Cursor
+from tidepool.files.cursor import Cursor, Place
 from tidepool.files.tree import Found, reading, too_large
 
 _ROOT = b"/"
@@ -26,12 +27,28 @@ class Way(NamedTuple):
 
 
 class Links:
-    """`home` is the folder, just under the root, that the tree's own links know it as, if there is one."""
+    """`read` gives the target of one of the `paths`, or None if it is no link.
 
-    def __init__(self, cursor: Cursor, tree: Mapping[bytes, Found], home: bytes | None = None) -> None:
-        self._cursor, self._tree, self._home = cursor, tree, home
-        self._targets: dict[bytes, bytes] = {}
+    `home` is the folder, just under the root, that the tree's own links know it as, if there is one.
+    """
+
+    def __init__(
+        self, paths: Container[bytes], read: Callable[[bytes], bytes | None], home: bytes | None = None
+    ) -> None:
+        self._paths, self._read, self._home = paths, read, home
         self._steps = 0
+
+    @classmethod
+    def on_disk(cls, cursor: Cursor, tree: Mapping[bytes, Found], home: bytes | None = None) -> "Links":
+        @cache
+        def target(place: Place) -> bytes:
+            with reading(place):
+                return cursor.link_target(place)
+
+        return cls(tree, lambda path: target(tree[path].place) if is_link(tree[path]) else None, home)
+
+    def is_link(self, path: bytes) -> bool:
+        return self._read(path) is not None
 
     def way_from(self, link: bytes) -> Way:
         at, ahead, hops = parent_of(link), [link.rpartition(b"/")[2]], 0
@@ -51,10 +68,10 @@ class Links:
                 at = parent_of(at) if at else _ROOT
             else:
                 path = at + b"/" + name if at else name
-                if path not in self._tree or hops > MAX_HOPS:
+                if path not in self._paths or hops > MAX_HOPS:
                     return Way(passed)
                 passed.append(path)
-                if not is_link(self._tree[path]):
+                if not self.is_link(path):
                     at = path
                     continue
                 target, hops = self._target(path), hops + 1
@@ -71,13 +88,11 @@ class Links:
         return target if inside is None else relpath(_ROOT + inside, _ROOT + parent)
 
     def _target(self, link: bytes) -> bytes:
-        if link not in self._targets:
-            with reading(place := self._tree[link].place):
-                self._targets[link] = self._cursor.link_target(place)
-        self._steps += 1 + self._targets[link].count(b"/")
+        target = self._read(link) or b""
+        self._steps += 1 + target.count(b"/")
         if self._steps > _MAX_STEPS:
             raise too_large("their symbolic links take too long to follow")
-        return self._targets[link]
+        return target
 
 
 def is_link(found: Found) -> bool:

@@ -1,14 +1,14 @@
 """Matches a pattern of results in a listed tree. Each step visits a path once, however its links loop."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from tidepool.files.bundle import parent_of
-from tidepool.files.links import MAX_HOPS, Links, is_link
-from tidepool.files.tree import Found
+from tidepool.files.links import MAX_HOPS, Links
 from tidepool.model import globs
+from tidepool.model.job_paths import SCRATCH
 
 _ANY_DEPTH = "**"
 
@@ -19,9 +19,8 @@ class Matches(NamedTuple):
 
 
 class Matcher:
-    def __init__(self, links: Links, everything: Mapping[bytes, Found]) -> None:
+    def __init__(self, links: Links, everything: Collection[bytes]) -> None:
         self._links = links
-        self._everything = everything
         self._children = children_of(everything)
 
     def match(self, pattern: str) -> Matches:
@@ -46,7 +45,7 @@ class Matcher:
         passed: set[bytes] = set()
         for number, step in reversed(list(enumerate(steps))):
             if step == _ANY_DEPTH:
-                ends = _with_parents(ends)
+                ends = with_parents(ends)
                 continue
             folders, starts = (folder for folder, bits in began.items() if bits >> number & 1), set()
             for folder, to, way in self._moves(steps, number, folders):
@@ -66,7 +65,7 @@ class Matcher:
                 name = path.rpartition(b"/")[2].decode(errors="surrogateescape")  # whatever the host's locale
                 if name != step and not fnmatchcase(name, glob):
                     continue
-                if is_last or not is_link(self._everything[path]):
+                if is_last or not self._links.is_link(path):
                     yield folder, path, ()
                 elif number < MAX_HOPS and (way := self._links.way_from(path)).inside is not None:
                     yield folder, way.inside, way.passed
@@ -80,6 +79,40 @@ class Matcher:
         return found
 
 
+def choose(
+    links: Links, everything: Collection[bytes], patterns: Sequence[str]
+) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
+    """What matches, what lies behind its links, and the patterns that are missing."""
+    matcher = Matcher(links, everything if patterns else {})
+    matches = {pattern: matcher.match(pattern) for pattern in patterns}
+    chosen = {path for each in matches.values() for path in each.paths if path}
+    behind, dangling = behind_links(links, everything, chosen)
+    behind.update(*(each.passed for each in matches.values()))
+    return chosen, behind, tuple(pattern for pattern, each in matches.items() if dangling >= each.paths)
+
+
+def behind_links(
+    links: Links, everything: Collection[bytes], chosen: set[bytes]
+) -> tuple[set[bytes], set[bytes]]:
+    """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
+    waiting = sorted(path for path in chosen if links.is_link(path))
+    children = children_of(everything if waiting else ())
+    passed, reached, dangling = set(), set(), set()
+    for path in waiting:
+        if path in reached:
+            continue
+        reached.add(path)
+        waiting += children.get(path, ())
+        if path and links.is_link(path):
+            way = links.way_from(path)
+            passed.update(way.passed)
+            if way.inside is not None:
+                waiting.append(way.inside)
+            elif way.leaves_for(*SCRATCH) or not way.outside:
+                dangling.add(path)
+    return (passed | reached) - {b""}, dangling
+
+
 def children_of(paths: Iterable[bytes]) -> dict[bytes, list[bytes]]:
     children = defaultdict(list)
     for path in paths:
@@ -87,7 +120,7 @@ def children_of(paths: Iterable[bytes]) -> dict[bytes, list[bytes]]:
     return children
 
 
-def _with_parents(paths: set[bytes]) -> set[bytes]:
+def with_parents(paths: set[bytes]) -> set[bytes]:
     found = set(paths)
     for path in paths:
         while path and (path := parent_of(path)) not in found:

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from tidepool.files import blobs, tree
 from tidepool.files.blobs import PART_BYTES
@@ -33,6 +34,7 @@ from tidepool.files.bundle import (
     shown,
 )
 from tidepool.files.cursor import Cursor, Place
+from tidepool.files.items import items_of
 from tidepool.files.sources import clash, gather
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
@@ -80,7 +82,8 @@ class _Cutter:
 class Packed:
     """A bundle whose parts are made on demand from the files, which must stay as they are."""
 
-    def __init__(self, entries: list[Entry], cutter: _Cutter, force: bool) -> None:
+    def __init__(self, entries: list[Entry], cutter: _Cutter, found: Iterable[Found], force: bool) -> None:
+        self.entries, self.found = entries, list(found)
         index = msgspec.msgpack.encode(entries)
         pages = [index[start : start + PART_BYTES] for start in range(0, len(index), PART_BYTES)]
         if len(index) > MAX_INDEX_BYTES or len(pages) + len(cutter.parts) > MAX_PARTS:
@@ -94,6 +97,12 @@ class Packed:
         self._recipes = cutter.recipes
         self._force = force
         self._one_reader = threading.Lock()  # two forcing cursors would undo each other's modes
+
+    @property
+    def digest_without_times(self) -> Digest:
+        """The same for the same names, modes and contents, even if the files were made afresh."""
+        files = (item.entry for item in items_of(self.entries, self.manifest.data))
+        return blobs.digest_of(msgspec.msgpack.encode([replace(each, mtime_ns=0) for each in files]))
 
     def blob(self, digest: Digest) -> bytes:
         """The manifest or a part. Threads may call this at once."""
@@ -164,7 +173,7 @@ def pack(
     if len(entries) > MAX_ENTRIES:
         raise too_large(f"there are more than {MAX_ENTRIES:,} files")
     cutter.cut()
-    return Packed(list(entries.values()), cutter, force)
+    return Packed(list(entries.values()), cutter, chosen.values(), force)
 
 
 def _cut_file(cursor: Cursor, cutter: _Cutter, found: Found) -> tree.Content:

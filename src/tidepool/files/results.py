@@ -1,18 +1,18 @@
 """Choosing a job's results from its directory, once nothing runs there."""
 
 import stat
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from tidepool.files import tree
-from tidepool.files.bundle import PERMISSIONS, Entry, Kind, parent_of
+from tidepool.files.bundle import PERMISSIONS, Entry, Kind
 from tidepool.files.cursor import Cursor
 from tidepool.files.links import Links, is_link
-from tidepool.files.matching import Matcher, children_of
+from tidepool.files.matching import behind_links, choose, with_parents
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
-from tidepool.model.job_paths import SCRATCH, WORK
+from tidepool.model.job_paths import WORK
 
 
 class Results(NamedTuple):
@@ -27,8 +27,8 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
     """
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
-        links = Links(cursor, everything, WORK.encode())
-        chosen, behind, missing = _choose(links, everything, patterns)
+        links = Links.on_disk(cursor, everything, WORK.encode())
+        chosen, behind, missing = choose(links, everything, patterns)
         if missing or not patterns:
             before = _by_path(inputs)
             chosen.update(
@@ -38,53 +38,17 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
                     if path not in chosen and not _is_as_given(cursor, found, before.get(path))
                 ]
             )
-            behind |= _behind_links(links, everything, chosen)[0]
+            behind |= behind_links(links, everything, chosen)[0]
         chosen |= behind
         targets = {path: links.relative_target(path) for path in chosen if is_link(everything[path])}
-    for path in list(chosen):
-        while (path := parent_of(path)) and path not in chosen:
-            chosen.add(path)
+    chosen = with_parents(chosen) - {b""}
     return Results(pack({path: everything[path] for path in chosen}, force=True, targets=targets), missing)
 
 
 def missing_results(directory: Path, patterns: Sequence[str]) -> tuple[str, ...]:
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
-        return _choose(Links(cursor, everything, WORK.encode()), everything, patterns)[2]
-
-
-def _choose(
-    links: Links, everything: Mapping[bytes, Found], patterns: Sequence[str]
-) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
-    """What matches, what lies behind its links, and the patterns that are missing."""
-    matcher = Matcher(links, everything if patterns else {})
-    matches = {pattern: matcher.match(pattern) for pattern in patterns}
-    chosen = {path for each in matches.values() for path in each.paths if path}
-    behind, dangling = _behind_links(links, everything, chosen)
-    behind.update(*(each.passed for each in matches.values()))
-    return chosen, behind, tuple(pattern for pattern, each in matches.items() if dangling >= each.paths)
-
-
-def _behind_links(
-    links: Links, everything: Mapping[bytes, Found], chosen: set[bytes]
-) -> tuple[set[bytes], set[bytes]]:
-    """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
-    waiting = sorted(path for path in chosen if is_link(everything[path]))
-    children = children_of(everything if waiting else ())
-    passed, reached, dangling = set(), set(), set()
-    for path in waiting:
-        if path in reached:
-            continue
-        reached.add(path)
-        waiting += children.get(path, ())
-        if path and is_link(everything[path]):
-            way = links.way_from(path)
-            passed.update(way.passed)
-            if way.inside is not None:
-                waiting.append(way.inside)
-            elif way.leaves_for(*SCRATCH) or not way.outside:
-                dangling.add(path)
-    return (passed | reached) - {b""}, dangling
+        return choose(Links.on_disk(cursor, everything, WORK.encode()), everything, patterns)[2]
 
 
 def _by_path(inputs: Iterable[Entry]) -> dict[bytes, Entry]:

@@ -1,14 +1,17 @@
 """Which of a user's files go into a bundle of inputs or software.
 
 A source that is itself a link is followed, since its owner named it. A link inside one stays a link if the
-job will find the same thing through it. Otherwise what it leads to takes its place.
+job will find the same thing through it. Otherwise what it leads to takes its place, and if that lies outside
+all that was named, a warning says so before anything is sent.
 """
 
+import logging
 import os
 import stat
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +24,9 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import SCRATCH, SOFTWARE
 
 MAX_NESTED_COPIES = 500  # links within links can double the files at each step
+NAMED_LINKS = 10
+
+log = logging.getLogger(__name__)
 
 
 class _Sent(NamedTuple):
@@ -35,10 +41,58 @@ class _Sent(NamedTuple):
         return cls(path, status.st_dev, status.st_ino)
 
 
+class _Outside:
+    """Decides about the links that lead out of all that the user named, and tells her of them."""
+
+    def __init__(self, sources: Iterable[Path], is_software: bool) -> None:
+        self._sources, self._is_software = list(sources), is_software
+        self._sent: dict[Path, Path] = {}
+        self._withheld: dict[Path, Path] = {}
+
+    @cached_property
+    def _named(self) -> set[Path]:
+        return {source.resolve() for source in self._sources}
+
+    def admits(self, link: Path, target: Path) -> bool:
+        if self._is_named(target):
+            return True
+        # Such a link, as `var/run -> /run`, is about the machine that the software will run on.
+        is_withheld = link.readlink().is_absolute() and (
+            (self._is_software and target.is_dir())
+            or any(_is_system_root(folder) for folder in link.parents if self._is_named(folder))
+        )
+        (self._withheld if is_withheld else self._sent)[link] = target
+        return not is_withheld
+
+    def _is_named(self, path: Path) -> bool:
+        return not self._named.isdisjoint((path, *path.parents))
+
+    def report(self) -> None:
+        for links, fate in (
+            (self._sent, "A copy of that is sent too."),
+            (self._withheld, "Only the link is sent. If the job needs what it leads to, copy that in."),
+        ):
+            for link, target in list(links.items())[:NAMED_LINKS]:
+                log.warning(
+                    "The link %r leads to %r, outside what you named. %s", str(link), str(target), fate
+                )
+            if others := list(links.values())[NAMED_LINKS:]:
+                log.warning("So do %d more, all within %r.", len(others), os.path.commonpath(others))
+
+
+def _is_system_root(folder: Path) -> bool:
+    return (folder / "etc").is_dir() and (folder / "usr").is_dir()
+
+
 def gather(
-    sources: Iterable[tuple[str, Path]], amend: Callable[[dict[bytes, Found]], None] | None = None
+    sources: Iterable[tuple[str, Path]],
+    amend: Callable[[dict[bytes, Found]], None] | None = None,
+    *,
+    is_software: bool = False,
 ) -> dict[bytes, Found]:
     """`amend` may put other files in the place of some, before any link is followed."""
+    sources = list(sources)
+    outside = _Outside((source for _, source in sources), is_software)
     chosen: dict[bytes, Found] = {}
     sent: set[_Sent] = set()
     renamed: set[bytes] = set()  # so the job may know them by yet another name, as it does its data
@@ -55,14 +109,15 @@ def gather(
                 renamed.add(os.fsencode(name))
         if amend:
             amend(chosen)
-        _replace_outward_links(cursor, chosen, sent, renamed)
+        _replace_outward_links(cursor, chosen, sent, renamed, outside)
+    outside.report()
     return chosen
 
 
 def _replace_outward_links(
-    cursor: Cursor, chosen: dict[bytes, Found], sent: set[_Sent], renamed: set[bytes]
+    cursor: Cursor, chosen: dict[bytes, Found], sent: set[_Sent], renamed: set[bytes], outside: _Outside
 ) -> None:
-    links = Links(cursor, chosen)
+    links = Links.on_disk(cursor, chosen)
     # Each with where the links lie that led to it, to notice a loop.
     waiting: list[tuple[bytes, tuple[Path, ...]]] = [
         (path, ())
@@ -88,6 +143,8 @@ def _replace_outward_links(
         if way.inside is not None and renamed.isdisjoint(way.passed) and _is_sent_as(link, way.inside, sent):
             continue
         target = link.resolve()
+        if not outside.admits(link, target):
+            continue
         if any(passed.is_relative_to(target) for passed in (*trail, link)):
             raise _bad_link(link, "a folder that holds it. Remove the link, or name the files one by one.")
         copies[target] += len(trail) > 1

@@ -8,7 +8,8 @@ import shutil
 import stat
 import struct
 import time
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -18,17 +19,24 @@ from tidepool.files.bundle import (
     PERMISSIONS,
     Entry,
     Kind,
+    Part,
     parent_of,
     read_index,
     read_manifest,
     shown,
 )
 from tidepool.files.cursor import Cursor, Place, set_attributes
-from tidepool.files.selection import Data, Rename, Runs, same_path, select
+from tidepool.files.items import Item, Rename, items_of, renamed, span_reader
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest
 from tidepool.model.spec import Bundle
 
 NAMES_IN_A_REFUSAL = 5
+# How FAT, exFAT and network shares refuse a link, a mode, an odd name or a long file.
+_NOT_ON_THIS_DISK = frozenset(
+    getattr(errno, name)
+    for name in ("EPERM", "EINVAL", "EOPNOTSUPP", "ENOSYS", "ENAMETOOLONG", "EILSEQ", "ENOENT", "EFBIG")
+)
 
 TURN_SECONDS = 0.2
 _LOCK = struct.Struct("hhqqi4x")
@@ -41,33 +49,146 @@ def unpack(
     directory: Path,
     *,
     overwrite: bool = False,
-    rename: Rename = same_path,
+    rename: Rename | None = None,
 ) -> list[Entry]:
-    """Make the bundle's files under `directory`, and return their entries. Disk trouble is an OSError.
+    """Make the bundle's files under `directory`, and return its index. Trouble with the disk is an OSError.
 
     What is already there and the same is kept, so a broken unpacking can be repeated. If something else is
     in the way, nothing is changed, unless `overwrite` is set. A directory is never replaced.
     """
-    entries, starts = select(read_index(bundle, source), rename)
-    directory.mkdir(parents=True, exist_ok=True)
-    in_place = survey(entries, directory, overwrite=overwrite)
-    wanted = [entry for entry in entries if entry.path not in in_place]
-    if sum(length for entry in wanted for _, length in entry.extents) > shutil.disk_usage(directory).free:
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(directory))
-    data = Data(read_manifest(bundle, source).data, source)
-    stem = f".tidepool-{bundle.digest[:16]}".encode()
-    temporary = stem + b"-" + os.urandom(8).hex().encode()  # another may be at work in the same folder
-    with Cursor() as cursor:
-        for folder in sorted({parent_of(entry.path) for entry in wanted} & in_place):
-            _remove_remains(cursor.directory(Place(directory, folder)), stem)
-        names = _Names(cursor, directory, in_place, overwrite)
-        for entry in wanted:
-            _make(cursor, directory, entry, data.runs(entry.extents, starts[entry.path]), temporary, names)
-        # Last and from the inside out, since a directory's mode may shut us out of it.
-        for entry in reversed(wanted):
-            if entry.kind is Kind.DIRECTORY:
-                set_attributes(cursor.directory(Place(directory, entry.path)), entry.mode, entry.mtime_ns)
+    entries = read_index(bundle, source)
+    items = items_of(entries, read_manifest(bundle, source).data)
+    items = renamed(items, rename) if rename else items
+    Unpacking(items, directory, bundle.digest, overwrite=overwrite).run(source)
     return entries
+
+
+class Unpacking:
+    """As `unpack`, for any items, each after its directory. Making one changes no file yet.
+
+    `label` is the same for each try, so that one clears away what another left. If it is `lenient`, it goes
+    on past what this disk cannot hold, and lists that in `refused`.
+    """
+
+    def __init__(
+        self,
+        items: list[Item],
+        directory: Path,
+        label: str,
+        *,
+        overwrite: bool = False,
+        lenient: bool = False,
+    ) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._in_place = survey([item.entry for item in items], directory, overwrite=overwrite)
+        self.wanted = [item for item in items if item.path not in self._in_place]
+        self.refused: dict[bytes, str] = {}
+        self._root, self._overwrite, self._is_lenient = directory, overwrite, lenient
+        self._stem = f".tidepool-{label[:16]}".encode()
+        self._temporary = self._stem + b"-" + os.urandom(8).hex().encode()  # another may be at work here
+        self._first_names = {
+            each.inode: each.path for each in items if each.inode and each.path in self._in_place
+        }
+
+    def require_room(self, freed: int = 0) -> None:
+        sizes = {each.inode or each.path: each.entry.data_bytes for each in self.wanted}
+        needed = sum(size for inode, size in sizes.items() if inode not in self._first_names)
+        if needed > shutil.disk_usage(self._root).free + freed:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._root))
+
+    def run(self, source: BlobSource, on_used_up: Callable[[Digest], None] | None = None) -> None:
+        """`on_used_up` is told of each part after its last reading, and may free its room."""
+        if on_used_up is None:
+            self.require_room()
+        data = _Data(self.wanted, source, on_used_up)
+        with Cursor() as cursor:
+            for folder in sorted({parent_of(item.path) for item in self.wanted} & self._in_place):
+                _remove_remains(cursor.directory(Place(self._root, folder)), self._stem)
+            names = _Names(cursor, self._root, self._in_place, self._overwrite)
+            for item in self.wanted:
+                if why := self.refused.get(parent_of(item.path)) or self._try(cursor, item, data, names):
+                    self.refused[item.path] = why
+                data.let_go(item)
+            # Last and from the inside out, since a directory's mode may shut us out of it.
+            for item in reversed(self.wanted):
+                if item.entry.kind is Kind.DIRECTORY and item.path not in self.refused:
+                    self._set_attributes(cursor.directory(Place(self._root, item.path)), item.entry)
+
+    def _try(self, cursor: Cursor, item: Item, data: "_Data", names: "_Names") -> str:
+        """Why this disk cannot hold it, if so."""
+        try:
+            self._make(cursor, item, data, names)
+        except _TwinError as error:
+            if not self._is_lenient:
+                raise
+            return error.message
+        except OSError as error:
+            if not self._excuses(error):
+                raise
+            return f"{shown(item.path)}{', a link' * (item.entry.kind is Kind.SYMLINK)}: {error.strerror}."
+        return ""
+
+    def _excuses(self, error: OSError) -> bool:
+        return self._is_lenient and error.errno in _NOT_ON_THIS_DISK
+
+    def _make(self, cursor: Cursor, item: Item, data: "_Data", names: "_Names") -> None:
+        entry, temporary = item.entry, self._temporary
+        parent, name = cursor.beside(Place(self._root, entry.path))
+        if entry.kind is Kind.DIRECTORY:
+            names.require_free(entry.path)
+            _remove(parent, name)
+            os.mkdir(name, entry.mode | stat.S_IRWXU, dir_fd=parent)
+            names.note(entry.path)
+            return
+        # A rename replaces a link that is in the way instead of following it, and never shows half a file.
+        try:
+            if not self._link_to_first_name(parent, item):
+                self._create(parent, item, data)
+            names.require_free(entry.path)
+            os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
+            names.note(entry.path)
+        except BaseException:
+            _remove(parent, temporary)
+            raise
+        if item.inode:
+            self._first_names.setdefault(item.inode, entry.path)
+
+    def _link_to_first_name(self, parent: int, item: Item) -> bool:
+        if item.inode not in self._first_names:
+            return False
+        try:
+            with Cursor() as other:
+                origin, first = other.beside(Place(self._root, self._first_names[item.inode]))
+                os.link(first, self._temporary, src_dir_fd=origin, dst_dir_fd=parent, follow_symlinks=False)
+        except OSError as error:
+            if not self._excuses(error):
+                raise
+            return False  # a copy will do
+        return True
+
+    def _create(self, parent: int, item: Item, data: "_Data") -> None:
+        entry, name = item.entry, self._temporary
+        if entry.kind is Kind.SYMLINK:
+            os.symlink(entry.target, name, dir_fd=parent)
+            os.utime(name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
+        elif entry.kind is Kind.FIFO:
+            os.mkfifo(name, 0o600, dir_fd=parent)
+            os.utime(name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent)
+            os.chmod(name, entry.mode, dir_fd=parent)
+        else:
+            descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=parent)
+            try:
+                _write_extents(descriptor, entry, data.take(item))
+                self._set_attributes(descriptor, entry)
+            finally:
+                os.close(descriptor)
+
+    def _set_attributes(self, descriptor: int, entry: Entry) -> None:
+        try:
+            set_attributes(descriptor, entry.mode, entry.mtime_ns)
+        except OSError as error:
+            if not self._excuses(error):
+                raise
 
 
 def survey(entries: list[Entry], directory: Path, *, overwrite: bool) -> set[bytes]:
@@ -121,6 +242,39 @@ def _refusal(paths: list[bytes], directory: Path, overwrite: bool) -> TidepoolEr
     return TidepoolError(Code.CONFLICT, f"{trouble} {remedy}, or use another directory.")
 
 
+class _Data:
+    """Reads the items' bytes. A part is read only if some of it is wanted."""
+
+    def __init__(
+        self, items: list[Item], source: BlobSource, on_used_up: Callable[[Digest], None] | None
+    ) -> None:
+        self._read = span_reader(source)
+        self._on_used_up = on_used_up
+        self._uses_left = Counter(span.part for item in items for span in item.spans)
+        self._taken = 0  # of the present item's spans
+
+    def take(self, item: Item) -> Iterator[memoryview]:
+        for span in item.spans:
+            run = self._read(span)
+            self._taken += 1
+            self._count_use(span.part)
+            yield run
+
+    def let_go(self, item: Item) -> None:
+        for span in item.spans[self._taken :]:
+            self._count_use(span.part)
+        self._taken = 0
+
+    def _count_use(self, part: Part) -> None:
+        self._uses_left[part] -= 1
+        if self._on_used_up and not self._uses_left[part]:
+            self._on_used_up(part.digest)
+
+
+class _TwinError(TidepoolError):
+    """Two names that the disk does not tell apart."""
+
+
 class _Names:
     """Finds what has taken a name since the survey: another program, or a twin that differs in case."""
 
@@ -140,7 +294,7 @@ class _Names:
         twin = self._ours.get((status.st_dev, status.st_ino))
         if twin and (stat.S_ISDIR(status.st_mode) or status.st_nlink == 1 or twin.lower() == path.lower()):
             trouble = f"The disk of {self._root} takes {shown(twin)} and {shown(path)} for one name."
-            raise TidepoolError(Code.CONFLICT, f"{trouble} Use a disk that tells them apart.")
+            raise _TwinError(Code.CONFLICT, f"{trouble} Use a disk that tells them apart.")
         if not self._overwrite:
             trouble = f"Another program has just made {shown(path)} in {self._root}."
             raise TidepoolError(Code.CONFLICT, f"{trouble} Try again, or use another directory.")
@@ -152,49 +306,15 @@ class _Names:
         return None
 
 
-def _make(cursor: Cursor, root: Path, entry: Entry, runs: Runs, temporary: bytes, names: _Names) -> None:
-    parent, name = cursor.beside(Place(root, entry.path))
-    if entry.kind is Kind.DIRECTORY:
-        names.require_free(entry.path)
-        _remove(parent, name)
-        os.mkdir(name, entry.mode | stat.S_IRWXU, dir_fd=parent)
-        names.note(entry.path)
-        return
-    # A rename replaces a link that is in the way instead of following it, and never shows half a file.
-    try:
-        if entry.kind is Kind.FILE:
-            _write_file(parent, temporary, entry, runs)
-        elif entry.kind is Kind.SYMLINK:
-            os.symlink(entry.target, temporary, dir_fd=parent)
-            os.utime(temporary, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
-        elif entry.kind is Kind.FIFO:
-            os.mkfifo(temporary, 0o600, dir_fd=parent)
-            os.utime(temporary, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent)
-            os.chmod(temporary, entry.mode, dir_fd=parent)
-        else:
-            with Cursor() as other:
-                origin, first = other.beside(Place(root, entry.target))
-                os.link(first, temporary, src_dir_fd=origin, dst_dir_fd=parent, follow_symlinks=False)
-        names.require_free(entry.path)
-        os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
-        names.note(entry.path)
-    except BaseException:
-        _remove(parent, temporary)
-        raise
-
-
-def _write_file(parent: int, name: bytes, entry: Entry, runs: Runs) -> None:
-    descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=parent)
-    try:
-        for offset, run in runs:
-            done = 0
-            while done < len(run):
-                done += os.pwrite(descriptor, run[done:], offset + done)
-        if not entry.extents or sum(entry.extents[-1]) < entry.size:
-            os.ftruncate(descriptor, entry.size)
-        set_attributes(descriptor, entry.mode, entry.mtime_ns)
-    finally:
-        os.close(descriptor)
+def _write_extents(descriptor: int, entry: Entry, runs: Iterator[memoryview]) -> None:
+    run = memoryview(b"")
+    for offset, length in entry.extents:
+        while length:
+            run = run or next(runs)
+            written = os.pwrite(descriptor, run[:length], offset)
+            run, offset, length = run[written:], offset + written, length - written
+    if not entry.extents or sum(entry.extents[-1]) < entry.size:
+        os.ftruncate(descriptor, entry.size)
 
 
 def _remove_remains(folder: int, stem: bytes) -> None:

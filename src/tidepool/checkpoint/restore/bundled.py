@@ -2,12 +2,13 @@
 
 import os
 from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 from itertools import accumulate
 
 from tidepool.checkpoint.carried import FOLDERS, Carried
 from tidepool.files.blobs import BlobSource
-from tidepool.files.bundle import Kind, read_index, read_manifest
-from tidepool.files.selection import Data, Runs, select
+from tidepool.files.bundle import Kind
+from tidepool.files.items import read_items, span_reader
 from tidepool.model.spec import Bundle
 
 
@@ -17,20 +18,27 @@ def unless_carried(path: bytes) -> bytes | None:
 
 class BundledFiles(Carried):
     def __init__(self, bundle: Bundle, source: BlobSource) -> None:
-        entries, starts = select(
-            read_index(bundle, source), lambda path: None if unless_carried(path) else path
-        )
-        self._data = Data(read_manifest(bundle, source).data, source)
-        self._files = {os.fsdecode(entry.path): entry for entry in entries if entry.kind is Kind.FILE}
-        self._starts = {  # of each extent, in the data
-            name: list(accumulate((length for _, length in entry.extents), initial=starts[entry.path]))
-            for name, entry in self._files.items()
+        carried = (item for item in read_items(bundle, source) if not unless_carried(item.path))
+        self._read = span_reader(source)
+        self._files = {os.fsdecode(item.path): item for item in carried if item.entry.kind is Kind.FILE}
+        self._edges = {  # of its extents and of its spans, in a file's data
+            name: (
+                list(accumulate((length for _, length in item.entry.extents), initial=0)),
+                list(accumulate((span.length for span in item.spans), initial=0)),
+            )
+            for name, item in self._files.items()
         }
-        self.sizes = {name: entry.size for name, entry in self._files.items()}
+        self.sizes = {name: item.entry.size for name, item in self._files.items()}
 
-    def _runs_over(self, name: str, start: int, stop: int) -> Runs:
-        extents = self._files[name].extents
+    def _runs_over(self, name: str, start: int, stop: int) -> Iterator[tuple[int, memoryview]]:
+        item, (extent_edges, span_edges) = self._files[name], self._edges[name]
+        extents = item.entry.extents
         for index in range(bisect_right(extents, start, key=sum), bisect_left(extents, (stop, 0))):
             offset, length = extents[index]
             first, last = max(offset, start), min(offset + length, stop)
-            yield from self._data.runs([(first, last - first)], self._starts[name][index] + first - offset)
+            while first < last:
+                in_data = extent_edges[index] + first - offset
+                number = bisect_right(span_edges, in_data) - 1
+                run = self._read(item.spans[number])[in_data - span_edges[number] :][: last - first]
+                yield first, run
+                first += len(run)

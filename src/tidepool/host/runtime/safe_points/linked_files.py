@@ -23,7 +23,7 @@ def unwatched(directory: Path, globs: Sequence[str], is_watched: Callable[[bytes
         top = len(os.fsencode(directory)) + 1
         listed = ((os.fsencode(path)[top:], status) for path, status in walk(directory))
         everything = {path: Found(Place(directory, path), status) for path, status in listed if path}
-        matcher = Matcher(Links(cursor, everything, WORK.encode()), everything)
+        matcher = Matcher(Links.on_disk(cursor, everything, WORK.encode()), everything)
         for matches in filter(lambda each: each.passed, map(matcher.match, deep)):
             for path in sorted(matches.paths - {b""}):
                 if stat.S_ISREG(everything[path].status.st_mode) and not is_watched(path):
