@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
@@ -141,6 +142,7 @@ class Outcome(Struct, frozen=True):
     detail: str = ""
     signal_after: float = 0.0  # for the job's record, if its checkpoint signal cut it short
     footprint: int = 0  # likewise, if its directory is to move into memory or has outgrown it
+    own_code: int | None = None  # the job's, if its `success_codes` have turned that into `exit_code` 0 or 1
 
     @property
     def is_failed_start(self) -> bool:
@@ -152,6 +154,17 @@ class Outcome(Struct, frozen=True):
     @property
     def is_success(self) -> bool:
         return self.cause is Cause.EXITED and self.exit_code == 0
+
+    @property
+    def shown_code(self) -> int | None:
+        return self.exit_code if self.own_code is None else self.own_code
+
+    def judged_by(self, success_codes: tuple[int, ...]) -> "Outcome":
+        """Only a plain exit counts: an outcome with a `detail` is a crash, or the host's own verdict."""
+        is_listed = self.exit_code in (success_codes or (0,))
+        if self.cause is not Cause.EXITED or self.detail or is_listed == self.is_success:
+            return self
+        return replace(self, exit_code=0 if is_listed else 1, own_code=self.exit_code)
 
 
 class SaveCost(Struct, frozen=True):

@@ -11,7 +11,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
 from tidepool.model.restart_files import is_glob
 from tidepool.model.software_links import MAX_SOFTWARE_LINKS
-from tidepool.model.spec import FILES, SNAPSHOT, VM, Bundle, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE, FILES, SNAPSHOT, VM, Bundle, JobSpec, Resources
 
 MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
@@ -23,6 +23,9 @@ MAX_RESTART_GLOBS = 32
 MAX_LABELS = 64
 MAX_DATA = 64
 MAX_VM_DATA = 16  # each is a drive, and so is its software
+MAX_EXCERPTS = 1_000
+MAX_PARENTS = 10_000  # an array counts as one
+MAX_GATHERED = 50_000  # jobs in an array whose results another job reads
 MAX_RETRIES = 1_000
 MIN_SIZE_BYTES = 1 << 20  # of memory or disk
 MAX_SIZE_BYTES = 1 << 60
@@ -42,6 +45,7 @@ RUNTIMES = ("process", VM)
 MIN_VM_MEMORY_BYTES = 256 << 20
 MAX_VM_CORES = 255
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_KILLING_SIGNALS = (1, 2, 3, 9, 15)
 _UNCATCHABLE_SIGNALS = ("SIGKILL", "SIGSTOP")
 
 
@@ -52,7 +56,10 @@ def check_spec(spec: JobSpec) -> None:
     _check_paths("result", spec.results, MAX_RESULT_PATTERNS)
     _check_restart_files(spec)
     _check_checkpoints(spec)
-    check_data_names(spec.data, spec.runtime)
+    _check_success_codes(spec)
+    _check_excerpts(spec)
+    _check_parents(spec)
+    check_data_names([*spec.data, *spec.job_data], spec.runtime)
     check_needs(spec.needs, spec.time_limit)
     check_range("retries", spec.retries, 0, MAX_RETRIES)
     check_range("the number of labels", len(spec.labels), 0, MAX_LABELS)
@@ -70,7 +77,7 @@ def check_spec(spec: JobSpec) -> None:
     if spec.runtime == VM:
         check_range("a VM's memory, in bytes,", spec.memory, MIN_VM_MEMORY_BYTES, MAX_SIZE_BYTES)
         check_range("a VM's cores", spec.cores, 1, MAX_VM_CORES)
-    for bundle in spec.bundles():
+    for bundle in spec.uploads:
         check_bundle(bundle)
     for what, given in (("inputs take", spec.inputs), ("software or image takes", spec.software)):
         if given and given.size > spec.disk:
@@ -164,6 +171,40 @@ def _check_command(spec: JobSpec) -> None:
             raise _invalid(f"{variable[:80]!r} cannot name a variable in env: it is empty or holds '='.")
         if variable.startswith("TIDEPOOL_") and variable not in ("TIDEPOOL_OWN_85", "TIDEPOOL_UNBUFFERED"):
             raise _invalid(f"env cannot set {variable[:80]!r}: the pool sets the TIDEPOOL_ variables.")
+
+
+def _check_success_codes(spec: JobSpec) -> None:
+    for code in spec.success_codes:
+        check_range("a success code", code, 0, 255)
+        if code == CHECKPOINT_EXIT_CODE:
+            raise _invalid(f"{code} cannot be a success code: it asks for a checkpoint.")
+        if code in (126, 127) or code - 128 in _KILLING_SIGNALS:
+            raise _invalid(
+                f"{code} cannot be a success code: a shell gives it for a program that never finished."
+            )
+
+
+def _check_excerpts(spec: JobSpec) -> None:
+    if spec.gathered or spec.excerpted:
+        raise _invalid("The pool sets `gathered` and `excerpted`.")
+    if spec.each is not None and not (spec.table and spec.array):
+        raise _invalid("`each` must be an uploaded table, and `array` the number of its rows.")
+    check_range("the number of inputs from rows and jobs", len(spec.excerpts), 0, MAX_EXCERPTS)
+    for each in spec.excerpts:
+        if (each.job is None) == (each.bundle is None) or each.job == "":
+            raise _invalid("An excerpt needs either a job or a bundle.")
+        check_range("an input's size, in bytes, given the job's disk,", each.size, 0, spec.disk)
+        _check_paths("input", tuple(filter(None, (each.name, each.job and each.path))), 2)
+
+
+def _check_parents(spec: JobSpec) -> None:
+    check_range("the number of jobs to wait for", len(spec.parents), 0, MAX_PARENTS)
+    for parent in spec.parents:
+        check_job_id(parent)
+    if spec.job_data and spec.runtime == VM:
+        raise _invalid("A VM cannot have a job's results as data. Give them as inputs: -i job:ID/PATH.")
+    for name in spec.data.keys() & spec.job_data:
+        raise _invalid(f"Both a path and a job's results would be /data/{name}. Rename the path.")
 
 
 def _check_restart_files(spec: JobSpec) -> None:

@@ -22,6 +22,7 @@ class Reason(StrEnum):
     SLOTS_PROMISED = "slots_promised"
     NO_FREE_SLOT = "no_free_slot"
     PREPARING = "preparing"
+    WAITING_FOR_JOBS = "waiting_for_jobs"
 
     # Running
     NOTHING_SAVED = "nothing_saved"
@@ -48,6 +49,7 @@ class Reason(StrEnum):
     # Held or cancelled
     ALL_COPIES_GONE = "all_copies_gone"
     CANNOT_SET_UP = "cannot_set_up"
+    DEPENDENCY_FAILED = "dependency_failed"
     POOL_ERROR = "pool_error"
     HELD_BY_OWNER = "held_by_owner"
     CANCELLED_BY_OWNER = "cancelled_by_owner"

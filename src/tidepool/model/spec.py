@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from tidepool.model.flavours import Flavour
-from tidepool.model.ids import Digest
+from tidepool.model.ids import Digest, JobId
 from tidepool.model.platforms import Platform
 from tidepool.model.software_links import SoftwareLink
 
@@ -28,6 +28,10 @@ FEATURES = (
     RESTART_FILES,
     "checkpoint",
     SNAPSHOTS,
+    "success_codes",
+    "each",
+    "excerpts",
+    "job_data",
 )
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
@@ -55,6 +59,20 @@ class Origin(Struct, frozen=True, array_like=True, omit_defaults=True):
     number: int
     is_end: bool = False  # its command had exited with 0, so only its results remain to be sent
     platform: Platform | None = None  # if it is a snapshot
+
+
+class Excerpt(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """An input that is one file or folder of a larger set: of another `job`'s results, or of a `bundle`.
+
+    Such a bundle has an entry for each value that `path` takes in a sweep (`files.excerpts.entry_name`).
+    """
+
+    path: str
+    name: str = ""  # where it lands. By default its base name, and for a trailing slash, its contents.
+    job: JobId | None = None
+    bundle: Bundle | None = None
+    size: int = 0  # of the largest entry in the bundle
+    replaces: bool = False  # an earlier input of that name, as in a rerun
 
 
 class Resources(Struct, frozen=True):
@@ -90,6 +108,23 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     data: dict[str, Bundle] = {}  # like software, but each at /data/NAME. A bundle has one entry, DATA_ENTRY.
     restart_files: tuple[str, ...] = ()  # globs: finishing such a file is a safe point
     checkpoint: str | None = None  # SNAPSHOT or FILES
+    success_codes: tuple[int, ...] = ()  # empty means 0 alone
+    each: Bundle | str | None = None  # the table of an array's rows. The client uploads one that is a path.
+    excerpts: tuple[Excerpt, ...] = ()
+    after: tuple[JobId, ...] = ()
+    job_data: tuple[JobId, ...] = ()  # whose results it sees at /data/ID
+    # The broker sets these two for hosts. Their digests only tell sets of files apart, and name no blob.
+    gathered: dict[JobId, Bundle] = {}  # the results of each of `read_jobs`
+    excerpted: Bundle | None = None  # the most that this job's excerpts take
+
+    @property
+    def read_jobs(self) -> tuple[JobId, ...]:
+        return tuple(dict.fromkeys((*self.job_data, *(each.job for each in self.excerpts if each.job))))
+
+    @property
+    def parents(self) -> tuple[JobId, ...]:
+        """The jobs and arrays that must succeed first."""
+        return tuple(dict.fromkeys((*self.after, *self.read_jobs)))
 
     @property
     def features(self) -> tuple[str, ...]:
@@ -129,17 +164,35 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def mounted(self) -> list[Bundle]:
         """What it sees read-only. A host unpacks each once, for all the jobs that name it."""
-        return list(dict.fromkeys(filter(None, (self.software, *self.data.values()))))
+        return _distinct(self.software, *self._all_data)
+
+    @property
+    def _all_data(self) -> list[Bundle]:
+        return [*self.data.values(), *filter(None, map(self.gathered.get, self.job_data))]
+
+    @property
+    def table(self) -> Bundle | None:
+        return self.each if isinstance(self.each, Bundle) else None
+
+    @property
+    def uploads(self) -> list[Bundle]:
+        """All that its owner sent for it."""
+        excerpts = (each.bundle for each in self.excerpts)
+        return _distinct(self.inputs, self.software, *self.data.values(), self.table, *excerpts)
 
     def bundles(self, resuming: bool = False) -> list[Bundle]:
         """What a host must fetch to start the job."""
-        return list(dict.fromkeys(filter(None, (None if resuming else self.first_files, *self.mounted))))
+        return self.mounted if resuming else _distinct(self.first_files, self.excerpted, *self.mounted)
 
     @property
     def data_disk(self) -> int:
-        return 2 * sum(bundle.size for bundle in self.data.values())
+        return 2 * sum(bundle.size for bundle in self._all_data)
 
     @property
     def extra_disk(self) -> int:
         """What a host keeps besides `disk`: what is mounted, packed and unpacked, and a VM's memory."""
         return 2 * sum(bundle.size for bundle in self.mounted) + (self.memory if self.runtime == VM else 0)
+
+
+def _distinct(*bundles: Bundle | None) -> list[Bundle]:
+    return list(dict.fromkeys(filter(None, bundles)))

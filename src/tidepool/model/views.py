@@ -1,32 +1,39 @@
 """The API's requests and answers. Sizes are bytes, durations seconds, and `*_at` Unix times."""
 
 from enum import StrEnum
+from typing import Annotated, TypeAlias
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
-from tidepool.model.spec import FILES, Bundle, JobSpec, Resources
+from tidepool.model.spec import FILES, Bundle, Excerpt, JobSpec, Resources
+
+# A hash of a request that leaves out its files' times. With the same key and contents, it is a repeat.
+Contents: TypeAlias = Annotated[str, Meta(max_length=64)]
 
 
 class Request(Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class SubmitRequest(Request, frozen=True):
+class SubmitRequest(Request, frozen=True, omit_defaults=True):
     spec: JobSpec
     key: str | None = None  # the same key from the same user gives the same job
+    contents: Contents | None = None
 
 
 class RerunRequest(Request, frozen=True, omit_defaults=True):
-    """With `resume`, the jobs start from their checkpoints, and any limit that is given replaces theirs."""
+    """Any limit that is given replaces the jobs'. With `resume`, they start from their checkpoints."""
 
     key: str | None = None
     resume: bool = False
     time_limit: float | None = None
     memory: int | None = None
     disk: int | None = None
+    excerpts: tuple[Excerpt, ...] = ()  # more inputs
+    contents: Contents | None = None
 
 
 class ReleaseRequest(Request, frozen=True):
@@ -102,6 +109,8 @@ class JobView(Struct, frozen=True):
     gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
     may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
     checkpoint: str = FILES  # what a checkpoint of it holds
+    row: dict[str, str] | None = None  # of a sweep's table, by column
+    after: tuple[JobId, ...] = ()
 
     @property
     def is_over(self) -> bool:

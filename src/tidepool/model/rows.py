@@ -1,0 +1,43 @@
+"""The rows of a sweep, and how `{column}` takes a row's value. A value is never read as anything but text."""
+
+import re
+from collections.abc import Iterator, Mapping
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from tidepool.model.spec import JobSpec
+
+Row: TypeAlias = dict[str, str]
+
+PAGE_ROWS = 250  # in each part of a table's bundle
+
+# `{{name}}` stands for `{name}` itself, and `${name}` is left to the shell.
+_BRACES = re.compile(r"\{\{([^{}]+)\}\}|(?<!\$)\{([^{}]+)\}")
+is_name = re.compile(r"[^\W\d][\w-]*").fullmatch
+
+
+def names_in(template: str) -> Iterator[str]:
+    """All that stands in single braces, be it a column or a program for awk."""
+    return (found[2] for found in _BRACES.finditer(template) if found[2])
+
+
+def filled(template: str, row: Mapping[str, str]) -> str:
+    def value(found: re.Match[str]) -> str:
+        if escaped := found[1]:
+            return found[0][1:-1] if escaped in row or is_name(escaped) else found[0]
+        return row.get(found[2], found[0])
+
+    return _BRACES.sub(value, template)
+
+
+def spec_for(spec: JobSpec, row: Row) -> JobSpec:
+    return replace(
+        spec,
+        command=tuple(filled(word, row) for word in spec.command),
+        env={name: filled(value, row) for name, value in spec.env.items()},
+        results=tuple(filled(glob, row) for glob in spec.results),
+        excerpts=tuple(
+            replace(each, path=filled(each.path, row), name=filled(each.name, row)) for each in spec.excerpts
+        ),
+    )
