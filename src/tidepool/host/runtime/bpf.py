@@ -62,6 +62,10 @@ class Program:
     def add(self, register: int, value: int) -> None:
         self._steps.append((0x07, register, 0, 0, value))
 
+    def add_at(self, pointer: int, register: int) -> None:
+        """Atomically."""
+        self._steps.append((0xDB, pointer, register, 0, 0))
+
     def load(self, register: int, pointer: int, offset: int, size: int = 8) -> None:
         self._steps.append(({4: 0x61, 8: 0x79}[size], register, pointer, offset, 0))
 

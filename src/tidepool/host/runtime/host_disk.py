@@ -5,8 +5,8 @@ No kernel tells an ordinary user that another process was refused a write, so tw
 - A job runs only while the rest of its `disk` is really free. So it cannot run out alone, however suddenly.
 - A thread notes any moment at which the disk is nearly full, whoever filled it.
 
-Only `fallocate` outruns the thread. A job's own is checked first (`init/allocations.py`), XFS counts anyone
-else's, and on ext4 the service lets jobs write into the reserved blocks (`tidepool-reserve.service`).
+Only `fallocate` outruns the thread. A job's own is checked first (`init/allocations.py`). Anyone else's
+shows in a count: XFS keeps one, and `brief_fills.py` has one kept for ext4 and btrfs.
 
 A job that ran while either did not hold is lost, and nothing that it did since is saved (rule 12).
 """
@@ -19,6 +19,7 @@ from math import ceil, inf
 from pathlib import Path
 
 from tidepool.host.runtime import usage
+from tidepool.host.runtime.brief_fills import Freed
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.space import RESERVE_INODES, Allocated, Space
 from tidepool.model.job import Cause, Outcome
@@ -62,6 +63,8 @@ class HostDisk:
         self._sampler_lock, self._is_sampling = threading.Lock(), False
         self._allocated: Allocated | None = None
         self._latest = (0, 0)  # a mark of `_allocated`, and what could be taken just after it
+        self._freed: Freed | None = None
+        self._freed_before = 0  # just before the last look
 
     def usable(self, stored: int) -> tuple[int, int]:
         """What jobs and copies could really take in all, and how much more is offered without being free."""
@@ -77,7 +80,7 @@ class HostDisk:
         with self._sampler_lock:
             self._guarded |= {guarded}
             if not self._is_sampling:
-                self._is_sampling, self._allocated = True, None
+                self._is_sampling, self._allocated, self._freed = True, None, None
                 threading.Thread(target=self._keep_sampling, name="host-disk", daemon=True).start()
         return guarded
 
@@ -126,6 +129,7 @@ class HostDisk:
         guarded, earlier, (mark, spare) = self._guarded, self._allocated, self._latest
         allocated = earlier or Allocated(self._folder)
         now, space = allocated.mark(), Space.of(self._folder)
+        self._look()
         self._latest, self._allocated = (now, space.beyond(1)), allocated
         if space.beyond(1) < 0 or (earlier and earlier.since(mark) > max(spare, 0)):
             for each in guarded:
@@ -153,23 +157,28 @@ class HostDisk:
         least, most = SAMPLE_SECONDS
         inodes = inf if space.inodes is None else space.inodes / FASTEST_INODES_A_SECOND
         gap = min(max(min(space.beyond(1) / self._fill_rate, inodes), least), most)
-        path, first = os.fspath(self._folder), os.statvfs(self._folder)
+        first = os.statvfs(self._folder)
         is_bare = not space.has_quota and not (self._allocated and self._allocated.is_counted)
         # It has lost at most this share of its margin, so the gap still holds.
         blocks = (space.free - space.beyond(1) * STEADY_SHARE) / first.f_frsize
         files = (space.inodes or 0) - ((space.inodes or 0) - RESERVE_INODES) * STEADY_SHARE
         for _ in range(ceil(STEADY_SECONDS / gap) if is_bare and space.beyond(1) > 0 else 1):
             time.sleep(gap)
-            if (now := os.statvfs(path)).f_bavail < blocks or now.f_favail < files:
-                self._note_if_full(Space.seen_in(now))
+            if (now := self._look()).f_bavail < blocks or now.f_favail < files:
                 return
             if not self._guarded:
                 return
 
-    def _note_if_full(self, space: Space) -> None:
-        if space.beyond(1) < 0:
+    def _look(self) -> os.statvfs_result:
+        """Notes if the disk is nearly full, or was so at any moment since the last look."""
+        earlier, since = self._freed, self._freed_before
+        freed = earlier or Freed(self._folder)
+        before, now = freed.so_far(), os.statvfs(self._folder)
+        if Space.seen_in(now).beyond(1) < freed.so_far() - (since if earlier else before):
             for each in self._guarded:
                 each.saw_full_disk = True
+        self._freed_before, self._freed = before, freed  # only now, as another thread may be looking too
+        return now
 
 
 def _bytes_on_disk(launch: Launch) -> int:

@@ -11,7 +11,7 @@ import threading
 from functools import cache
 
 from tidepool import linux
-from tidepool.host.runtime import bpf
+from tidepool.host.runtime import bpf, brief_fills
 from tidepool.host.runtime.bpf import ABOVE, BELOW, EQUAL, FIND, PUT, REMOVE, UNEQUAL, Program, Table
 
 log = logging.getLogger(__name__)
@@ -160,6 +160,7 @@ def load_and_give_up_rights() -> None:
     """For an agent that is not root, before it has a thread or a child, or has read anything."""
     if os.geteuid():
         _load(os.getpid())
+        brief_fills.load(os.getpid())
         linux.drop_capabilities(LENT_CAPABILITIES)
 
 

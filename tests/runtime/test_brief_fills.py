@@ -1,0 +1,46 @@
+"""Someone else fills the disk and frees it again, all between two of the agent's looks."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from tidepool.host.runtime import witness
+from tidepool.host.runtime.host_disk import HostDisk
+from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.model.spec import JobSpec
+
+
+@pytest.mark.parametrize("is_filled", [True, False])
+@pytest.mark.parametrize("kind", ["ext4", "btrfs"])
+async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(
+    mount, tmp_path, monkeypatch, kind, is_filled
+):
+    if not (witness.is_available() and shutil.which(f"mkfs.{kind}")):
+        pytest.skip(f"it needs BPF and mkfs.{kind}")
+    # That thread would now and then look just during the fill.
+    monkeypatch.setattr(HostDisk, "_keep_sampling", lambda _: None)
+    subprocess.run(f"truncate -s 400M image && mkfs.{kind} -q image", shell=True, cwd=tmp_path, check=True)
+    disk = mount(tmp_path / "disk", "-o", "loop", tmp_path / "image")
+    (work := disk / "work").mkdir()
+    for name in ("go", "tried"):
+        os.mkfifo(work / name)
+    script = "cat $TIDEPOOL_SAFE_POINT; exec 3>result; cat go; seq 9999 >&3; cat tried"
+    spec = JobSpec(("sh", "-c", script), disk=2**20)
+    launch = Launch("7", 0, 1, 0, spec, spec.needs, work, *(tmp_path / name for name in ("s", "out", "err")))
+    sandbox = HostDisk(disk).guard(await ProcessRuntime().start(launch), launch)
+    sandbox.set_wanted(True)
+    await sandbox.next_event()
+    await sandbox.resume()
+    await asyncio.sleep(0.3)
+    # The agent stands still meanwhile, as it does between two looks.
+    fill = "for size in 64M 4M 256K 4K; do while fallocate -l $size other$((n += 1)); do :; done; done; "
+    brief = f"{fill * is_filled} : >work/go; : >work/tried; rm -f other*; sync -f ."
+    subprocess.run(["timeout", "60", "sh", "-c", brief], cwd=disk, check=True)
+    outcome = await sandbox.next_event()
+    await sandbox.kill()
+    assert (work / "result").read_text().endswith("9999\n") is not is_filled
+    assert outcome.is_success is not is_filled
