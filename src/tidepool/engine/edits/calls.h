@@ -1,119 +1,216 @@
-/* Mends a call that the seize cut short. x86_64 only. */
+/*
+ * Stopping a thread interrupts its system call, and CRIU would let the program see that. So the thread is parked:
+ * its registers and signal mask go into a file, and it is made to call pause() with all signals blocked.
+ * The agent takes over once CRIU has ended, after a failure too. See host/runtime/snapshot/calls.py.
+ */
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/user.h>
-#include <time.h>
-static const unsigned char stub[] = { 0x0f, 0x05, 0x59, 0x48, 0x85, 0xc9, 0x74, 0x0a, 0x48, 0x85, 0xc0, 0x79, 0x02, 0x31,
-	0xc0, 0x48, 0x01, 0xc8, 0x5f, 0x5e, 0x5a, 0x41, 0x5a, 0x59, 0x5c, 0xff, 0xe1 };
-struct frame { long done, di, si, dx, r10, ip, sp, deadline; struct timespec ts; };
+#include "servicefd.h"
+#include "tidepool/vdso.h"
 
-static unsigned long find_stub(int pid, int mem)
+#define PARKED_FILE   "calls"
+#define SYSCALL	      0x050f
+#define INT_80	      0x80cd
+#define PAUSE_ON_I386 29
+
+struct parked {
+	long thread; /* 0 until it is parked */
+	unsigned long mask;
+	long control_room, nanoseconds_left; /* -1 if unknown */
+	struct user_regs_struct regs;
+};
+
+static struct interrupted {
+	struct interrupted *next;
+	struct parked record;
+	int thread;
+	off_t offset;
+	long resumed_call;	/* that a restart_syscall stands for */
+	unsigned long message;	/* to which control_room belongs */
+	unsigned long pause_at; /* a syscall instruction */
+} *interrupted;
+static int parked_file = -1;
+
+static struct interrupted *interrupted_thread(int thread)
 {
-	unsigned long a, b, ino, at = 0;
-	char line[4400], perm[8], got[64], zero[64] = {};
-	FILE *f;
+	struct interrupted *each = interrupted;
 
-	sprintf(line, "/proc/%d/maps", pid);
-	f = fopen(line, "r");
-	while (f && !at && fgets(line, sizeof(line), f))
-		if (sscanf(line, "%lx-%lx %4s %*s %*s %lu", &a, &b, perm, &ino) == 4 && ino && !strcmp(perm, "r-xp") &&
-		    pread(mem, got, 64, b - 64) == 64 && (!memcmp(got + 32, stub, sizeof(stub)) ||
-		    (!memcmp(got, zero, 64) && pwrite(mem, stub, sizeof(stub), b - 32) > 0)))
-			at = b - 32;
-	if (f)
-		fclose(f);
-	return at;
+	while (each && each->thread != thread)
+		each = each->next;
+	return each;
 }
 
-static void mend_call(int pid)
+static ssize_t read_proc(int thread, const char *name, void *into, size_t size, off_t offset)
 {
-	struct user_regs_struct r;
-	struct frame f = {};
-	struct timespec now;
-	static struct iovec iov[1024];
-	unsigned long long *ms = NULL, *ts = NULL;
-	unsigned long at = 0, sp;
-	long ax, nr, left = -1, ns, i = 0, n = 0, skip;
-	char buf[64];
-	int mem, again, woken;
+	char path[64];
+	ssize_t got;
+	int fd;
 
-	if (ptrace(PTRACE_GETREGS, pid, 0, &r) || r.cs != 0x33 || (nr = r.orig_rax) < 0 || nr == 3 || nr == 219)
-		return;
-	ax = r.rax;
-	woken = ax == -EINTR || ax == -516;
-	if (!woken && !(ax > 0 && (nr == 20 || (ax < r.rdx && (nr == 1 || nr == 44 || (nr == 45 && (r.r10 & 0x102) == 0x100))))))
-		return;
-	sprintf(buf, "/proc/%d/mem", pid);
-	mem = open(buf, O_RDWR);
-	again = pread(mem, buf, sizeof(stub), r.rip - 2) > 0 && !memcmp(buf, stub, sizeof(stub));
-	if (!again)
-		f = (struct frame){ 0, r.rdi, r.rsi, r.rdx, r.r10, r.rip, r.rsp };
-	else if (pread(mem, &f, sizeof(f), r.rsp) < 0)
-		goto out;
-	if (nr == 20 && !woken) {
-		if (pread(mem, iov, r.rdx * 16, r.rsi) < 0)
-			goto out;
-		for (skip = ax; i < r.rdx && skip >= iov[i].iov_len; i++)
-			skip -= iov[i].iov_len;
-		if (!(n = r.rdx - i))
-			goto out;
-		iov[i].iov_base += skip, iov[i].iov_len -= skip;
+	sprintf(path, "/proc/%d/%s", thread, name);
+	got = pread(fd = open(path, O_RDONLY), into, size, offset);
+	close(fd);
+	return got;
+}
+
+static int sleeps_in(int thread, unsigned long arguments[2])
+{
+	char text[256] = {};
+	int number;
+
+	read_proc(thread, "syscall", text, sizeof(text) - 1, 0);
+	return sscanf(text, "%d %lx %lx", &number, &arguments[0], &arguments[1]) == 3 ? number : -1;
+}
+
+/* After SIGCONT or a suspend. The kernel keeps the call's arguments, but not its number. */
+static long resumed_call(int thread, long first_argument)
+{
+	char function[128] = {};
+
+	read_proc(thread, "wchan", function, sizeof(function) - 1, 0);
+	if (strstr(function, "nanosleep") || strstr(function, "nsleep"))
+		return first_argument < PAGE_SIZE || strstr(function, "cpu") ? SYS_clock_nanosleep : SYS_nanosleep;
+	return strstr(function, "futex") ? SYS_futex : strstr(function, "poll") ? SYS_poll : 0;
+}
+
+/* Notes what the interruption will destroy, and takes room in the file while a full disk can still do no harm. */
+static int before_interrupt(int thread)
+{
+	struct interrupted *it = interrupted_thread(thread);
+	unsigned long arguments[2];
+	static off_t length;
+	int number;
+
+	if (!it) {
+		if (!(it = xmalloc(sizeof(*it))))
+			return -1;
+		*it = (struct interrupted){ interrupted, { 0, 0, -1, -1 }, thread, length };
+		interrupted = it, length += sizeof(it->record);
 	}
-	sp = again ? r.rsp : (r.rsp - 128 - sizeof(f) - 16 * n) & ~15UL;
-	if (woken) {
-		ms = nr == 7 ? &r.rdx : nr == 232 || nr == 281 ? &r.r10 : NULL;
-		ts = nr == 35 ? &r.rdi : nr == 128 || (nr == 230 && !(r.rsi & 1)) ? &r.rdx :
-			nr == 441 || nr == 220 || (nr == 202 && !(r.rsi & 127)) ? &r.r10 : NULL;
-		if (ms)
-			left = (int)*ms * 1000000L;
-		if (ts && *ts && pread(mem, &f.ts, 16, *ts) == 16 && f.ts.tv_sec < 1L << 32)
-			left = f.ts.tv_sec * 1000000000 + f.ts.tv_nsec;
-		if (left < 200000000 && !(again && f.deadline))
-			goto restart;
-		clock_gettime(CLOCK_MONOTONIC, &now);
-		ns = now.tv_sec * 1000000000 + now.tv_nsec;
-		f.deadline = f.deadline ?: ns + left;
-		left = f.deadline > ns ? f.deadline - ns : 0;
+	if (it->record.thread)
+		return 0;
+	if ((number = sleeps_in(thread, arguments)) == SYS_restart_syscall)
+		it->resumed_call = resumed_call(thread, arguments[0]);
+	if (number == SYS_recvmsg)
+		read_proc(thread, "mem", &it->record.control_room, sizeof(long),
+			  (it->message = arguments[1]) + offsetof(struct msghdr, msg_controllen));
+	if (pwrite(parked_file, &it->record, sizeof(it->record), it->offset) == sizeof(it->record))
+		return 0;
+	pr_perror("The image cannot be written");
+	return -1;
+}
+
+static void park(struct interrupted *it, struct user_regs_struct regs, unsigned long pause_at)
+{
+	unsigned long all = -1;
+
+	it->record.thread = it->thread, it->record.regs = regs, it->pause_at = pause_at;
+	ptrace(PTRACE_GETSIGMASK, it->thread, sizeof(all), &it->record.mask);
+	if (pwrite(parked_file, &it->record, sizeof(it->record), it->offset) != sizeof(it->record))
+		kill(-1, SIGKILL), abort(); /* the instance is lost, before its program can see a cut call */
+	regs.rip = pause_at, regs.orig_rax = -1;
+	regs.rax = (u16)ptrace(PTRACE_PEEKTEXT, it->thread, pause_at, 0) == INT_80 ? PAUSE_ON_I386 : SYS_pause;
+	ptrace(PTRACE_SETSIGMASK, it->thread, sizeof(all), &all);
+	ptrace(PTRACE_SETREGS, it->thread, 0, &regs);
+}
+
+/* The vDSO makes these, and they are never cut short. Such a thread must step out of there first. */
+static bool may_be_in_vdso(const struct user_regs_struct *regs)
+{
+	int number = regs->orig_rax;
+
+	return number == SYS_clock_gettime || number == SYS_clock_getres || number == SYS_gettimeofday ||
+	       (number == SYS_getrandom && regs->rax == regs->rsi);
+}
+
+static void park_if_in_call(struct interrupted *it)
+{
+	struct user_regs_struct regs;
+	u16 instruction;
+
+	if (!it || it->record.thread || ptrace(PTRACE_GETREGS, it->thread, 0, &regs) || (int)regs.orig_rax < 0)
+		return;
+	/* A syscall instruction leaves its end in rcx. If that is not rip, a handler or a restart has been set up. */
+	instruction = ptrace(PTRACE_PEEKTEXT, it->thread, regs.rip - 2, 0);
+	if (instruction != INT_80) {
+		if (regs.rcx != regs.rip || may_be_in_vdso(&regs))
+			return;
+		if (regs.orig_rax == SYS_restart_syscall && regs.rax == -ERESTART_RESTARTBLOCK &&
+		    !(regs.orig_rax = it->resumed_call))
+			return;
 	}
-	if (!again && !(at = find_stub(pid, mem)))
-		goto out;
-	if (ms)
-		*ms = (left + 999999) / 1000000;
-	else if (ts)
-		f.ts = (struct timespec){ left / 1000000000, left % 1000000000 }, *ts = sp + offsetof(struct frame, ts);
-	else if (n)
-		f.done += ax, r.rsi = sp + sizeof(f), r.rdx = n;
-	else
-		f.done += ax, r.rsi += ax, r.rdx -= ax;
-	if (pwrite(mem, &f, sizeof(f), sp) < 0 || pwrite(mem, iov + i, 16 * n, sp + sizeof(f)) < 0)
-		goto out;
-	if (!again)
-		r.rsp = sp, r.rip = at + 2;
-restart:
-	r.rax = -514;
-	ptrace(PTRACE_SETREGS, pid, 0, &r);
-out:
-	close(mem);
+	if (regs.rsi != it->message || !it->record.control_room)
+		it->record.control_room = -1;
+	park(it, regs, regs.rip - 2);
 }
 
-/* CRIU rewinds an interrupted call, which hides a signal from it. Keep the kernel's code in rcx meanwhile. */
-#define MARK 0x7469646570000000UL
-static void mark_call(int pid)
+/* Once a thread is interrupted it must be seen stopped, however late. Only a vfork may be given up on. */
+static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *usage)
 {
-	struct user_regs_struct r;
+	pid_t got = wait4(thread, status, flags, usage);
+	unsigned long arguments[2];
 
-	if (ptrace(PTRACE_GETREGS, pid, 0, &r) || r.cs != 0x33 || (long)r.orig_rax < 0 || (r.rax != -512 && r.rax != -514))
-		return;
-	r.rcx = MARK | -r.rax;
-	ptrace(PTRACE_SETREGS, pid, 0, &r);
+	if (got < 0 && errno == EINTR) {
+		int number = sleeps_in(thread, arguments);
+
+		if (number == SYS_vfork || number == SYS_clone || number == SYS_clone3)
+			return errno = EINTR, -1;
+		alarm(0);
+		got = wait4(thread, status, flags, usage);
+		alarm(opts.timeout);
+	}
+	if (got > 0 && WIFSTOPPED(*status) && *status >> 16 == PTRACE_EVENT_STOP)
+		park_if_in_call(interrupted_thread(thread));
+	return got;
 }
 
-void compel_unmark_call(int pid)
+static int begin_parking(void)
 {
-	struct user_regs_struct r;
+	compel_before_interrupt = before_interrupt, compel_wait = wait_and_park;
+	parked_file = openat(get_service_fd(IMG_FD_OFF), PARKED_FILE, O_WRONLY | O_CREAT | O_TRUNC, 0600);
+	if (parked_file < 0)
+		pr_perror("The image cannot be written");
+	return parked_file < 0;
+}
 
-	if (ptrace(PTRACE_GETREGS, pid, 0, &r) || (r.rcx & ~0xfffUL) != MARK)
-		return;
-	if ((long)r.rax >= 0)
-		r.orig_rax = r.rax, r.rax = -(r.rcx & 0xfff), r.rip += 2;
-	r.rcx = r.rip;
-	ptrace(PTRACE_SETREGS, pid, 0, &r);
+/* As the kernel would, had the thread gone on from where it was. */
+static void abort_restartable_sequence(int thread, struct user_regs_struct *regs)
+{
+	struct { u64 area, rest[2]; } registered = {};
+	struct { u64 version, start, length, on_abort; } section;
+	u64 at;
+
+	ptrace(PTRACE_GET_RSEQ_CONFIGURATION, thread, sizeof(registered), &registered);
+	if (registered.area && read_proc(thread, "mem", &at, sizeof(at), registered.area + 8) > 0 && at &&
+	    read_proc(thread, "mem", &section, sizeof(section), at) > 0 && regs->rip - section.start < section.length)
+		regs->rip = section.on_abort;
+}
+
+/* The siblings of a parked thread are parked too, or they would take the signals that it should get. */
+static int finish_parking(struct pstree_item *process)
+{
+	struct user_regs_struct regs;
+	unsigned long pause_at = 0;
+
+	for (int i = 0; i < process->nr_threads; i++)
+		pause_at = pause_at ?: interrupted_thread(process->threads[i].real)->pause_at;
+	for (int i = 0; i < process->nr_threads; i++) {
+		struct interrupted *it = interrupted_thread(process->threads[i].real);
+
+		if (it->record.thread)
+			continue;
+		if (leave_vdso(it->thread) || ptrace(PTRACE_GETREGS, it->thread, 0, &regs)) {
+			pr_err("Thread %d does not leave the vDSO\n", it->thread);
+			return -1;
+		}
+		if ((regs.rax == SYS_restart_syscall && regs.rcx == regs.rip + 2) ||
+		    (regs.orig_rax == SYS_restart_syscall && regs.rcx == regs.rip)) {
+			pr_err("Thread %d is resuming a wait that only this kernel knows\n", it->thread);
+			return -1;
+		}
+		abort_restartable_sequence(it->thread, &regs);
+		if (pause_at)
+			park(it, regs, pause_at);
+	}
+	return 0;
 }

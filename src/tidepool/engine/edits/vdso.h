@@ -1,29 +1,44 @@
-/* Steps out of the kernel's vDSO, or the stand-in that an earlier restore left: an ELF image without a file. */
-int compel_leave_vdso(int pid)
-{
-	unsigned long a, b, ino, mask, only_trap = ~(1UL << (SIGTRAP - 1));
-	struct user_regs_struct r;
-	int status, steps = 0, bad = 0;
-	char line[4400];
-	FILE *f;
+/* A thread that is saved inside the vDSO would go on in code that the next kernel does not have. */
+#define MOST_STEPS 100000
 
-	sprintf(line, "/proc/%d/maps", pid);
-	if (ptrace(PTRACE_GETREGS, pid, 0, &r) || !(f = fopen(line, "r")))
-		return -1;
-	while (!bad && fgets(line, sizeof(line), f)) {
-		if (sscanf(line, "%lx-%lx %*s %*s %*s %lu", &a, &b, &ino) != 3 || ino || r.rip < a || r.rip >= b ||
-		    (!strstr(line, "[vdso]") && (int)ptrace(PTRACE_PEEKDATA, pid, a, 0) != 0x464c457f))
-			continue;
-		if ((bad = ptrace(PTRACE_GETSIGMASK, pid, 8, &mask) || ptrace(PTRACE_SETSIGMASK, pid, 8, &only_trap)))
+/* The kernel's, or the stand-in that an earlier restore left, which is an ELF image without a file. */
+static bool find_vdso(int thread, unsigned long address, unsigned long *start, unsigned long *end)
+{
+	bool is_found = false;
+	char *line = NULL;
+	size_t size = 0;
+	FILE *maps = fopen_proc(thread, "maps");
+	unsigned long inode;
+
+	while (maps && getline(&line, &size, maps) > 0)
+		if (sscanf(line, "%lx-%lx %*s %*s %*s %lu", start, end, &inode) == 3 && address < *end) {
+			is_found = !inode && address >= *start && (u32)ptrace(PTRACE_PEEKTEXT, thread, *start, 0) == 0x464c457f;
 			break;
-		for (status = 0; !bad && a <= r.rip && r.rip < b;)
-			bad = ++steps > 100000 || ptrace(PTRACE_SINGLESTEP, pid, 0, 0) || waitpid(pid, &status, __WALL) != pid ||
-			      status >> 8 != SIGTRAP || ptrace(PTRACE_GETREGS, pid, 0, &r);
+		}
+	free(line);
+	if (maps)
+		fclose(maps);
+	return is_found;
+}
+
+static int leave_vdso(int thread)
+{
+	unsigned long start, end, mask, all_but_trap = ~(1UL << (SIGTRAP - 1));
+	struct user_regs_struct regs;
+	int status = 0, steps = 0;
+	bool failed = ptrace(PTRACE_GETREGS, thread, 0, &regs);
+
+	while (!failed && find_vdso(thread, regs.rip, &start, &end)) {
+		if (ptrace(PTRACE_GETSIGMASK, thread, sizeof(mask), &mask))
+			return -1;
+		failed = ptrace(PTRACE_SETSIGMASK, thread, sizeof(mask), &all_but_trap);
+		while (!failed && start <= regs.rip && regs.rip < end)
+			failed = ++steps > MOST_STEPS || ptrace(PTRACE_SINGLESTEP, thread, 0, 0) ||
+				 waitpid(thread, &status, __WALL) != thread || status >> 8 != SIGTRAP ||
+				 ptrace(PTRACE_GETREGS, thread, 0, &regs);
 		if (status >> 8 == SIGSTOP)
-			kill(pid, SIGSTOP);
-		bad |= ptrace(PTRACE_SETSIGMASK, pid, 8, &mask);
-		rewind(f);
+			kill(thread, SIGSTOP);
+		failed |= ptrace(PTRACE_SETSIGMASK, thread, sizeof(mask), &mask);
 	}
-	fclose(f);
-	return bad;
+	return -failed;
 }

@@ -2,13 +2,19 @@
 
 import ctypes
 import os
+import socket
 import struct
+from contextlib import ExitStack
 from typing import NamedTuple
+
+from tidepool import linux, process_tree
 
 BRIEF_MILLISECONDS = 1000
 _NUMBERS = {  # on x86_64, and on arm64
     "read": ((0,), (63,)),
     "readv": ((19,), (65,)),
+    "pread": ((17,), (67,)),
+    "preadv": ((295, 327), (69, 286)),
     "write": ((1,), (64,)),
     "writev": ((20,), (66,)),
     "pwritev2": ((328,), (287,)),
@@ -17,6 +23,9 @@ _NUMBERS = {  # on x86_64, and on arm64
     "sendmmsg": ((307,), (269,)),
     "recvfrom": ((45,), (207,)),
     "recvmsg": ((47,), (212,)),
+    "recvmmsg": ((299,), (243,)),
+    "io_getevents": ((208, 333), (4, 292)),
+    "copy_file_range": ((326,), (285,)),
     "sendfile": ((40,), (71,)),
     "splice": ((275,), (76,)),
     "vmsplice": ((278,), (75,)),
@@ -28,8 +37,8 @@ _NUMBERS = {  # on x86_64, and on arm64
     "epoll_wait": ((232, 281), (22,)),
     "poll": ((7, 271, 23, 270), (73, 72)),  # and select
     "sleep": ((35, 230), (101, 115)),
-    # semop, semtimedop, io_getevents, accept, accept4, connect, recvmmsg and io_uring_enter
-    "other wait": ((65, 220, 208, 43, 288, 42, 299, 426), (193, 192, 4, 202, 242, 203, 243, 426)),
+    # semop, semtimedop, accept, accept4, connect and io_uring_enter
+    "other wait": ((65, 220, 43, 288, 42, 426), (193, 192, 202, 242, 203, 426)),
     "restarted": ((61, 247, 34, 130), (260, 95, 133)),  # the waits for a child or a handler
     "resumed": ((219,), (128,)),  # restart_syscall, which finishes a sleep or a poll that was interrupted
     "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
@@ -37,6 +46,8 @@ _NUMBERS = {  # on x86_64, and on arm64
 _NARROW_NUMBERS = {  # in a 32-bit program on each
     "read": ((3,), (3,)),
     "readv": ((145,), (145,)),
+    "pread": ((180,), (180,)),
+    "preadv": ((333, 378), (361, 392)),
     "write": ((4,), (4,)),
     "writev": ((146,), (146,)),
     "pwritev2": ((379,), (393,)),
@@ -45,6 +56,9 @@ _NARROW_NUMBERS = {  # in a 32-bit program on each
     "sendmmsg": ((345,), (374,)),
     "recvfrom": ((371,), (291, 292)),
     "recvmsg": ((372,), (297,)),
+    "recvmmsg": ((337,), (365,)),
+    "io_getevents": ((247,), (245,)),
+    "copy_file_range": ((377,), (391,)),
     "sendfile": ((187, 239), (187, 239)),
     "splice": ((313,), (340,)),
     "vmsplice": ((316,), (343,)),
@@ -56,10 +70,7 @@ _NARROW_NUMBERS = {  # in a 32-bit program on each
     "epoll_wait": ((256, 319), (252, 346)),
     "poll": ((168, 309, 82, 142, 308, 413, 414), (168, 336, 142, 335, 413, 414)),
     "sleep": ((162, 267, 407), (162, 265, 407)),
-    "other wait": (
-        (117, 420, 247, 364, 362, 337, 417, 426),
-        (298, 312, 420, 245, 285, 366, 283, 365, 417, 426),
-    ),
+    "other wait": ((117, 420, 364, 362, 417, 426), (298, 312, 420, 285, 366, 283, 417, 426)),
     "restarted": ((7, 114, 284, 29, 179), (114, 280, 29, 179)),
     "resumed": ((0,), (0,)),
     "vfork": ((120, 190, 435), (120, 190, 435)),
@@ -83,13 +94,16 @@ NAMES, NARROW_NAMES = (
     {number: name for name, numbers in table.items() for number in numbers[0 if IS_X86_64 else 1]}
     for table in (_NUMBERS, _NARROW_NUMBERS)
 )
-WAITS = ("sigtimedwait", "epoll_wait", "epoll_pwait2", "other wait", "read", "readv", "recvfrom", "recvmsg")
+WAITS = (
+    *("sigtimedwait", "epoll_wait", "epoll_pwait2", "io_getevents", "other wait"),
+    *("read", "readv", "pread", "preadv", "recvfrom", "recvmsg", "recvmmsg"),
+)
 UNLISTED = "unlisted"  # the name of any other call that a held thread has just made
-ENDLESS_DEVICES = ("/dev/zero", "/dev/random", "/dev/urandom")
+ENDLESS_DEVICES = ("/dev/zero", "/dev/full", "/dev/random", "/dev/urandom")
 READS = ("read", "readv", "recvfrom", "recvmsg", "splice", "tee")  # of the descriptor that comes first
 POLLS = ("poll", "epoll_wait", "epoll_pwait2")
-UNMENDABLE_SENDS = ("splice", "vmsplice", "sendmmsg")
-_SENDS = ("write", "writev", "pwritev2", "sendto", "sendmsg", "sendfile", *UNMENDABLE_SENDS)
+OFTEN_SHORT = ("splice", "vmsplice", "sendmmsg", "copy_file_range")  # so a short count proves no cut
+_SENDS = ("write", "writev", "pwritev2", "sendto", "sendmsg", "sendfile", *OFTEN_SHORT)
 MSG_PEEK, MSG_WAITALL = 0x2, 0x100
 
 
@@ -115,7 +129,9 @@ class Call(NamedTuple):
 
     @property
     def flags(self) -> int:
-        place = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2}.get(self.name)
+        place = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2, "sendmmsg": 3, "recvmmsg": 3}.get(
+            self.name
+        )
         return self.arguments[place] if place else 0
 
     @property
@@ -149,8 +165,32 @@ def narrow(thread: int, number: int, arguments: tuple[int, ...], otherwise: str 
 
 def words(thread: int, address: int, count: int) -> tuple[int, ...]:
     """Of the size of its program's pointers."""
-    layout = struct.Struct(f"{count}{'I' if is_32_bit(thread) else 'Q'}")
+    layout = _layout(thread, count)
     return layout.unpack(memory(thread, address, layout.size))
+
+
+def put_words(thread: int, address: int, *values: int) -> None:
+    with open(f"/proc/{thread}/mem", "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), _layout(thread, len(values)).pack(*values), address)
+
+
+def word_size(thread: int) -> int:
+    return _layout(thread, 1).size
+
+
+def _layout(thread: int, count: int) -> struct.Struct:
+    return struct.Struct(f"{count}{'I' if is_32_bit(thread) else 'Q'}")
+
+
+def socket_option(thread: int, descriptor: int, option: int, size: int) -> bytes:
+    """Zeros if that is no socket."""
+    with ExitStack() as stack:
+        leader = int(process_tree.read_fields(f"/proc/{thread}/status").get("Tgid", thread))
+        stack.callback(os.close, process := linux.pidfd_open(leader))
+        stack.callback(os.close, copy := linux.pidfd_getfd(process, ctypes.c_int(descriptor).value))
+        value = ctypes.create_string_buffer(size)  # a Python socket could change the job's blocking mode
+        ctypes.CDLL(None).getsockopt(copy, socket.SOL_SOCKET, option, value, ctypes.byref(ctypes.c_int(size)))
+        return value.raw
 
 
 def is_32_bit(thread: int) -> bool:

@@ -41,7 +41,7 @@ def has_ended_early(thread: int, call: Call, result: int) -> bool:
         return result < call.arguments[1]
     if call.name == "read":  # a device gives up only between pages
         return result < call.arguments[2] and not result % _PAGE and _has_endless_device(thread)
-    return call.is_transfer and call.name not in calls.UNMENDABLE_SENDS and result < _length(thread, call)
+    return call.is_transfer and call.name not in calls.OFTEN_SHORT and result < _length(thread, call)
 
 
 def _length(thread: int, call: Call) -> int:

@@ -1,7 +1,6 @@
 """Holds single threads with ptrace. Unlike SIGSTOP, it leaves their siblings asleep and tells no parent."""
 
 import os
-import signal
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -9,11 +8,8 @@ from contextlib import suppress
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls, cuts, ptrace
-from tidepool.host.runtime.freezer.mending import Transfer, mend
-
-_IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
+from tidepool.host.runtime.freezer.mending import Mender
 
 T = TypeVar("T")
 
@@ -27,7 +23,7 @@ class Hold:
         self._on_cut = on_cut
         self._cut: set[int] = set()
         self._asked: dict[int, int | None] = {}  # by thread: its wait status, once it has stopped
-        self._transfers: dict[int, Transfer] = {}
+        self._mender = Mender(on_cut)
         self._work: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
         self._queueing = threading.Lock()
         threading.Thread(target=self._serve, name="job-hold", daemon=True).start()
@@ -93,30 +89,5 @@ class Hold:
                     self._let_go_of(thread, status)
 
     def _let_go_of(self, thread: int, status: int) -> None:
-        if thread in self._cut:
-            return
-        number, is_interrupt = os.WSTOPSIG(status), status >> 16
-        arriving = 0 if is_interrupt or number == ptrace.CALL_STOP else number
-        transfer = self._transfers.pop(thread, None)
-        if transfer is None:
-            transfer = mend(thread)
-            goes_on = not arriving or _is_ignored(thread, arriving)
-        elif number == ptrace.CALL_STOP:
-            goes_on = transfer.stopped_at_call()
-        else:  # a handler finds the transfer ended, as it would anywhere
-            goes_on = _is_ignored(thread, arriving) if arriving else number == signal.SIGTRAP
-        if transfer and goes_on:
-            self._transfers[thread] = transfer
-            ptrace.ask(ptrace.SYSCALL, thread)
-            return
-        if transfer:
-            transfer.end()
-        ptrace.ask(ptrace.DETACH, thread, arriving)
-
-
-def _is_ignored(thread: int, number: int) -> bool:
-    status = process_tree.read_fields(f"/proc/{thread}/status")
-    caught, ignored = (
-        process_tree.has_signal(status.get(mask, "0"), number) for mask in ("SigCgt", "SigIgn")
-    )
-    return ignored or (number in _IGNORED_BY_DEFAULT and not caught)
+        if thread not in self._cut:
+            self._mender.let_go_of(thread, status)

@@ -10,6 +10,7 @@ MARK_CALL_STOPS = 1
 CALL_STOP = signal.SIGTRAP | 0x80  # as that option marks them
 OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD, for `waitpid`
 _GETREGS, _SETREGS, _GETREGSET, _GENERAL_REGISTERS = 12, 13, 0x4204, 1
+_GETSIGMASK, _SETSIGMASK = 0x420A, 0x420B
 _X86_64_REGISTERS = 27
 
 _libc = ctypes.CDLL(None)
@@ -35,3 +36,13 @@ def registers(thread: int) -> list[int] | None:
 
 def set_registers(thread: int, values: list[int]) -> None:
     _libc.ptrace(_SETREGS, thread, None, (ctypes.c_int64 * len(values))(*values))
+
+
+def signal_mask(thread: int) -> int:
+    mask = ctypes.c_uint64()
+    _libc.ptrace(_GETSIGMASK, thread, ctypes.sizeof(mask), ctypes.byref(mask))
+    return mask.value
+
+
+def set_signal_mask(thread: int, mask: int) -> None:
+    _libc.ptrace(_SETSIGMASK, thread, 8, ctypes.byref(ctypes.c_uint64(mask)))

@@ -46,7 +46,7 @@ def _is_cut(pid: int, thread: int) -> bool:
         if (registers := ptrace.registers(thread)) is None:
             return cuts.is_cut(thread)
         call, result = calls.current(pid, thread), registers[_RESULT]
-        if result > 0 and call.name in calls.UNMENDABLE_SENDS:
+        if result > 0 and call.name in calls.OFTEN_SHORT:
             return True
         return ctypes.c_int32(result).value == -errno.EINTR or cuts.has_ended_early(thread, call, result)
     except OSError:

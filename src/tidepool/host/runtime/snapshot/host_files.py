@@ -19,13 +19,13 @@ from msgspec import Meta, Struct
 
 from tidepool import linux
 from tidepool.checkpoint.carried import Carried, Extract
+from tidepool.host.runtime.snapshot import image_files
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SOFTWARE
 
 COPIES = "/run/tidepool/host"  # where the sandbox shows the folder of copies, read-only
 LOCALES = "/usr/lib/locale"
 ALL_LOCALES_BYTES = 32 << 20  # of a host with more, only those of the job's own languages travel
 _USED, _RECORD, _PLAN = "host-files.used", "host-files", "plan"
-_MOST_RECORD_BYTES = 16 << 20
 
 
 class Entry(Struct, frozen=True):
@@ -82,7 +82,7 @@ class HostFiles:
 
     def gather(self, image: Path, criu: int) -> dict[str, Extract]:
         """While that process still holds the job. Descriptors come from it, so it had the right to read."""
-        used = self._take(_read(image / _USED), criu)
+        used = self._take(image_files.read(image / _USED), criu)
         if self._locales is None:
             self._locales = dict(self._open_locales(self.locales() or Path(LOCALES)))
         files = {
@@ -92,10 +92,8 @@ class HostFiles:
             {number: files[each].entry(_original(path)) for number, (path, each) in used.items()},
             [files[each].entry(path) for path, each in self._locales.items()],
         )
-        for name in (_USED, _RECORD):
-            (image / name).unlink(missing_ok=True)
-        with (image / _RECORD).open("xb") as written:
-            written.write(msgspec.msgpack.encode(record))
+        (image / _USED).unlink()
+        image_files.write(image / _RECORD, msgspec.msgpack.encode(record))
         self._gathered = list(files.values())
         return {
             f"host/{_digest(file)}": Extract(each, os.fstat(each).st_size) for each, file in files.items()
@@ -113,7 +111,7 @@ class HostFiles:
     def lay_out(self, image: Path, carried: Carried) -> None:
         """Before a restore's sandbox is made. Raises ValueError, OSError or BadCopy."""
         try:
-            record = msgspec.msgpack.decode(_read(image / _RECORD), type=Record)
+            record = msgspec.msgpack.decode(image_files.read(image / _RECORD), type=Record)
         except msgspec.DecodeError as error:
             raise ValueError(f"its list of the host's files is damaged: {error}") from error
         self._copies.mkdir(parents=True, exist_ok=True)
@@ -224,14 +222,6 @@ def _original(path: bytes) -> bytes:
     """Where a copy came from."""
     seen = PurePosixPath(os.fsdecode(path))
     return bytes(Path("/", *seen.relative_to(COPIES).parts[1:])) if seen.is_relative_to(COPIES) else path
-
-
-def _read(path: Path) -> bytes:
-    """The sandbox or another host made it, so it may be a link or a pipe."""
-    with _closing(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)) as descriptor:
-        if (size := os.fstat(descriptor).st_size) > _MOST_RECORD_BYTES:
-            raise ValueError("its list of the host's files is too long")
-        return os.pread(descriptor, size, 0)
 
 
 @contextmanager

@@ -1,0 +1,192 @@
+"""What is left of a call that has moved only part of its data, as the next call to make.
+
+Such a count may also have been short by nature, so that next call never waits where the first would not have.
+"""
+
+import os
+import socket
+import stat
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from tidepool.host.runtime.freezer import calls
+from tidepool.host.runtime.freezer.calls import MSG_PEEK, MSG_WAITALL, Call
+
+_MOST_BYTES, _MOST_PARTS = 0x7FFFF000, 1024  # that Linux takes in one call
+_MSG_CTRUNC, _MSG_NOSIGNAL, _MSG_WAITFORONE = 0x8, 0x4000, 0x10000
+_SPLICE_F_NONBLOCK = 2
+_RED_ZONE = 128  # below the stack pointer, which the program may be using
+_IOV, _CONTROL, _CONTROL_LENGTH, _LENGTH = 2, 4, 5, 7  # words of a struct mmsghdr
+
+Buffers = list[tuple[int, int]]  # addresses and lengths
+
+
+class Unmendable(Exception):
+    """The program must not go on."""
+
+
+class Step(NamedTuple):
+    name: str  # empty for the same call again
+    arguments: tuple[int, ...]
+    book: Callable[[int], int] = int  # notes its result, and gives what that adds to the whole call's
+
+
+@dataclass(frozen=True)
+class Cut:
+    thread: int
+    call: Call
+    stack: int
+    control_room: int | None  # of a recvmsg, if it was read before the kernel wrote over it
+
+    def rest(self, done: int) -> Step | None:
+        first, second, third, fourth, fifth, sixth = self.call.arguments
+        match self.call.name:
+            case "getrandom" if left := _left([(first, second)], done):
+                return Step("", left)
+            case "read" | "pread":
+                return self._read([(second, third)], done)
+            case "readv" | "preadv":
+                return self._read(self._vector(second, third), done)
+            case "write":
+                return self._write([(second, third)], done)
+            case "writev" | "pwritev2":
+                return self._write(self._vector(second, third), done)
+            case "sendto":
+                return self._send([(second, third)], done)
+            case "sendmsg":
+                return self._send(self._message(second), done)
+            case "recvfrom":
+                return self._receive([(second, third)], done)
+            case "recvmsg":
+                return self._receive_message(second, done)
+            case "sendmmsg" | "recvmmsg":
+                return self._messages(done)
+            case "sendfile" if self._kind(first) != stat.S_IFIFO and (left := _left([(0, fourth)], done)):
+                return Step("", (first, second, third, left[1]))  # it keeps its own place in the file
+            case "copy_file_range" if left := _left([(0, fifth)], done):
+                return Step("", (first, second, third, fourth, left[1]))
+            case "splice" if self._kind(third) != stat.S_IFIFO and (left := _left([(0, fifth)], done)):
+                return Step("", (first, second, third, fourth, left[1], sixth | _SPLICE_F_NONBLOCK))
+            case "vmsplice" if left := _left(self._vector(second, third), done):
+                return Step("", (first, self._put(*left), 1, fourth | _SPLICE_F_NONBLOCK))
+            case "io_getevents" if done < second and not fifth:
+                return Step("", (first, second - done, third - done, fourth + 32 * done))
+        return None
+
+    def _read(self, buffers: Buffers, done: int) -> Step | None:
+        descriptor = self.call.arguments[0]
+        if os.readlink(self._path(descriptor)) in calls.ENDLESS_DEVICES:
+            return Step("read", (descriptor, *left)) if (left := _left(buffers, done)) else None
+        return self._receive(buffers, done)
+
+    def _write(self, buffers: Buffers, done: int) -> Step | None:
+        descriptor, left = self.call.arguments[0], _left(buffers, done)
+        if not left or (kind := self._kind(descriptor)) == stat.S_IFREG:  # which no signal cuts short
+            return None
+        return self._send(buffers, done) if kind == stat.S_IFSOCK else Step("write", (descriptor, *left))
+
+    def _send(self, buffers: Buffers, done: int) -> Step | None:
+        left, flags = _left(buffers, done), self.call.flags | _MSG_NOSIGNAL  # as it has sent something
+        return Step("sendto", (self.call.arguments[0], *left, flags, 0, 0)) if left else None
+
+    def _receive(self, buffers: Buffers, done: int) -> Step | None:
+        descriptor, left, flags = self.call.arguments[0], _left(buffers, done), self.call.flags
+        if not left or self._kind(descriptor) != stat.S_IFSOCK or not self._is_stream(descriptor):
+            return None
+        if not flags & MSG_WAITALL:
+            (least,) = struct.unpack("i", calls.socket_option(self.thread, descriptor, socket.SO_RCVLOWAT, 4))
+            if done >= least:
+                return None
+            left, flags = (left[0], min(left[1], least - done)), flags | MSG_WAITALL
+        if flags & MSG_PEEK:
+            return Step("", (), lambda result: result - done)
+        return Step("recvfrom", (descriptor, *left, flags, 0, 0))
+
+    def _receive_message(self, header: int, done: int) -> Step | None:
+        step = self._receive(self._message(header), done)
+        control, used, flags = calls.words(self.thread, header, 7)[_CONTROL:]
+        if not step or not step.name or not control:
+            return step
+        if flags & _MSG_CTRUNC or self._has_descriptors(control, used):  # which end the call by nature
+            return None
+        descriptor, address, length, how = step.arguments[:4]
+        size, room = calls.word_size(self.thread), used if self.control_room is None else self.control_room
+        ours = self._put(0, 0, self._scratch + 7 * size, 1, control, room, 0, address, length)
+
+        def book(result: int) -> int:
+            used, flags = calls.words(self.thread, ours, 7)[_CONTROL_LENGTH:]
+            if flags & _MSG_CTRUNC and self.control_room is None:
+                raise Unmendable
+            calls.put_words(self.thread, header + _CONTROL_LENGTH * size, used, flags)
+            return result
+
+        return Step("recvmsg", (descriptor, ours, how), book)
+
+    def _messages(self, done: int) -> Step | None:
+        """The last message that it counts may itself be cut short."""
+        descriptor, first, count, flags, timeout = self.call.arguments[:5]
+        size, is_sending = calls.word_size(self.thread), self.call.name == "sendmmsg"
+        last = first + (done - 1) * 8 * size
+        length = calls.words(self.thread, last, 8)[_LENGTH] & 0xFFFFFFFF
+        step = self._send(self._message(last), length) if is_sending else self._receive_message(last, length)
+        if step:
+
+            def book(result: int) -> int:
+                calls.put_words(self.thread, last + _LENGTH * size, length + step.book(result))
+                return 0
+
+            return step._replace(book=book)
+        if not is_sending and (
+            flags & _MSG_WAITFORONE or (timeout and not any(calls.words(self.thread, timeout, 2)))
+        ):
+            return None
+        left = min(count & 0xFFFFFFFF, _MOST_PARTS) - done
+        return Step(self.call.name, (descriptor, last + 8 * size, left, flags, timeout)) if left > 0 else None
+
+    def _has_descriptors(self, control: int, length: int) -> bool:
+        size, end = calls.word_size(self.thread), control + min(length, 4096)
+        while control < end:
+            if struct.unpack("2i", calls.memory(self.thread, control + size, 8)) == (
+                socket.SOL_SOCKET,
+                socket.SCM_RIGHTS,
+            ):
+                return True
+            control += max(size, -(-calls.words(self.thread, control, 1)[0] // size) * size)
+        return False
+
+    def _message(self, header: int) -> Buffers:
+        return self._vector(*calls.words(self.thread, header, 4)[_IOV:])
+
+    def _vector(self, address: int, count: int) -> Buffers:
+        words = calls.words(self.thread, address, 2 * min(count & 0xFFFFFFFF, _MOST_PARTS))
+        return list(zip(words[::2], words[1::2], strict=True))
+
+    @property
+    def _scratch(self) -> int:
+        return self.stack - _RED_ZONE - 72 & ~7
+
+    def _put(self, *words: int) -> int:
+        calls.put_words(self.thread, self._scratch, *words)
+        return self._scratch
+
+    def _path(self, descriptor: int) -> str:
+        return f"/proc/{self.thread}/fd/{descriptor & 0xFFFFFFFF}"
+
+    def _kind(self, descriptor: int) -> int:
+        return stat.S_IFMT(os.stat(self._path(descriptor)).st_mode)
+
+    def _is_stream(self, descriptor: int) -> bool:
+        kind = os.getxattr(self._path(descriptor), "system.sockprotoname")
+        return kind.rstrip(b"\0") in (b"UNIX-STREAM", b"TCP", b"TCPv6")
+
+
+def _left(buffers: Buffers, done: int) -> tuple[int, int] | None:
+    """Of the first buffer that is not done."""
+    room = _MOST_BYTES - done
+    for address, length in buffers:
+        if done < length and room > 0:
+            return address + done, min(length - done, room)
+        done -= length
+    return None

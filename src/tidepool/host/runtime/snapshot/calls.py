@@ -1,0 +1,301 @@
+"""Lets a job's threads go on after a dump or a restore, so that each system call ends as it would have.
+
+CRIU leaves them parked in pause(), with their registers in the image (engine/edits/calls.h). A transfer is
+finished under ptrace. A timed wait is restarted, and ended from here when its first deadline has come.
+"""
+
+import errno
+import os
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from queue import Empty, SimpleQueue
+
+from tidepool import process_tree
+from tidepool.host.runtime.freezer import calls, mending, ptrace
+from tidepool.host.runtime.freezer.mending import GONE, NUMBER, RESULT, Mender
+from tidepool.host.runtime.freezer.timeouts import Timeout, timeout_of
+from tidepool.host.runtime.snapshot import image_files
+
+_FILE, _LAYOUT = "calls", struct.Struct("qQqq27q")
+_PAUSE, _NARROW_PAUSE, _ALL_SIGNALS = 34, 29, (1 << 64) - 1
+_RESTART_FROM_BLOCK = -516  # what the kernel keeps for that does not outlast a dump
+_INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, mending.RESTART_UNLESS_HANDLED)
+# In the upper half of a call's number, which the kernel ignores. It tells a restarted call from a new one.
+_SEEN = 1 << 32
+_MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
+_PSELECT = 270
+_LEAST_PAUSE, _MOST_PAUSE = 0.0001, 0.01  # between looks at a transfer, in seconds
+
+
+@dataclass
+class _Parked:
+    mask: int
+    control_room: int | None
+    registers: list[int]
+
+
+@dataclass
+class _Wait:
+    deadline: float
+    done: int  # by a transfer, whose timeout begins anew with any progress
+    ends_itself: bool
+
+
+class Calls:
+    """Of one sandbox. A tracer is one thread, so this has its own. All but `close` block."""
+
+    def __init__(self, init: int, image: Path, on_cut: Callable[[], object]) -> None:
+        """`on_cut` must end the job."""
+        self._init, self._file, self._on_cut = init, image / _FILE, on_cut
+        self._mender = Mender(on_cut)
+        self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
+        self._waits: dict[int, _Wait] = {}
+        self._is_dumping = False
+        self._work: SimpleQueue[tuple[Callable[[], None], Future[None]] | None] = SimpleQueue()
+        self._queueing, self._is_closed = threading.Lock(), False
+        threading.Thread(target=self._serve, name="job-calls", daemon=True).start()
+
+    def before_dump(self) -> None:
+        self._run(self._park_transfers)
+
+    def complete_image(self) -> None:
+        """While CRIU holds the job."""
+        self._run(self._complete_image)
+
+    def unpark(self) -> None:
+        """Once CRIU has ended, however it fared."""
+        self._run(self._unpark)
+
+    def close(self) -> None:
+        with self._queueing:
+            self._is_closed = True
+            self._work.put(None)
+
+    def _run(self, work: Callable[[], None]) -> None:
+        with self._queueing:
+            if self._is_closed:
+                return
+            self._work.put((work, answer := Future()))
+        answer.result()
+
+    def _serve(self) -> None:
+        pause = _LEAST_PAUSE
+        while True:
+            seconds = [deadline - time.monotonic() for deadline in self._deadlines().values()]
+            answer: Future[None] = Future()
+            try:
+                try:
+                    timeout = min([pause if self._mender.transfers else 3600, *seconds])
+                    if not (item := self._work.get(timeout=max(timeout, 0))):
+                        return
+                    (work, answer), pause = item, _LEAST_PAUSE
+                    work()
+                except Empty:
+                    pause = _LEAST_PAUSE if self._follow_transfers() else min(2 * pause, _MOST_PAUSE)
+                    self._end_waits()
+                answer.set_result(None)
+            except Exception as error:
+                self._on_cut()  # a thread may be half mended, and a dead one waits for its tracer
+                self.close()
+                answer.set_exception(error)
+
+    def _deadlines(self) -> dict[int, float]:
+        waits = {} if self._is_dumping else self._waits
+        return {thread: wait.deadline for thread, wait in waits.items() if not wait.ends_itself}
+
+    def _follow_transfers(self) -> bool:
+        has_news = False
+        with suppress(ChildProcessError):
+            while (news := os.waitpid(-1, ptrace.OWN_TRACEES | os.WNOHANG))[0]:
+                has_news = True
+                self._follow(*news)
+            return has_news
+        self._mender.transfers.clear()  # another thread's exec ends one without a word
+        return has_news
+
+    def _follow(self, thread: int, status: int) -> None:
+        if os.WIFSTOPPED(status):
+            self._mender.let_go_of(thread, status)
+        else:
+            self._mender.transfers.pop(thread, None)
+
+    def _stop(self, threads: Iterable[int]) -> dict[int, int]:
+        """The wait status of each that still lives."""
+        traced = self._mender.transfers
+        awaited = {
+            each
+            for each in threads
+            if each in traced or ptrace.ask(ptrace.SEIZE, each, ptrace.MARK_CALL_STOPS)
+        }
+        awaited, stopped = {each for each in awaited if ptrace.ask(ptrace.INTERRUPT, each)}, {}
+        with suppress(ChildProcessError):
+            while awaited:
+                thread, status = os.waitpid(-1, ptrace.OWN_TRACEES)
+                if thread in awaited and os.WIFSTOPPED(status):
+                    stopped[thread] = status
+                else:
+                    stopped.pop(thread, None)
+                    self._follow(thread, status)
+                awaited.discard(thread)
+        return stopped
+
+    def _end_waits(self) -> None:
+        due = [thread for thread, deadline in self._deadlines().items() if deadline <= time.monotonic()]
+        for thread, status in self._stop(each for each in due if each not in self._mender.transfers).items():
+            registers = ptrace.registers(thread)
+            if registers and _was_seen(registers) and (timeout := _timeout(thread, registers)):
+                _time_out(registers, timeout)
+                ptrace.set_registers(thread, registers)
+            self._mender.let_go_of(thread, status)
+        for thread in due:
+            del self._waits[thread]
+
+    def _park_transfers(self) -> None:
+        self._is_dumping = True
+        for thread, status in self._stop(list(self._mender.transfers)).items():
+            if transfer := self._mender.at_stop(thread, status):
+                self._parked[thread] = _Parked(
+                    ptrace.signal_mask(thread), transfer.cut.control_room, transfer.registers
+                )
+                pause = _NARROW_PAUSE if mending.is_narrow(transfer.registers) else _PAUSE
+                ptrace.set_registers(thread, mending.calling(transfer.registers, pause))
+                ptrace.set_signal_mask(thread, _ALL_SIGNALS)
+                ptrace.ask(ptrace.DETACH, thread)
+
+    def _complete_image(self) -> None:
+        records = []
+        threads = {inner: thread for process in self._threads() for inner, thread in process.items()}
+        for inner, (parked, _) in self._read().items():
+            parked, wait = (
+                self._parked.get(threads.get(inner, 0), parked),
+                self._waits.get(threads.get(inner, 0)),
+            )
+            is_same = wait and _was_seen(parked.registers) and wait.done == max(parked.registers[RESULT], 0)
+            left = (
+                min(max(0, int((wait.deadline - time.monotonic()) * 1e9)), 1 << 62)
+                if wait and is_same
+                else -1
+            )
+            room = -1 if parked.control_room is None else parked.control_room
+            records.append(_LAYOUT.pack(inner, parked.mask, room, left, *parked.registers))
+        image_files.write(self._file, b"".join(records))
+
+    def _unpark(self) -> None:
+        listed, earlier, self._waits = self._read(), self._waits, {}
+        for process in self._threads() if listed or self._parked else []:
+            parked = {}
+            for inner, thread in process.items():
+                record, left = listed.get(inner, (None, -1))
+                if record := self._parked.get(thread, record):
+                    parked[thread] = record
+                if record and left >= 0 and not self._is_dumping:
+                    earlier[thread] = _Wait(
+                        time.monotonic() + left / 1e9, max(record.registers[RESULT], 0), False
+                    )
+            stopped = self._stop(parked)
+            for thread in parked:  # the first thread first, as Linux offers it a process's signals first
+                if thread in stopped:
+                    self._let_go_of(thread, stopped[thread], parked[thread], earlier.get(thread))
+                elif process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0] == "S":
+                    raise PermissionError(f"thread {thread} cannot be traced")
+        self._parked, self._is_dumping = {}, False
+
+    def _let_go_of(self, thread: int, status: int, parked: _Parked, earlier: _Wait | None) -> None:
+        registers = parked.registers
+        is_interrupted = registers[RESULT] in _INTERRUPTED
+        if timeout := _timeout(thread, registers):
+            self._keep_time(thread, registers, timeout, earlier)
+        if registers[RESULT] == _RESTART_FROM_BLOCK and mending.ended_call(thread, registers).name:
+            registers[RESULT] = mending.RESTART_UNLESS_HANDLED
+        arriving = _pending(thread) & ~parked.mask
+        if (
+            arriving
+            and registers[RESULT] in _INTERRUPTED
+            and not arriving & ~_mask_of_call(thread, registers)
+        ):
+            registers = mending.calling(registers, registers[NUMBER])  # as if they had come just before it
+        ptrace.set_registers(thread, registers)
+        ptrace.set_signal_mask(thread, parked.mask)
+        self._mender.let_go_of(thread, status, parked.control_room)
+        patience = time.monotonic() + 0.1
+        while (
+            is_interrupted
+            and arriving
+            and arriving == _pending(thread) & arriving
+            and time.monotonic() < patience
+        ):
+            time.sleep(_LEAST_PAUSE)
+
+    def _keep_time(self, thread: int, registers: list[int], timeout: Timeout, earlier: _Wait | None) -> None:
+        now, done = time.monotonic(), max(registers[RESULT], 0)
+        deadline = now + (timeout.seconds if timeout.left is None else timeout.left)
+        if earlier and earlier.done == done and _was_seen(registers):
+            deadline = min(deadline, earlier.deadline)
+        if deadline <= now:
+            _time_out(registers, timeout)
+        else:
+            registers[NUMBER] |= _SEEN
+            self._waits[thread] = _Wait(
+                deadline, done, bool(done) or now + timeout.seconds < deadline + 0.001
+            )
+
+    def _read(self) -> dict[int, tuple[_Parked, int]]:
+        """By thread id in the sandbox, each with the nanoseconds left to its wait."""
+        try:
+            records = _LAYOUT.iter_unpack(image_files.read(self._file))
+        except FileNotFoundError:
+            return {}
+        return {
+            inner: (_Parked(mask, None if room < 0 else room, registers), left)
+            for inner, mask, room, left, *registers in records
+            if inner
+        }
+
+    def _threads(self) -> list[dict[int, int]]:
+        """For each process, its threads' ids in the sandbox and here."""
+        return [
+            {
+                int(status["NSpid"].split()[-1]): int(status["Pid"])
+                for status in process_tree.thread_statuses(pid)
+            }
+            for pid in process_tree.tree(self._init)[1:]
+        ]
+
+
+def _was_seen(registers: list[int]) -> bool:
+    return registers[NUMBER] >> 32 == _SEEN >> 32
+
+
+def _timeout(thread: int, registers: list[int]) -> Timeout | None:
+    call, result = mending.ended_call(thread, registers), registers[RESULT]
+    is_unfinished = result in _INTERRUPTED or (result > 0 and call.is_transfer)
+    if call.name and is_unfinished and not mending.is_narrow(registers):
+        with suppress(*GONE):
+            return timeout_of(thread, mending.number_of(registers), call.arguments)
+    return None
+
+
+def _time_out(registers: list[int], timeout: Timeout) -> None:
+    registers[RESULT], registers[NUMBER] = registers[RESULT] if registers[RESULT] > 0 else timeout.result, -1
+
+
+def _pending(thread: int) -> int:
+    status = process_tree.read_fields(f"/proc/{thread}/status")
+    return int(status.get("SigPnd", "0"), 16) | int(status.get("ShdPnd", "0"), 16)
+
+
+def _mask_of_call(thread: int, registers: list[int]) -> int:
+    """The signals that it blocks for as long as it waits."""
+    call, number = mending.ended_call(thread, registers), mending.number_of(registers)
+    with suppress(*GONE):  # as for a null pointer
+        if call.name and number == _PSELECT:
+            return calls.words(thread, calls.words(thread, call.arguments[5], 1)[0], 1)[0]
+        if call.name and number in _MASK_ARGUMENTS:
+            return calls.words(thread, call.arguments[_MASK_ARGUMENTS[number]], 1)[0]
+    return 0
