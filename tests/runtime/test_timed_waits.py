@@ -41,16 +41,15 @@ CALLS = {
     "recvmmsg": "libc.recvmmsg(timed(ours), message, 1, 0, None)",
     "connect": "connect()",
     "io_uring_enter": "io_uring()",
-    "one that no table lists": "libc.preadv2(timed(ours), vector, 1, ctypes.c_long(-1), 0)",
+    "preadv2": "libc.preadv2(timed(ours), vector, 1, ctypes.c_long(-1), 0)",
 }
-IS_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 203: some counts are short")
 
 
 @pytest.mark.parametrize(
     "call",
     [
         *(pytest.param(call, id=name) for name, call in CALLS.items()),
-        pytest.param("libc.sendmmsg(ours.fileno(), message, 1, 0)", id="sendmmsg", marks=IS_SHORT),
+        pytest.param("libc.sendmmsg(ours.fileno(), message, 1, 0)", id="sendmmsg"),
     ],
 )
 async def test_a_call_goes_on_waiting_after_its_thread_was_held(start, monkeypatch, call):

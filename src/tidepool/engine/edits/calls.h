@@ -13,6 +13,7 @@
 #define SYSCALL	      0x050f
 #define INT_80	      0x80cd
 #define PAUSE_ON_I386 29
+#define RESTART_FROM_BLOCK -516
 
 struct parked {
 	long thread; /* 0 until it is parked */
@@ -135,7 +136,7 @@ static void park_if_in_call(struct interrupted *it)
 	if (instruction != INT_80) {
 		if (regs.rcx != regs.rip || may_be_in_vdso(&regs))
 			return;
-		if (regs.orig_rax == SYS_restart_syscall && regs.rax == -ERESTART_RESTARTBLOCK &&
+		if (regs.orig_rax == SYS_restart_syscall && regs.rax == RESTART_FROM_BLOCK &&
 		    !(regs.orig_rax = it->resumed_call))
 			return;
 	}

@@ -12,12 +12,12 @@ from tidepool.host import memory_folders
 from tidepool.host.runtime.host_disk import FASTEST_MEMORY_FILL_BYTES_A_SECOND, HostDisk
 from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.model.errors import TidepoolError
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
-from tidepool.model.platforms import ANYWHERE
 from tidepool.model.spec import SNAPSHOTS, VM, JobSpec
 
 log = logging.getLogger(__name__)
@@ -48,7 +48,7 @@ class Runtimes:
         """The offer, with snapshots if this host can save and restore one now."""
         try:
             await self._snapshots.probe(folder)
-            offer = replace(offer, features=(*offer.features, SNAPSHOTS), platform=ANYWHERE)
+            offer = replace(offer, features=(*offer.features, SNAPSHOTS), platform=this_platform())
         except TidepoolError as error:
             self.snapshot_problem = error.message
             log.warning("This host takes no snapshots: %s", error.message)

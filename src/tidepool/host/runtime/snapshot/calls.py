@@ -30,6 +30,7 @@ _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, men
 _SEEN = 1 << 32
 _MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
 _PSELECT = 270
+_OPTIONS = ptrace.MARK_CALL_STOPS | 1 << 20  # and PTRACE_O_EXITKILL, as a transfer must not go on by itself
 _LEAST_PAUSE, _MOST_PAUSE = 0.0001, 0.01  # between looks at a transfer, in seconds
 
 
@@ -51,7 +52,7 @@ class Calls:
     """Of one sandbox. A tracer is one thread, so this has its own. All but `close` block."""
 
     def __init__(self, init: int, image: Path, on_cut: Callable[[], object]) -> None:
-        """`on_cut` must end the job."""
+        """`on_cut` must end the job, and so must a caller who gets an exception."""
         self._init, self._file, self._on_cut = init, image / _FILE, on_cut
         self._mender = Mender(on_cut)
         self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
@@ -66,7 +67,9 @@ class Calls:
 
     def complete_image(self) -> None:
         """While CRIU holds the job."""
-        self._run(self._complete_image)
+        records: list[bytes] = []
+        self._run(lambda: records.extend(self._records()))
+        image_files.write(self._file, b"".join(records))
 
     def unpark(self) -> None:
         """Once CRIU has ended, however it fared."""
@@ -81,14 +84,14 @@ class Calls:
         with self._queueing:
             if self._is_closed:
                 return
-            self._work.put((work, answer := Future()))
+            self._work.put((work, answer := Future[None]()))
         answer.result()
 
     def _serve(self) -> None:
         pause = _LEAST_PAUSE
         while True:
             seconds = [deadline - time.monotonic() for deadline in self._deadlines().values()]
-            answer: Future[None] = Future()
+            answer = unasked = Future[None]()
             try:
                 try:
                     timeout = min([pause if self._mender.transfers else 3600, *seconds])
@@ -101,7 +104,8 @@ class Calls:
                     self._end_waits()
                 answer.set_result(None)
             except Exception as error:
-                self._on_cut()  # a thread may be half mended, and a dead one waits for its tracer
+                if answer is unasked:
+                    self._on_cut()
                 self.close()
                 answer.set_exception(error)
 
@@ -128,11 +132,7 @@ class Calls:
     def _stop(self, threads: Iterable[int]) -> dict[int, int]:
         """The wait status of each that still lives."""
         traced = self._mender.transfers
-        awaited = {
-            each
-            for each in threads
-            if each in traced or ptrace.ask(ptrace.SEIZE, each, ptrace.MARK_CALL_STOPS)
-        }
+        awaited = {each for each in threads if each in traced or ptrace.ask(ptrace.SEIZE, each, _OPTIONS)}
         awaited, stopped = {each for each in awaited if ptrace.ask(ptrace.INTERRUPT, each)}, {}
         with suppress(ChildProcessError):
             while awaited:
@@ -147,7 +147,8 @@ class Calls:
 
     def _end_waits(self) -> None:
         due = [thread for thread, deadline in self._deadlines().items() if deadline <= time.monotonic()]
-        for thread, status in self._stop(each for each in due if each not in self._mender.transfers).items():
+        living = {thread for process in self._threads() for thread in process.values()} if due else set()
+        for thread, status in self._stop(living.intersection(due) - self._mender.transfers.keys()).items():
             registers = ptrace.registers(thread)
             if registers and _was_seen(registers) and (timeout := _timeout(thread, registers)):
                 _time_out(registers, timeout)
@@ -168,7 +169,7 @@ class Calls:
                 ptrace.set_signal_mask(thread, _ALL_SIGNALS)
                 ptrace.ask(ptrace.DETACH, thread)
 
-    def _complete_image(self) -> None:
+    def _records(self) -> list[bytes]:
         records = []
         threads = {inner: thread for process in self._threads() for inner, thread in process.items()}
         for inner, (parked, _) in self._read().items():
@@ -184,7 +185,7 @@ class Calls:
             )
             room = -1 if parked.control_room is None else parked.control_room
             records.append(_LAYOUT.pack(inner, parked.mask, room, left, *parked.registers))
-        image_files.write(self._file, b"".join(records))
+        return records
 
     def _unpark(self) -> None:
         listed, earlier, self._waits = self._read(), self._waits, {}
@@ -248,9 +249,14 @@ class Calls:
     def _read(self) -> dict[int, tuple[_Parked, int]]:
         """By thread id in the sandbox, each with the nanoseconds left to its wait."""
         try:
-            records = _LAYOUT.iter_unpack(image_files.read(self._file))
+            listed = image_files.read(self._file)
         except FileNotFoundError:
-            return {}
+            if self._is_dumping:
+                return {}
+            raise
+        records = _LAYOUT.iter_unpack(
+            listed[: len(listed) - len(listed) % _LAYOUT.size]
+        )  # the disk may be full
         return {
             inner: (_Parked(mask, None if room < 0 else room, registers), left)
             for inner, mask, room, left, *registers in records

@@ -17,7 +17,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Meta, Struct
 
-from tidepool import linux
+from tidepool import linux, process_tree
 from tidepool.checkpoint.carried import Carried, Extract
 from tidepool.host.runtime.snapshot import image_files
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SOFTWARE
@@ -72,6 +72,7 @@ class HostFiles:
     """Of one sandbox, which shows the folder `copies` at `COPIES`."""
 
     def __init__(self, copies: Path, env: Mapping[str, str]) -> None:
+        self.extracts: dict[str, Extract] = {}  # as last gathered
         self._copies = copies
         named = (value for name, value in env.items() if name == "LANG" or name.startswith("LC_"))
         self._languages = ("C.", "locale-archive", *(value[:2] for value in named if value))
@@ -80,9 +81,9 @@ class HostFiles:
         self._locales: dict[bytes, int] | None = None
         self._gathered: list[_Open] = []
 
-    def gather(self, image: Path, criu: int) -> dict[str, Extract]:
-        """While that process still holds the job. Descriptors come from it, so it had the right to read."""
-        used = self._take(image_files.read(image / _USED), criu)
+    def gather(self, image: Path, init: int) -> None:
+        """While CRIU holds the job. The descriptors come from it, so the sandbox could read them."""
+        used = self._take(image_files.read(image / _USED), _criu_under(init))
         if self._locales is None:
             self._locales = dict(self._open_locales(self.locales() or Path(LOCALES)))
         files = {
@@ -95,7 +96,7 @@ class HostFiles:
         (image / _USED).unlink()
         image_files.write(image / _RECORD, msgspec.msgpack.encode(record))
         self._gathered = list(files.values())
-        return {
+        self.extracts = {
             f"host/{_digest(file)}": Extract(each, os.fstat(each).st_size) for each, file in files.items()
         }
 
@@ -209,6 +210,13 @@ class _Copier:
             if each.is_relative_to(self._top):
                 each.mkdir(exist_ok=True)
                 each.chmod(0o755)
+
+
+def _criu_under(init: int) -> int:
+    for child in process_tree.children(init):
+        if Path(f"/proc/{child}/cmdline").read_bytes().startswith(b"criu\0"):
+            return child
+    raise ProcessLookupError("the engine has ended")
 
 
 def _path(entry: Entry) -> Path:

@@ -1,4 +1,4 @@
-"""The agent's own small files in an image. The sandbox or another host may have put a link or a pipe there."""
+"""The agent's own files in an image. The sandbox or another host may have put a link or a pipe there."""
 
 import os
 from pathlib import Path

@@ -1,14 +1,17 @@
 """The runtime of jobs with `checkpoint = "snapshot"`."""
 
+import asyncio
 import shutil
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
+from tidepool.engine.source import NoEngine
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.snapshot import proof
+from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.host.runtime.snapshot.sandbox import SnapshotSandbox
-from tidepool.model.platforms import ANYWHERE
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
 
@@ -16,6 +19,10 @@ class SnapshotRuntime:
     """Implements `Runtime`."""
 
     async def probe(self, folder: Path) -> None:
+        try:
+            await asyncio.to_thread(this_platform)
+        except NoEngine as error:
+            raise TidepoolError(Code.UNFIT_MACHINE, str(error)) from error
         await proof.save_and_restore(self, folder)
 
     async def lay_inputs(
@@ -29,7 +36,7 @@ class SnapshotRuntime:
 
     async def start(self, launch: Launch) -> Sandbox:
         """Any restore is over when this returns."""
-        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, ANYWHERE)
+        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:
             await sandbox.started()
         except BaseException:

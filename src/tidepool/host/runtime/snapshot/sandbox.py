@@ -1,13 +1,18 @@
 """One instance of a job whose checkpoints are snapshots. Any moment is a safe point."""
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
+from tidepool.checkpoint.errors import BadCopy
 from tidepool.engine.source import NoEngine
 from tidepool.host.runtime import bubblewrap, machine
 from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint
 from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.snapshot import layout, plan
+from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles
 from tidepool.host.runtime.snapshot.run import SnapshotRun
 from tidepool.host.runtime.software_links import lay_links
 from tidepool.host.runtime.watch import Watch
@@ -17,6 +22,7 @@ from tidepool.model.platforms import ANYWHERE, Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
+_CUT = Outcome(Cause.LOST, detail="a snapshot cut short a system call that could not be finished")
 
 
 class SnapshotSandbox(Life[SnapshotRun]):
@@ -29,12 +35,18 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._due = False
         self._frozen: Frozen | None = None
         self._is_held = False
+        self._calls: Calls | None = None  # of the command's latest run
+        self._host_files = HostFiles(launch.scratch / "control" / "host", launch.spec.env)
+        self._restores = False
         self._started = asyncio.Event()  # the command's latest run
         self._life.add_done_callback(lambda _: self._started.set())
 
     async def started(self) -> None:
         """Returns once the job runs, or never will."""
         await self._started.wait()
+        if self._restores:
+            self._restores = False
+            await self._with_calls(Calls.unpark, Cause.CANNOT_RESTORE)
 
     def set_due(self, due: bool) -> None:
         self._due = due
@@ -61,13 +73,14 @@ class SnapshotSandbox(Life[SnapshotRun]):
             return self._given is self._safe_point
         is_still = self._is_held and (await self._ask("still"))[0] == "still"
         self._check_host()
-        return is_still and not self._verdict
+        return is_still and self._host_files.unchanged() and not self._verdict
 
     async def resume(self) -> None:
         self._frozen = None
         if self._is_held:
             self._is_held = False
             await self._ask("resume")
+            await self._with_calls(Calls.unpark)
         if self._given is not self._safe_point:
             return  # it went on to exit 85, which is a safe point of its own
         point, self._safe_point = self._safe_point, None
@@ -88,8 +101,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         except OSError as error:
             kind, text = "failed", str(error)
         else:
-            kind, text = await self._ask("dump")
-        self._is_held = kind == "held"
+            kind, text = await self._hold()
         output = await asyncio.to_thread(channels.drain)
         self._check_host()
         if self._verdict or not (kind and output):
@@ -100,7 +112,40 @@ class SnapshotSandbox(Life[SnapshotRun]):
             raise Declined(
                 f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
             )
-        return Frozen(output.stdout, output.stderr, self._platform)
+        return Frozen(output.stdout, output.stderr, self._platform, self._host_files.extracts)
+
+    async def _hold(self) -> tuple[str, str]:
+        await self._with_calls(Calls.before_dump)
+        kind, text = await self._ask("dump")
+        self._is_held = kind == "held"
+        if not self._is_held:
+            await self._with_calls(Calls.unpark)
+        elif (calls := self._calls) and (init := self._init()):
+            try:
+                await asyncio.to_thread(calls.complete_image)
+                await asyncio.to_thread(self._host_files.gather, self._image, init)
+            except (OSError, ValueError) as error:
+                return "failed", str(error)
+        return kind, text
+
+    async def _with_calls(self, step: Callable[[Calls], None], cause: Cause = Cause.LOST) -> None:
+        if init := self._init():
+            on_cut = partial(asyncio.get_running_loop().call_soon_threadsafe, self._end, _CUT)
+            self._calls = self._calls or Calls(init, self._image, on_cut)
+            try:
+                async with asyncio.timeout(ANSWER_SECONDS):
+                    await asyncio.shield(asyncio.to_thread(step, self._calls))
+            except (OSError, ValueError) as error:
+                self._end(Outcome(cause, detail=f"its threads could not be let go: {error}"))
+
+    def _thaw(self) -> None:
+        if self._calls:
+            self._calls.close()
+            self._calls = None
+
+    def _clear_away(self) -> None:
+        self._host_files.close()
+        super()._clear_away()
 
     def _begin_image(self) -> None:
         plan.clear_image(self._launch.directory)
@@ -136,6 +181,12 @@ class SnapshotSandbox(Life[SnapshotRun]):
         for name in (OFFER_PATH, BACKGROUND_PATH):  # a read of either ends at once
             (self._launch.scratch / "control" / name).touch()
             (self._launch.scratch / "control" / name).chmod(0o444)
+        self._restores = bool(self._host_name)
+        if self._restores and self._launch.carried:
+            try:
+                self._host_files.lay_out(self._image, self._launch.carried)
+            except (BadCopy, OSError, ValueError) as error:
+                self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
 
     async def _run_once(self) -> Outcome:
         saved_name, self._host_name = self._host_name, ""
@@ -158,6 +209,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _command(self, saved_name: str, output: list[int]) -> bubblewrap.Command:
         layout = plan.plan(self._launch, saved_name or machine.new_name(), restores=bool(saved_name))
+        if locales := self._host_files.locales():
+            layout.read_only[LOCALES] = locales
         return bubblewrap.Command(self._bwrap, self._launch, output, layout)
 
     def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:

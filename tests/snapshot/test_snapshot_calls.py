@@ -1,0 +1,66 @@
+"""No system call ends otherwise than it would have, whether the job is frozen, dumped or restored."""
+
+import asyncio
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from tidepool.host.runtime.freezer import Freezer
+from tidepool.model.job import Cause, Outcome
+
+CASES = {
+    "sends": "write writev pipe sendmsg sendfile splice sendmmsg",
+    "receives": "recv recvmsg recvmsg_with_descriptor recvmmsg low_water",
+    "devices": "urandom zero getrandom",
+    "copies": "copy_file_range vmsplice sendfile_to_a_full_pipe",
+    "waits": "sleep sleep_without_remainder poll select epoll_wait epoll_pwait2 sigtimedwait futex"
+    " socket_timeout send_timeout",
+    "signals": "handler_ends_a_sleep handler_ends_a_write signal_that_the_wait_blocks"
+    " signal_that_only_the_wait_lets_in cancellation",
+    "children": "vfork stopped_child",
+}
+WELL = (Outcome(Cause.EXITED, 0), "", "")
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    built = tmp_path_factory.mktemp("built") / "calls"
+    source = Path(__file__).with_name("calls.c")
+    subprocess.run(["gcc", "-w", "-pthread", "-fexceptions", "-o", built, source], check=True)
+    return built
+
+
+@pytest.mark.parametrize("moves", [0, 1000], ids=["dumps", "restores"])
+@pytest.mark.parametrize("kind", CASES)
+async def test_calls_end_as_they_would_under_constant_snapshots(start, program, kind, moves):
+    job = await start(["./calls", *CASES[kind].split()], inputs={"calls": program.read_bytes()})
+    result = await asyncio.wait_for(job.finish(0.08, moves), 100)
+    assert (result.outcome, result.stdout, result.stderr) == WELL
+    assert job.saves, job.declines
+
+
+async def test_so_they_do_when_every_snapshot_is_declined(start, program):
+    own_filter = (
+        "import ctypes, sys; step = ctypes.c_uint64(0x7FFF0000 << 32 | 6)\n"
+        "assert not ctypes.CDLL(None).prctl(22, 2, (ctypes.c_long * 2)(1, ctypes.addressof(step)))\n"
+        f"move(); os.execv('calls', 'calls semtimedop {CASES['sends']} {CASES['waits']}'.split())"
+    )
+    job = await start(python=own_filter, inputs={"calls": program.read_bytes()})
+    await job.at_move()
+    job.go_on()
+    result = await asyncio.wait_for(job.finish(0.05), 100)
+    assert (result.outcome, result.stdout, result.stderr) == WELL
+    assert job.declines and not job.saves
+
+
+@pytest.mark.parametrize("kind", ["sends", "devices", "copies"])
+def test_so_they_do_under_the_freezes_of_checkpoints_of_files(program, kind, tmp_path):
+    with subprocess.Popen([program, *CASES[kind].split()], stdout=subprocess.PIPE, cwd=tmp_path) as job:
+        frozen = 0
+        while job.poll() is None:
+            frozen += (freezer := Freezer(job.pid)).freeze(0.2)
+            freezer.thaw()
+            time.sleep(0.005)
+        assert (job.stdout.read(), frozen > 0) == (b"", True)
