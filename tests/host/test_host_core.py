@@ -446,12 +446,28 @@ def test_captures_that_are_never_saved_do_not_pile_up_receipts_without_end(monke
     assert 200 < len(receipts) < 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 867: a greeting has every receipt")
-def test_the_receipts_of_1000_unsaved_jobs_fit_a_greeting(monkeypatch):
+def test_a_host_with_1000_unsaved_jobs_can_greet_and_then_reports_every_receipt(monkeypatch):
     _, receipts = unsaved_for_30_hours(monkeypatch)
     head = Head(GIB, "d" * 64)
-    real = [SegmentReceipt(each.stream, head, head, "m" * 32) for each in receipts]
-    assert 1000 * len(msgspec.msgpack.encode(real)) <= SMALL_FRAME_BYTES
+    real = tuple(SegmentReceipt(each.stream, head, head, "m" * 32) for each in receipts)
+    proposal, jobs = Proposal(FIRST, Output(), real, 1, 1, 0.0, 0.0), [f"7.{task}" for task in range(1000)]
+    core = HostCore("me", "run", Offer(1000, Resources(4000 * GIB, 20_000 * GIB, 1000), "x86_64"), 0.0)
+    for job in jobs:
+        record = JobRecord(job, "ada", 1, JobState.QUEUED, Resources(), campus="north")
+        runner = Placement("me", core.handle(Prepare(job, record, JobSpec(("true",))), 0.0)[0].ticket, 1)
+        record = replace(record, version=2, state=JobState.RUNNING, last_epoch=1, runner=runner)
+        core.handle(events.Prepared(job, runner.ticket), 0.0)
+        core.handle(News(job, record, Stamp(1, "term", "seal")), 0.0)
+        core.handle(events.SafePoint(job, runner.ticket), 0.0)
+        core.handle(
+            events.Captured(job, runner.ticket, proposal, events.Copy(FIRST, 0, 0, in_memory=True)), 0.0
+        )
+    hello = core.hello(1, 1, None, 0.0)
+    assert len(msgspec.msgpack.encode(hello)) <= SMALL_FRAME_BYTES
+    assert [each.instance.epoch for each in hello.holdings] == [1] * 1000
+    reports = [*hello.holdings, *core.handle(events.Welcomed(True), 0.0)]
+    latest = {each.job: each.instance.proposal for each in sorted(reports, key=lambda each: each.sequence)}
+    assert latest == dict.fromkeys(jobs, proposal)
 
 
 def test_the_greeting_of_a_host_with_very_many_copies_is_not_too_large():

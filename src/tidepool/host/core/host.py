@@ -13,6 +13,7 @@ from tidepool.host.core import events
 from tidepool.host.core.capacity import Capacity, is_worth_telling
 from tidepool.host.core.effects import Effect, MakeCandidate, ReceiveCopy, SendCopy, SetRate
 from tidepool.host.core.events import Copy, Event, JobEvent
+from tidepool.host.core.greeting import abridged
 from tidepool.host.core.instance import Instance, can_start
 from tidepool.host.core.residence import footprint_of, memory_room
 from tidepool.host.core.scrubs import Scrubs
@@ -74,6 +75,7 @@ class HostCore:
         self._shared_memory = shared_memory
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
+        self._abridged: list[JobId] = []  # in the latest greeting
         self._capacity = Capacity(offer)
         self._scrubs = Scrubs(self._shares)
         self._wear = Wear(offer.daily_writes)
@@ -161,11 +163,13 @@ class HostCore:
     def hello(self, port: int, generation: int, stamp: Stamp | None, now: float) -> Hello:
         """The first message of a new connection. Reports returned from now on must follow it."""
         self._vitals = self._new_vitals(self._capacity.room())
-        holdings = tuple(
+        whole = tuple(
             self._holding(share, now)
             for share in self._shares.values()
             if share.instance or share.copies.kept
         )
+        holdings = tuple(abridged(whole))
+        self._abridged = [each.job for each, sent in zip(whole, holdings, strict=True) if sent is not each]
         moving = tuple((job, each) for job, share in self._shares.items() for each in share.copies.transfers)
         return Hello(self.run, port, self.offer, self._vitals, holdings, generation, stamp, transfers=moving)
 
@@ -186,6 +190,9 @@ class HostCore:
                 touched = self._with_instances() if self._unsaved else []
                 for each in filter(None, (share.instance for share in touched)):
                     each.abandon(Outcome(Cause.LOST, detail=OLD_CONTROLLER), now)
+                for share in filter(None, map(self._shares.get, self._abridged)):
+                    share.must_report = True
+                    touched.append(share)
             case events.Written():
                 self._wear.count(event.last_day)
                 touched = list(self._shares.values()) if self._wear.reason else []
