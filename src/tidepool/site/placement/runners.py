@@ -21,7 +21,7 @@ class RunnerPlacement:
     ) -> Host | None:
         """A host with a slot. On another campus, a copy from `holders` must get there within `patience`."""
         state = self._state
-        failed = state.health.failed_on(job)
+        failed = [] if state.health.labs_to_return_to(job) else state.health.failed_on(job)
 
         def will_do(host: Host) -> bool:
             wanted = room_beside_copy(job, host, holders)
@@ -84,7 +84,9 @@ class RunnerPlacement:
         return sorted(scored, key=lambda each: each[0])
 
     def _ill_suited(self, job: Job, host: Host) -> float:
-        return self._cramped(job, host) + self._confined(job, host)
+        wanted = self._state.health.labs_to_return_to(job)
+        untried = self._state.tuning.failure_loss_seconds * bool(wanted and host.lab not in wanted)
+        return self._cramped(job, host) + self._confined(job, host) + untried
 
     def _confined(self, job: Job, host: Host) -> float:
         """A snapshot is bound to its host's platform, which may leave it few places to resume."""

@@ -23,6 +23,7 @@ from tidepool.site.job import Job
 REPEATED = 3  # so many failures with no success between them are a pattern
 PERSISTENT = 6  # and so many will not go away
 MOST_DOUBLINGS = 20
+START_SECONDS = 1.0
 _SOURCES_FAULTS = (TransferFault.BAD_SOURCE, TransferFault.NO_BASE)
 FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
 
@@ -48,6 +49,8 @@ class Failure:
     outcome: Outcome
     at: float
     ran_seconds: float
+    unsaved_seconds: float  # which the next instance must run to get as far
+    is_new: bool  # it is not the failure before it over again
     is_hosts_fault: bool = False  # the job has since done well elsewhere
 
 
@@ -168,7 +171,17 @@ class Health:
         """Whether it waits for an untried host, rather than go back to one where it failed."""
         last = self.last_failure(job)
         is_fresh = last is not None and not self._clock.reached(last.at + self._tuning.second_opinion_seconds)
-        return is_fresh and self.has_untried_host(job)
+        return is_fresh and self.has_untried_host(job) and not self.labs_to_return_to(job)
+
+    def labs_to_return_to(self, job: Job) -> set[Lab]:
+        """If it has failed at two different points, an upgrade may be going from lab to lab.
+
+        That has then been through the labs where the job failed, and is yet to come to the others.
+        """
+        last = self.last_failure(job)
+        if not (last and last.is_new and last.outcome.cause is Cause.EXITED):
+            return set()
+        return {each.host.lab for each in self._failures(job) if each.kind is Kind.EXIT}
 
     # Instances
 
@@ -183,16 +196,18 @@ class Health:
         known = self._of(job)
         if host in known.failures and known.failures[host].ticket == instance.ticket:
             return
+        saved, last, ran = job.record.saved, self.last_failure(job), instance.ran_seconds
+        own_save = saved if kind is Kind.EXIT and saved and saved.checkpoint.epoch == instance.epoch else None
+        kept = own_save.ran_seconds if own_save else 0.0
+        is_new = last is not None and self._is_unlike(last, ran, kept)
         failure = known.failures[host] = Failure(
-            job.record.user, host, instance.ticket, kind, outcome, self._clock.now, instance.ran_seconds
+            job.record.user, host, instance.ticket, kind, outcome, self._clock.now, ran, ran - kept, is_new
         )
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
         known.recent_exits += kind is Kind.EXIT
         self._count(known, host)
-        saved = job.record.saved
-        got_somewhere = kind is Kind.EXIT and saved is not None and saved.checkpoint.epoch == instance.epoch
-        if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not got_somewhere:
+        if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not own_save:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
 
     def ran_well(self, job: Job, host: Host) -> None:
@@ -227,12 +242,14 @@ class Health:
         if kind not in (Kind.START, Kind.EXIT) or (record.saved and record.saved.end):
             return False
         assert kind is not None
+        seen = [*self._recorded(job, kind), host]
+        if self.labs_to_return_to(job) and len({each.lab for each in seen}) == len(seen) < PERSISTENT:
+            return True  # until one lab has seen it fail twice
         if self.has_failed_everywhere(job, outcome):
             return False
         known = self._hosts.get(host) or _HostHealth()
         if known.convictions:
             return True
-        seen = [*self._recorded(job, kind), host]
         witnesses, eligible = set(seen), self._within_reach(job)
         if kind is Kind.EXIT and outcome.cause is not Cause.KILLED:
             # A plain exit is seldom a host's fault, so it gets only a second opinion, from one lab.
@@ -339,6 +356,13 @@ class Health:
     def _failures(self, job: Job) -> list[Failure]:
         known = self._jobs.get(job.id)
         return list(known.failures.values()) if known else []
+
+    def _is_unlike(self, last: Failure, ran: float, kept: float) -> bool:
+        """Whether the next instance saved beyond where that one failed, or failed far sooner or later."""
+        had_begun = last.unsaved_seconds < last.ran_seconds or last.ran_seconds > self._tuning.proof_seconds
+        sooner, later = sorted((ran, last.unsaved_seconds))
+        is_elsewhere = kept > last.unsaved_seconds or later > 2 * sooner + START_SECONDS
+        return last.kind is Kind.EXIT and had_begun and is_elsewhere
 
     def _closed_labs(self, job: Job) -> set[Lab]:
         """Those that have failed it again and again, and never got as far as starting it."""
