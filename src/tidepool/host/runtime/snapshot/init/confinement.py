@@ -1,0 +1,77 @@
+"""An image names its own capabilities, limits and files. A restored job gets no more than a new one would."""
+
+import os
+import resource
+
+from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
+from tidepool.host.runtime.snapshot.init.part import Part
+from tidepool.host.runtime.snapshot.layout import REAPER_PID
+
+_CAPABILITIES = ("CapInh", "CapPrm", "CapEff", "CapAmb")
+
+
+class Confinement(Part):
+    """Hard limits, the seccomp filter and the disk's priority come from CRIU, which cannot shed them."""
+
+    name = "limits"
+
+    def __init__(self, oom_score: int, nice: int) -> None:
+        self._oom_score, self._nice = oom_score, nice
+
+    def save(self, job: Job) -> "dict[int, int]":
+        return {each.pid: resource.prlimit(each.pid, resource.RLIMIT_NOFILE)[0] for each in job.living}
+
+    def restore(self, job: Job, record: "dict[str, int]") -> None:
+        first, *rest = job.everyone
+        if first.pid != REAPER_PID or any(int(each.status["PPid"]) < REAPER_PID for each in rest):
+            raise PermissionError("its processes are not a job's")
+        mounts = {line.split()[0] for line in read("/proc/self/mountinfo").split("\n")[:-1]}
+        ours = {_identity(f"{at}/{name}") for at in (job.image, job.scratch) for name in os.listdir(at)}
+        for process in job.living:
+            _check_files(process, mounts, ours)
+            self._confine(process, record[str(process.pid)])
+
+    def _confine(self, process: Process, descriptors: int) -> None:
+        nice = min(os.nice(0) + self._nice, 19)
+        for thread in process.threads:
+            status = fields(f"/proc/{process.pid}/task/{thread}/status")
+            if any(int(status[name], 16) for name in _CAPABILITIES) or status["State"][0] != "t":
+                raise PermissionError(f"{process.name} would have capabilities")
+            if os.getpriority(os.PRIO_PROCESS, thread) < nice:
+                os.setpriority(os.PRIO_PROCESS, thread, nice)
+        try:
+            write(f"/proc/{process.pid}/oom_score_adj", self._oom_score)
+        except PermissionError:  # below the least that the agent was allowed
+            if int(read(f"/proc/{process.pid}/oom_score_adj")) < self._oom_score:
+                raise
+        resource.prlimit(process.pid, resource.RLIMIT_RSS, resource.getrlimit(resource.RLIMIT_RSS))
+        most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)[1]  # CRIU sets neither if this is lower here
+        resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (min(descriptors, most), most))
+
+
+def _check_files(process: Process, mounts: "set[str]", ours: "set[tuple[int, int]]") -> None:
+    """CRIU opens any path that the image names, and can reach the mounts that process 1 has hidden."""
+    links = [f"/proc/{process.pid}/{name}" for name in ("cwd", "root", "exe")]
+    for link in (*links, *(each.path for each in process.descriptors)):
+        path = os.readlink(link)
+        owner = path.split("/")[2] if path.startswith("/proc/") else ""
+        is_hidden = path.startswith("/") and not path.startswith("/memfd:") and _mount(link) not in mounts
+        is_private = owner.isdigit() and int(owner) < REAPER_PID and not path.endswith(("/stat", f"/{owner}"))
+        if is_hidden or is_private or _identity(link) in ours:
+            raise PermissionError(f"{process.name} would have {path} open, which is not the job's")
+    for mapping in process.mappings:
+        if (mapping.device, mapping.inode) in ours:
+            raise PermissionError(f"{process.name} would have {mapping.path} mapped, which is not the job's")
+
+
+def _identity(path: str) -> "tuple[int, int]":
+    status = os.stat(path)
+    return status.st_dev, status.st_ino
+
+
+def _mount(link: str) -> str:
+    handle = os.open(link, os.O_PATH)
+    try:
+        return fields(f"/proc/self/fdinfo/{handle}")["mnt_id"]
+    finally:
+        os.close(handle)

@@ -1,0 +1,147 @@
+"""Shows CRIU a way to each file that the job has open or mapped under a name that is gone.
+
+The other end is engine/edits/deleted_mappings.h.
+"""
+
+import os
+import struct
+
+from tidepool.host.runtime.snapshot.init.job import Job, Mapping, Process, read
+from tidepool.host.runtime.snapshot.init.part import Part, lasting
+from tidepool.host.runtime.snapshot.layout import FOLDERS
+
+DELETED = " (deleted)"
+MOST_COPIED_BYTES = 256 << 20
+_TOPS = tuple(f"{top}/" for top in FOLDERS.values())
+_PAGE = 4096
+_IN_USE, _OF_FILE = 3 << 62, 1 << 61  # in a page map: present or swapped, and not the process's own copy
+_OURS, _ON_DISK = 1 << 62, 1 << 63  # in the id of shared memory. On a disk, pages may not be resident.
+
+
+class Nameless(Part):
+    """Its record has the times that CRIU spoils by making deleted files again."""
+
+    name = "nameless"
+
+    def __init__(self) -> None:
+        self._links: list[str] = []
+        self._opened: list[int] = []
+
+    def check(self, job: Job) -> None:
+        reachable: dict[int, list[str]] = {}  # by inode alone, as btrfs shows a mapping another device
+        views: dict[tuple[int, int], list[tuple[Process, Mapping]]] = {}
+        relinked = {}
+        for process in job.processes:
+            for link in (f"/proc/{process.pid}/exe", *(each.path for each in process.descriptors)):
+                if _is_nameless(path := os.readlink(link)):
+                    reachable.setdefault((status := os.stat(link)).st_ino, []).append(link)
+                    if status.st_nlink and path.startswith(_TOPS):
+                        relinked[status.st_dev, status.st_ino] = path
+            for mapping in process.mappings:
+                if _is_nameless(mapping.path):
+                    views.setdefault((mapping.device, mapping.inode), []).append((process, mapping))
+        names = _Names()
+        for file, path in (relinked | {file: seen[0][1].path for file, seen in views.items()}).items():
+            links = [each for each in reachable.get(file[1], ()) if _top(os.readlink(each)) == _top(path)]
+            if way := links[0] if links and file not in relinked else names.find(_top(path), file[1]):
+                self._show(job, file, self._keep(os.open(way, os.O_RDONLY | os.O_NONBLOCK)))
+            elif all(mapping.rights[3] == "s" for _, mapping in views.get(file, ())):
+                number = (file[1] ^ file[0] << 44) % _OURS | _OURS | _ON_DISK * _is_on_disk(_top(path))
+                self._show(job, file, f"s{number}")
+            else:
+                copy = os.memfd_create(os.path.basename(path.removesuffix(DELETED)).removeprefix("memfd:")[:50])
+                self._show(job, file, self._keep(copy))
+                _rebuild(copy, views[file])
+
+    def save(self, job: Job) -> "dict[str, int]":
+        paths = set()
+        for process in job.processes:
+            own = (f"/proc/{process.pid}/{name}" for name in ("exe", "cwd"))
+            for link in (*own, *(each.path for each in process.descriptors)):
+                if (path := os.readlink(link)).endswith(DELETED) and path.startswith(_TOPS):
+                    paths |= {link, nearest_folder(path)}
+        return note_times(paths)
+
+    def release(self) -> None:
+        while self._links:
+            os.unlink(self._links.pop())
+        while self._opened:
+            os.close(self._opened.pop())
+
+    def restore(self, job: Job, record: "dict[str, int]") -> None:
+        put_times_back(record)
+
+    def _keep(self, descriptor: int) -> str:
+        self._opened.append(descriptor)
+        return f"f{descriptor}"
+
+    def _show(self, job: Job, file: "tuple[int, int]", way: str) -> None:
+        os.symlink(way, link := f"{job.scratch}/nameless-{file[0]}-{file[1]}")
+        self._links.append(link)
+
+
+class _Names:
+    """The kernel cannot say what other name an inode has, so the folders are searched, each at most once."""
+
+    def __init__(self) -> None:
+        self._by_top: dict[str, dict[int, str]] = {"": {}}
+
+    def find(self, top: str, inode: int) -> str:
+        if top not in self._by_top:
+            found = self._by_top[top] = {}
+            for folder in (folders := [top]):
+                for entry in os.scandir(folder):
+                    if entry.is_dir(follow_symlinks=False):
+                        folders.append(entry.path)
+                    else:
+                        found[entry.inode()] = entry.path
+        return self._by_top[top].get(inode, "")
+
+
+def nearest_folder(path: str) -> str:
+    while not os.path.isdir(path := os.path.dirname(path)):
+        pass
+    return path
+
+
+def note_times(paths: "set[str]") -> "dict[str, int]":
+    return {path: os.stat(path).st_mtime_ns for path in paths}
+
+
+def put_times_back(times: "dict[str, int]") -> None:
+    for path, modified in times.items():
+        os.utime(path, ns=(os.stat(path).st_atime_ns, modified))
+
+
+def _is_nameless(path: str) -> bool:
+    return path.endswith(DELETED) and path.startswith((*_TOPS, "/memfd:"))
+
+
+def _top(path: str) -> str:
+    return next((top[:-1] for top in _TOPS if path.startswith(top)), "")
+
+
+def _is_on_disk(top: str) -> bool:
+    return bool(top) and f" {top} tmpfs " not in read("/proc/self/mounts")
+
+
+def _rebuild(copy: int, views: "list[tuple[Process, Mapping]]") -> None:
+    """From its private mappings, as of a library that was unpacked, loaded and deleted."""
+    sizes = {(mapping.offset, mapping.end - mapping.start) for _, mapping in views}
+    if sum(size for _, size in sizes) > MOST_COPIED_BYTES or any(each.rights[3] == "s" for _, each in views):
+        raise lasting(f"{views[0][0].name} has a private mapping of {views[0][1].path}")
+    os.ftruncate(copy, max(map(sum, sizes)))
+    done = set()
+    for process, mapping in views:
+        folder, count = f"/proc/{process.pid}", (mapping.end - mapping.start) // _PAGE
+        with open(f"{folder}/mem", "rb", 0) as memory, open(f"{folder}/pagemap", "rb", 0) as pages:
+            entries = os.pread(pages.fileno(), 8 * count, mapping.start // _PAGE * 8)
+            for at, entry in enumerate(struct.unpack(f"{count}Q", entries)):
+                if (offset := mapping.offset + at * _PAGE) in done or (entry & _IN_USE and not entry & _OF_FILE):
+                    continue
+                try:
+                    page = os.pread(memory.fileno(), _PAGE, mapping.start + at * _PAGE)
+                except OSError:  # past the file's end
+                    break
+                os.pwrite(copy, page, offset)
+                done.add(offset)

@@ -1,0 +1,60 @@
+"""Declines processes and threads that CRIU could not save, or could not put back as they are."""
+
+import os
+
+from tidepool.host.runtime.init.seccomp import libc
+from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read
+from tidepool.host.runtime.snapshot.init.part import Part, lasting
+from tidepool.host.runtime.snapshot.layout import REAPER_PID
+
+_KCMP, _FILES, _FOLDERS = 312, 2, 3
+
+
+class Tasks(Part):
+    def check(self, job: Job) -> None:
+        by_pid = {each.pid: each for each in job.everyone}
+        for process in job.processes:
+            if os.stat(f"/proc/{process.pid}/fd").st_uid != os.getuid():
+                raise lasting(f"{process.name} has forbidden reading its memory")
+            for thread in process.threads:
+                if any(libc.syscall(_KCMP, process.pid, thread, kind, 0, 0) > 0 for kind in (_FILES, _FOLDERS)):
+                    raise lasting(f"A thread of {process.name} has its own descriptors or working directory")
+        for process in job.everyone[1:]:
+            if process.status["TracerPid"] != str(job.engine) and process.status["State"][0] != "Z":
+                raise lasting(f"{process.name} has left the job's tree of processes")
+            if not _can_join_session(process, by_pid):
+                raise lasting(f"{process.name} was adopted from another session")
+
+
+def explain_refusal() -> None:
+    """Raises `Decline` for what CRIU gives up on while it freezes the job, and so before any `check`."""
+    if not os.path.exists(f"/proc/{REAPER_PID}"):
+        raise lasting("The job has killed the parent of its command")
+    filters = _filters(fields(f"/proc/{REAPER_PID}/status"))
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            threads = [fields(f"/proc/{pid}/task/{each}/status") for each in os.listdir(f"/proc/{pid}/task")]
+            name = read(f"/proc/{pid}/comm").strip()
+        except (FileNotFoundError, ProcessLookupError):
+            continue
+        for status in threads if int(pid) > REAPER_PID else ():
+            if _filters(status) > filters:
+                raise lasting(f"{name} has a seccomp filter of its own")
+            if int(status["TracerPid"]) > REAPER_PID:
+                raise lasting(f"{name} is under a debugger or a tracer")
+            if status["State"][0] == "Z" and len(threads) > 1:
+                raise lasting(f"The main thread of {name} has ended before the others")
+
+
+def _filters(status: "dict[str, str]") -> int:
+    return int(status["Seccomp_filters"])
+
+
+def _can_join_session(process: Process, by_pid: "dict[int, Process]") -> bool:
+    """It gets one by starting it, from a parent that has yet to start its own, or as the reaper's orphan."""
+    session, parent = process.status["NSsid"], by_pid.get(int(process.status["PPid"]))
+    if session == str(process.pid) or (parent and parent.pid == REAPER_PID):
+        return True
+    while parent and session != parent.status["NSsid"] == str(parent.pid):
+        parent = by_pid.get(int(parent.status["PPid"]))
+    return bool(parent and parent.status["NSsid"] == session)
