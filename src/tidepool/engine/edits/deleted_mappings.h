@@ -7,8 +7,7 @@ static char way_to_nameless(dev_t dev, ino_t ino, unsigned long *number)
 	char name[64], way[32] = {};
 
 	sprintf(name, "nameless-%lu-%lu", dev, ino);
-	if (readlink(name, way, sizeof(way) - 1) > 0)
-		*number = strtoul(way + 1, NULL, 10);
+	*number = readlink(name, way, sizeof(way) - 1) > 0 ? strtoul(way + 1, NULL, 10) : 0;
 	return way[0];
 }
 

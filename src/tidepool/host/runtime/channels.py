@@ -68,7 +68,7 @@ class Channels:
         stack.callback(os.close, ours)
         stack.callback(os.close, theirs)
         os.set_blocking(ours, False)
-        os.fchmod(theirs, 0o622)  # lets a job under another user open /dev/stdout
+        os.fchmod(theirs, 0o666)  # lets a job under another user open /dev/stdout
         self._files[ours] = file
         self.job_ends.append(theirs)
 

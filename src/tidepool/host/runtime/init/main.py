@@ -7,7 +7,7 @@ from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.call_offs import Backstop, CallOffs
 from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.init.supervision import (
-    IdleDisk,
+    IDLE_DISK,
     become_job,
     confine_and_wait,
     end,
@@ -41,7 +41,7 @@ def main(
 
     backstop = Backstop(call_offs := CallOffs(), on_doubt)
     allocations = Allocations(disk, end, backstop.allocates)
-    watchers: list[seccomp.Watcher] = [exits, allocations, IdleDisk()]
+    watchers: list[seccomp.Watcher] = [exits, allocations, IDLE_DISK]
     try:
         if restart_files:
             from tidepool.host.runtime.init.restart_files import Server

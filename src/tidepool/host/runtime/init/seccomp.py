@@ -51,6 +51,26 @@ NOTIFY, ALLOW = step(_RETURN, 0x7FC00000), step(_RETURN, 0x7FFF0000)
 IGNORE = step(_RETURN, 0x00050000)  # the call does nothing, and succeeds
 
 
+def refusal(error: int) -> bytes:
+    return step(_RETURN, 0x00050000 | error)
+
+
+class Fixed:
+    """Implements `Watcher`, for rules that hand nothing over."""
+
+    def __init__(self, rules: "Rules") -> None:
+        self.rules = rules
+
+    def note(self, thread: int, arguments: "list[int]") -> None:
+        pass
+
+    def called_off(self) -> None:
+        pass
+
+    def repeated(self) -> None:
+        pass
+
+
 def listen(watchers: "list[Watcher]") -> None:
     """To all that this thread starts. It has the filter too, so the listener never hangs up."""
 

@@ -39,25 +39,10 @@ IOPRIO_IDLE = 3 << 13
 KEYCTL, IOPRIO_SET, NARROW_IOPRIO_SET = {"x86_64": (250, 251, 289), "aarch64": (219, 30, 314)}[
     os.uname().machine
 ]
-
-
-class IdleDisk:
-    """Implements `seccomp.Watcher`. Anyone may leave the idle class, and `ionice` ends if it is refused."""
-
-    def __init__(self) -> None:
-        self.rules = {
-            seccomp.NATIVE: {IOPRIO_SET: seccomp.IGNORE},
-            seccomp.COMPATIBLE: {NARROW_IOPRIO_SET: seccomp.IGNORE},
-        }
-
-    def note(self, thread: int, arguments: "list[int]") -> None:
-        pass
-
-    def called_off(self) -> None:
-        pass
-
-    def repeated(self) -> None:
-        pass
+# Anyone may leave the idle class, and `ionice` ends if it is refused.
+IDLE_DISK = seccomp.Fixed(
+    {seccomp.NATIVE: {IOPRIO_SET: seccomp.IGNORE}, seccomp.COMPATIBLE: {NARROW_IOPRIO_SET: seccomp.IGNORE}}
+)
 
 
 def report(message: str) -> None:

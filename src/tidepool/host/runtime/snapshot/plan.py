@@ -12,7 +12,10 @@ from tidepool.host.runtime.snapshot import layout
 
 INIT = "tidepool.host.runtime.snapshot.init.main"
 # Process 1 gives up the last three before the job starts.
-_CAPABILITIES = "CHECKPOINT_RESTORE SYS_PTRACE NET_ADMIN NET_RAW SYS_ADMIN SYS_TIME SYS_RESOURCE"
+_CAPABILITIES = (
+    *("DAC_OVERRIDE", "DAC_READ_SEARCH", "NET_ADMIN", "NET_RAW", "SYS_PTRACE", "CHECKPOINT_RESTORE"),
+    *("SYS_ADMIN", "SYS_TIME", "SYS_RESOURCE"),
+)
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _LINKS = {"fd": "/proc/self/fd", "ptmx": "pts/ptmx"} | {
     name: f"/proc/self/fd/{number}" for number, name in enumerate(("stdin", "stdout", "stderr"))
@@ -59,7 +62,7 @@ def clear_image(directory: Path) -> None:
 
 
 def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
-    options = [word for name in _CAPABILITIES.split() for word in ("--cap-add", f"CAP_{name}")]
+    options = [word for name in _CAPABILITIES for word in ("--cap-add", f"CAP_{name}")]
     options += ["--tmpfs", layout.HIDDEN_SCRATCH, "--tmpfs", "/dev", "--dir", "/dev/pts"]
     for name in _DEVICES:
         options += ["--dev-bind", f"/dev/{name}", f"/dev/{name}"]

@@ -4,10 +4,11 @@ import os
 import resource
 
 from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
-from tidepool.host.runtime.snapshot.init.part import Part
+from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
 _CAPABILITIES = ("CapInh", "CapPrm", "CapEff", "CapAmb")
+_PUBLIC = ("stat", "statm", "status", "cmdline", "comm", "task")  # of process 1, as `ps` reads them
 
 
 class Confinement(Part):
@@ -17,6 +18,12 @@ class Confinement(Part):
 
     def __init__(self, oom_score: int, nice: int) -> None:
         self._oom_score, self._nice = oom_score, nice
+
+    def check(self, job: Job) -> None:
+        for process in job.processes:
+            for each in process.descriptors:
+                if _is_private(each.target):
+                    raise passing(f"{process.name} has {each.target} open")
 
     def save(self, job: Job) -> "dict[int, int]":
         return {each.pid: resource.prlimit(each.pid, resource.RLIMIT_NOFILE)[0] for each in job.living}
@@ -45,7 +52,9 @@ class Confinement(Part):
             if int(read(f"/proc/{process.pid}/oom_score_adj")) < self._oom_score:
                 raise
         resource.prlimit(process.pid, resource.RLIMIT_RSS, resource.getrlimit(resource.RLIMIT_RSS))
-        most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)[1]  # CRIU sets neither if this is lower here
+        most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)[
+            1
+        ]  # CRIU sets neither if this is lower here
         resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (min(descriptors, most), most))
 
 
@@ -54,14 +63,17 @@ def _check_files(process: Process, mounts: "set[str]", ours: "set[tuple[int, int
     links = [f"/proc/{process.pid}/{name}" for name in ("cwd", "root", "exe")]
     for link in (*links, *(each.path for each in process.descriptors)):
         path = os.readlink(link)
-        owner = path.split("/")[2] if path.startswith("/proc/") else ""
         is_hidden = path.startswith("/") and not path.startswith("/memfd:") and _mount(link) not in mounts
-        is_private = owner.isdigit() and int(owner) < REAPER_PID and not path.endswith(("/stat", f"/{owner}"))
-        if is_hidden or is_private or _identity(link) in ours:
+        if is_hidden or _is_private(path) or _identity(link) in ours:
             raise PermissionError(f"{process.name} would have {path} open, which is not the job's")
     for mapping in process.mappings:
         if (mapping.device, mapping.inode) in ours:
             raise PermissionError(f"{process.name} would have {mapping.path} mapped, which is not the job's")
+
+
+def _is_private(path: str) -> bool:
+    owner = path.split("/")[2] if path.startswith("/proc/") else ""
+    return owner.isdigit() and int(owner) < REAPER_PID and path.rpartition("/")[2] not in (*_PUBLIC, owner)
 
 
 def _identity(path: str) -> "tuple[int, int]":

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 
 _OPTIONS = (
     *("--no-default-config", "--unprivileged", "--manage-cgroups=ignore", "--network-lock=skip"),
-    *("--file-locks", "--tcp-established", "--link-remap", "--ghost-limit=1024G", "-v1"),
+    *("--file-locks", "--tcp-established", "--ghost-limit=1024G", "-v1"),
 )
 
 
@@ -41,7 +41,7 @@ class Criu:
                 pid = self._start(words, passed, theirs.fileno())
             finally:
                 theirs.close()
-            job = Job(self.image, pid)
+            job = Job(self.image, self._scratch, pid)
             while stage := ours.recv(64).decode():
                 try:
                     if stage in stages and not error:

@@ -7,7 +7,10 @@ from tidepool.host.runtime.snapshot.init.borrowing import Borrowed, unread
 from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process, read
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 
-_ANONYMOUS = {f"anon_inode:{name}" for name in "[eventfd] [eventpoll] [signalfd] [timerfd] [pidfd] inotify".split()}
+_ANONYMOUS = {
+    f"anon_inode:{name}"
+    for name in ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]", "inotify"]
+}
 _KERNELS_MAPPINGS = {"", "[heap]", "[stack]", "[vdso]", "[vvar]", "[vvar_vclock]", "[vsyscall]"}
 _MEMORY_DEVICES = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, full, random and urandom
 _TERMINAL_MAJORS = {5, *range(136, 144)}
@@ -23,7 +26,9 @@ class Holdings(Part):
                 if stat.S_ISFIFO(each.status.st_mode) and each.target.startswith("/"):
                     fifos.setdefault((each.status.st_dev, each.status.st_ino), []).append(each)
             for mapping in process.mappings:
-                is_file = mapping.path.startswith("/") and not mapping.path.startswith(("/[", "/anon_hugepage"))
+                is_file = mapping.path.startswith("/") and not mapping.path.startswith(
+                    ("/[", "/anon_hugepage")
+                )
                 if not (is_file or mapping.path in _KERNELS_MAPPINGS or mapping.path.startswith("[anon:")):
                     raise lasting(f"{process.name} has mapped {mapping.path}")
         for ends in fifos.values():  # CRIU takes a FIFO's content through a reader
@@ -40,7 +45,9 @@ def _check_descriptor(process: Process, each: Descriptor) -> None:
         if _unread(each):  # CRIU would read it and write it back, through the terminal's translations
             raise passing(f"{process.name} has a terminal with unread text")
     else:
-        is_known = device in _MEMORY_DEVICES if stat.S_ISCHR(mode) else not each.target.startswith("/secretmem")
+        is_known = (
+            device in _MEMORY_DEVICES if stat.S_ISCHR(mode) else not each.target.startswith("/secretmem")
+        )
     if not is_known:
         raise lasting(f"{process.name} has {each.target} open")
     if each.target == "anon_inode:inotify":

@@ -33,7 +33,9 @@ class Ipc(Part):
             raise lasting("The job uses POSIX message queues")
 
     def save(self, job: Job) -> "list[list[int]]":
-        return [[int(key), int(number), int(mode, 8), int(size)] for key, number, mode, size, *_ in _listed("shm")]
+        return [
+            [int(key), int(number), int(mode, 8), int(size)] for key, number, mode, size, *_ in _listed("shm")
+        ]
 
     def prepare(self, image: str, record: "list[list[int]]") -> None:
         for key, number, mode, size in record:

@@ -61,8 +61,9 @@ class Process:
 
 
 class Job:
-    def __init__(self, image: str, engine: int) -> None:
+    def __init__(self, image: str, scratch: str, engine: int) -> None:
         self.image = image  # a path to that folder, for process 1 and CRIU alone
+        self.scratch = scratch  # likewise, to CRIU's working folder
         self.engine = engine  # CRIU's pid
         self.for_agent: dict[str, object] = {}  # what `Part.save` tells the agent, as JSON can hold it
 
@@ -73,6 +74,10 @@ class Job:
         return [Process(pid) for pid in sorted(pids)]
 
     @cached_property
+    def living(self) -> "list[Process]":
+        return [each for each in self.everyone if each.status["State"][0] != "Z"]
+
+    @cached_property
     def processes(self) -> "list[Process]":
         """The job's own that are alive."""
-        return [each for each in self.everyone if each.pid != REAPER_PID and each.status["State"][0] != "Z"]
+        return [each for each in self.living if each.pid != REAPER_PID]

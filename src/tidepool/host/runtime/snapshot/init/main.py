@@ -13,7 +13,7 @@ from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init import supervision as init
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
-from tidepool.host.runtime.snapshot.init import criu, privileges
+from tidepool.host.runtime.snapshot.init import criu, privileges, refusals
 from tidepool.host.runtime.snapshot.init.job import Job, write
 from tidepool.host.runtime.snapshot.init.part import Decline
 from tidepool.host.runtime.snapshot.init.parts import all_parts
@@ -89,7 +89,7 @@ def main(
 ) -> None:
     """With no `first_pid`, it restores the image."""
     privileges.finish_sandbox()
-    parts = all_parts()
+    parts = all_parts(oom_score, nice)
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
     is_witnessed = init.confine_and_wait(max_processes, memory)
@@ -100,7 +100,14 @@ def main(
         if not first_pid:
             snapshots.open()
         privileges.keep_only(privileges.FOR_ENGINE)
-        seccomp.listen([exits, allocations := Allocations(disk, init.end, int), init.IdleDisk()])
+        seccomp.listen(
+            [
+                exits,
+                allocations := Allocations(disk, init.end, int),
+                init.IDLE_DISK,
+                seccomp.Fixed(refusals.RULES),
+            ]
+        )
         allocations.make_one()
         if first_pid:
             snapshots.command = first_pid

@@ -49,7 +49,9 @@ class Nameless(Part):
                 number = (file[1] ^ file[0] << 44) % _OURS | _OURS | _ON_DISK * _is_on_disk(_top(path))
                 self._show(job, file, f"s{number}")
             else:
-                copy = os.memfd_create(os.path.basename(path.removesuffix(DELETED)).removeprefix("memfd:")[:50])
+                copy = os.memfd_create(
+                    os.path.basename(path.removesuffix(DELETED)).removeprefix("memfd:")[:50]
+                )
                 self._show(job, file, self._keep(copy))
                 _rebuild(copy, views[file])
 
@@ -137,7 +139,9 @@ def _rebuild(copy: int, views: "list[tuple[Process, Mapping]]") -> None:
         with open(f"{folder}/mem", "rb", 0) as memory, open(f"{folder}/pagemap", "rb", 0) as pages:
             entries = os.pread(pages.fileno(), 8 * count, mapping.start // _PAGE * 8)
             for at, entry in enumerate(struct.unpack(f"{count}Q", entries)):
-                if (offset := mapping.offset + at * _PAGE) in done or (entry & _IN_USE and not entry & _OF_FILE):
+                if (offset := mapping.offset + at * _PAGE) in done or (
+                    entry & _IN_USE and not entry & _OF_FILE
+                ):
                     continue
                 try:
                     page = os.pread(memory.fileno(), _PAGE, mapping.start + at * _PAGE)

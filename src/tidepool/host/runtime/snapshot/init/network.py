@@ -74,7 +74,9 @@ class Network(Part):
         self._loopback.release()
         for name, each in _sockets(job):
             _check_kind(name, each)
-            if _state(each) == _ESTABLISHED:  # leaving repair asks for the peer's window, and that was dropped
+            if (
+                _state(each) == _ESTABLISHED
+            ):  # leaving repair asks for the peer's window, and that was dropped
                 reuses = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR)
                 each.setsockopt(_TCP, _TCP_REPAIR, 1)
                 each.setsockopt(_TCP, _TCP_REPAIR, 0)
@@ -94,7 +96,11 @@ def _sockets(job: Job) -> "Iterator[tuple[str, _socket.socket]]":
 
 def _state(each: _socket.socket) -> int:
     """0 unless it is TCP."""
-    return each.getsockopt(_TCP, _socket.TCP_INFO, 1)[0] if (each.type, each.proto) == (_socket.SOCK_STREAM, _TCP) else 0
+    return (
+        each.getsockopt(_TCP, _socket.TCP_INFO, 1)[0]
+        if (each.type, each.proto) == (_socket.SOCK_STREAM, _TCP)
+        else 0
+    )
 
 
 def _check_kind(name: str, each: _socket.socket) -> None:
@@ -138,7 +144,9 @@ def _has_plain_messages(each: _socket.socket, has_ended: bool) -> bool:
 def _check_unowned() -> None:
     """An end that is closed with data unsent, or not yet accepted, is in no process. Listing them is slow."""
     for table, counts in (("tcp", "sockstat"), ("tcp6", "sockstat6")):
-        if os.path.exists(f"/proc/net/{table}") and f"{table.upper()}: inuse 0" not in read(f"/proc/net/{counts}"):
+        if os.path.exists(f"/proc/net/{table}") and f"{table.upper()}: inuse 0" not in read(
+            f"/proc/net/{counts}"
+        ):
             for words in map(str.split, read(f"/proc/net/{table}").splitlines()[1:]):
                 if words[9] == "0" and int(words[3], 16) not in (_FIN_WAIT2, _TIME_WAIT):
                     raise passing("A connection is not yet accepted, or was closed with data on its way")

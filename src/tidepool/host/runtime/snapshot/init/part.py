@@ -11,6 +11,14 @@ class Decline(Exception):
     """The job holds something that would not come back exactly. The text names it, and the way out."""
 
 
+def lasting(cause: str) -> Decline:
+    return Decline(f'{cause}, which a snapshot cannot keep. Avoid that, or use checkpoint = "files" or a VM.')
+
+
+def passing(cause: str) -> Decline:
+    return Decline(f'{cause}. That usually passes. If it does not, use checkpoint = "files" or a VM.')
+
+
 class Part:
     """Any exception declines a snapshot, or fails a restore before the job has run."""
 
@@ -33,6 +41,9 @@ class Part:
 
     def prepare(self, image: str, record: "Any") -> None:
         """Before CRIU restores. The record is another host's, and so is hostile input."""
+
+    def restoring(self) -> None:
+        """CRIU has tried out the kernel, and is about to make the processes."""
 
     def restore(self, job: Job, record: "Any") -> None:
         """The job is whole again, and none of its code has run."""

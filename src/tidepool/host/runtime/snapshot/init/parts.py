@@ -1,7 +1,13 @@
 """All that process 1 guards, saves and puts back. Each step goes through them in this order."""
 
+from tidepool.host.runtime.snapshot.init.confinement import Confinement
+from tidepool.host.runtime.snapshot.init.holdings import Holdings
+from tidepool.host.runtime.snapshot.init.ipc import Ipc
+from tidepool.host.runtime.snapshot.init.nameless import Nameless
+from tidepool.host.runtime.snapshot.init.network import Network
 from tidepool.host.runtime.snapshot.init.part import Part
+from tidepool.host.runtime.snapshot.init.tasks import Tasks
 
 
-def all_parts() -> "list[Part]":
-    return []
+def all_parts(oom_score: int, nice: int) -> "list[Part]":
+    return [Confinement(oom_score, nice), Tasks(), Holdings(), Ipc(), Network(), Nameless()]

@@ -8,8 +8,11 @@ import time
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.job import write
 
-NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE = 12, 13, 19, 40
-FOR_ENGINE = 1 << NET_ADMIN | 1 << NET_RAW | 1 << SYS_PTRACE | 1 << CHECKPOINT_RESTORE
+DAC_OVERRIDE, DAC_READ_SEARCH, NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE = 1, 2, 12, 13, 19, 40
+# The first two are for files that the job opened, and then locked against itself.
+FOR_ENGINE = sum(
+    1 << each for each in (DAC_OVERRIDE, DAC_READ_SEARCH, NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE)
+)
 CLOCKS = (time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME)
 _NEW_TIME, _DETACH, _NO_SETUID_OR_EXEC = 0x80, 2, 10
 _CAPABILITIES_VERSION = 0x20080522

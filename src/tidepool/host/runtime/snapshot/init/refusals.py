@@ -5,8 +5,15 @@ import errno
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_EQUAL, LOAD, NATIVE, refusal, step
 
 _MISSING = {
-    **{"modify_ldt": 154, "add_key": 248, "request_key": 249, "keyctl": 250, "pkey_alloc": 330},
-    **{"io_uring_setup": 425, "landlock_create_ruleset": 444, "memfd_secret": 447, "mseal": 462},
+    "modify_ldt": 154,
+    "add_key": 248,
+    "request_key": 249,
+    "keyctl": 250,
+    "pkey_alloc": 330,
+    "io_uring_setup": 425,
+    "landlock_create_ruleset": 444,
+    "memfd_secret": 447,
+    "mseal": 462,
 }
 _MADVISE, _GUARD_INSTALL = 28, 102
 _ARCH_PRCTL, _REQUEST_MORE_REGISTERS = 158, 0x1023

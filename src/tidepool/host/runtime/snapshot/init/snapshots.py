@@ -4,9 +4,10 @@ import json
 import os
 
 from tidepool.host.runtime.snapshot.init import privileges
-from tidepool.host.runtime.snapshot.init.criu import Criu
+from tidepool.host.runtime.snapshot.init.criu import Criu, Failed
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.part import Part
+from tidepool.host.runtime.snapshot.init.tasks import explain_refusal
 from tidepool.host.runtime.snapshot.layout import HOST_NAME, REAPER_PID, RECORDS
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -45,6 +46,9 @@ class Snapshots:
         try:
             words = ["dump", "--tree", str(REAPER_PID), "--leave-running"]
             self._criu.run(words, [], {"frozen": check, "post-dump": save})
+        except Failed:
+            explain_refusal()
+            raise
         finally:
             for part in self._parts:
                 part.release()
@@ -58,6 +62,10 @@ class Snapshots:
     def restore(self) -> None:
         records, self._records = self._records, {}
 
+        def restoring(job: Job) -> None:
+            for part in self._parts:
+                part.restoring()
+
         def finish(job: Job) -> None:
             for part in self._parts:
                 part.restore(job, records["parts"].get(part.name))
@@ -68,4 +76,4 @@ class Snapshots:
         words = ["restore", "--restore-detached"]
         for at, pipe in enumerate(self._output):
             words.append(f"--inherit-fd=fd[{pipe}]:pipe:[{records['output'][at]:d}]")
-        self._criu.run(words, self._output, {"pre-resume": finish})
+        self._criu.run(words, self._output, {"pre-restore": restoring, "pre-resume": finish})

@@ -17,7 +17,9 @@ class Tasks(Part):
             if os.stat(f"/proc/{process.pid}/fd").st_uid != os.getuid():
                 raise lasting(f"{process.name} has forbidden reading its memory")
             for thread in process.threads:
-                if any(libc.syscall(_KCMP, process.pid, thread, kind, 0, 0) > 0 for kind in (_FILES, _FOLDERS)):
+                if any(
+                    libc.syscall(_KCMP, process.pid, thread, kind, 0, 0) > 0 for kind in (_FILES, _FOLDERS)
+                ):
                     raise lasting(f"A thread of {process.name} has its own descriptors or working directory")
         for process in job.everyone[1:]:
             if process.status["TracerPid"] != str(job.engine) and process.status["State"][0] != "Z":

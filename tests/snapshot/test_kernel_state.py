@@ -1,0 +1,219 @@
+"""Each kind of state that a job may hold comes back as it was. The jobs make the assertions themselves."""
+
+import pytest
+
+IMPORTS = """
+import ctypes, errno, fcntl, mmap, select, signal, socket, struct, subprocess, sys, threading
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = libc.shmat.restype = ctypes.c_void_p
+def bare_map(file, size, flags, offset=0):  # `mmap` would keep a descriptor
+    return (ctypes.c_char * size).from_address(libc.mmap(None, size, 3, flags, file, ctypes.c_long(offset)))
+def in_child(work):
+    if not (pid := os.fork()):
+        os._exit(work())
+    return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+def fails(work):
+    try: work()
+    except OSError: return True
+    return False
+def connected(family=socket.AF_INET, host="127.0.0.1"):
+    with socket.create_server((host, 0), family=family) as server:
+        return socket.create_connection(server.getsockname()[:2]), server.accept()[0]
+def fill(sender):
+    sender.setblocking(False)
+    sent = bytearray()
+    while select.select([], [sender], [], 0.05)[1]:
+        piece = os.urandom(50000)
+        sent += piece[:sender.send(piece)]
+    return sent
+"""
+CASES = {
+    "locks of each kind, with a waiter": """
+ofd = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+takers = {"flock": lambda f: fcntl.flock(f, fcntl.LOCK_EX), "posix": lambda f: fcntl.lockf(f, fcntl.LOCK_EX),
+          "ofd": lambda f: fcntl.fcntl(f, fcntl.F_OFD_SETLKW, ofd)}
+held, (got, tell) = [open(name, "w") for name in takers], os.pipe()
+for file, (name, take) in zip(held, takers.items()):
+    take(file)
+    if not os.fork():
+        [each.close() for each in held]; take(open(name, "w")); os.write(tell, b"x"); os._exit(0)
+move()
+assert not select.select([got], [], [], 0.1)[0]
+[each.close() for each in held]; [os.wait() for _ in held]
+assert os.read(got, 9) == b"xxx"
+""",
+    "many locks on a mapped file": """
+file = open("db", "w+b"); file.truncate(4096); view = mmap.mmap(file.fileno(), 0)
+for at in range(0, 400, 2): fcntl.lockf(file, fcntl.LOCK_EX, 1, at)
+move()
+take = lambda at: fails(lambda: fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, at))
+assert in_child(lambda: sum(map(take, range(400)))) == 200
+""",
+    "a lock whose taker has ended": """
+file = open("lock", "w"); subprocess.run(["flock", "0"], stdin=file, check=True)
+move()
+assert subprocess.run(["flock", "-n", "lock", "true"]).returncode == 1
+""",
+    "a memfd, open and mapped": """
+file = os.memfd_create("x"); os.ftruncate(file, 8192); view = bare_map(file, 8192, mmap.MAP_SHARED)
+view[:1] = b"a"; move(); view[1:2] = b"b"
+assert os.pread(file, 2, 0) == b"ab"
+""",
+    "a closed memfd, mapped privately": """
+file = os.memfd_create("x"); os.write(file, b"a" * 8192); view = bare_map(file, 8192, mmap.MAP_PRIVATE)
+os.close(file); view[:1] = b"b"; move(); move()
+assert view[:] == b"b" + b"a" * 8191
+""",
+    "a deleted file, mapped twice at an offset": """
+with open("/dev/shm/x", "w+b", 0) as file:
+    file.write(b"a" * 4096 + b"b" * 8192)
+    views = [bare_map(file.fileno(), 8192, mmap.MAP_SHARED, 4096) for _ in "12"]
+os.unlink("/dev/shm/x"); move(); move(); views[0][:1] = b"c"
+assert views[1][:] == b"c" + b"b" * 8191
+""",
+    "a library and a program that were deleted": """
+import shutil
+zlib = ctypes.CDLL(shutil.copy("/usr/lib/x86_64-linux-gnu/libz.so.1", "/tmp/z.so")); os.unlink("/tmp/z.so")
+cat = subprocess.Popen([shutil.copy("/bin/cat", "/tmp/cat")], stdin=-1, stdout=-1); os.unlink("/tmp/cat")
+move(); move()
+assert zlib.crc32(0, b"abc", 3) == 891568578 and cat.communicate(b"x")[0] == b"x"
+""",
+    "a file that has only another name left": """
+file = open("old", "w"); os.mkdir("d"); os.link("old", "d/new"); os.unlink("old")
+move(); file.write("x"); file.close()
+assert open("d/new").read() == "x" and os.listdir() == ["d"] and os.stat("d/new").st_nlink == 1
+""",
+    "times around a deleted file": """
+os.mkdir("d"); file = open("d/x", "w"); os.unlink("d/x")
+times = lambda: (os.stat("d").st_mtime_ns, os.fstat(file.fileno()).st_mtime_ns)
+before = times(); move()
+assert times() == before
+""",
+    "a deleted file in a deleted folder, and its successor": """
+os.makedirs("d/e"); one, two = open("d/e/x", "w+"), open("y", "w+"); one.write("1"); two.write("2"); two.flush()
+os.unlink("d/e/x"); os.removedirs("d/e"); os.unlink("y"); open("y", "w").write("3")
+move(); one.seek(0); two.seek(0)
+assert (one.read(), two.read(), open("y").read(), os.listdir()) == ("1", "2", "3", ["y"])
+""",
+    "a file that was made read-only while open": """
+os.mkdir("d"); file = open("d/x", "w"); os.chmod("d/x", 0o400); move(); file.write("x"); file.close()
+assert open("d/x").read() == "x"
+""",
+    "System V shared memory": """
+kept, removed, apart = (libc.shmget(key, 10000, 0o1600) for key in (77, 0, 78))
+views = [(ctypes.c_char * 10000).from_address(libc.shmat(each, None, 0)) for each in (kept, removed, apart)]
+for view in views: view[9000:9002] = b"ab"
+libc.shmctl(removed, 0, None); libc.shmdt(views.pop())
+move(); move()
+assert libc.shmget(77, 0, 0) == kept and [view[9000:9002] for view in views] == [b"ab"] * 2
+assert ctypes.string_at(libc.shmat(apart, None, 0) + 9000) == b"ab"
+libc.shmdt(views[1])
+assert len(open("/proc/sysvipc/shm").readlines()) == 3
+""",
+    "memory that a fork wipes": """
+view = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); view.madvise(18); view[0] = 7
+move()
+assert (view[0], in_child(lambda: view[0])) == (7, 0)
+""",
+    "eventfds": """
+counter, semaphore = os.eventfd(0), os.eventfd(3, os.EFD_SEMAPHORE); os.eventfd_write(counter, 1 << 40)
+move()
+assert (os.eventfd_read(counter), os.eventfd_read(semaphore)) == (1 << 40, 1)
+""",
+    "timerfds": """
+def timer(flags, interval, value):
+    file = libc.timerfd_create(1, 0)
+    libc.timerfd_settime(file, flags, struct.pack("4q", 0, interval, *divmod(value, 10**9)), None)
+    return file
+deadline = time.monotonic_ns() + 500 * 10**9
+ticking, off, due = timer(0, 10**6, 1), timer(1, 0, 0), timer(1, 0, deadline)
+move(); os.read(ticking, 8)
+assert select.select([ticking, off, due], [], [], 30)[0] == [ticking]
+before = time.monotonic_ns(); libc.timerfd_gettime(due, left := (ctypes.c_long * 4)())
+assert before <= deadline - left[2] * 10**9 - left[3] <= time.monotonic_ns()
+""",
+    "pending signals and an alarm": """
+signal.pthread_sigmask(signal.SIG_BLOCK, {10, 40}); [os.kill(os.getpid(), n) for n in (10, 40, 40)]
+signal.alarm(500); move()
+assert [getattr(signal.sigtimedwait({10, 40}, 0), "si_signo", 0) for _ in "1234"] == [10, 40, 40, 0]
+assert 400 < signal.alarm(0) <= 500
+""",
+    "pipes, FIFOs and epoll": """
+os.mkfifo("fifo"); fifo = os.open("fifo", os.O_RDWR); out, into = os.pipe()
+fcntl.fcntl(into, fcntl.F_SETPIPE_SZ, 1 << 20); os.write(into, b"p" * 500000); os.close(into); os.write(fifo, b"f")
+poller = select.epoll(); poller.register(out, select.EPOLLIN); move()
+assert poller.poll(0)[0][0] == out and len(open(out).read()) == 500000 and os.read(fifo, 9) == b"f"
+""",
+    "the output, opened again": """
+with open("/dev/stdout", "w") as again, open("/dev/stdout", "r+b", 0) as both:
+    move(); print("x", file=again); both.write(b"y"); move()
+assert os.get_blocking(1)
+""",
+    "files of /proc and /dev": """
+files = [open(path, "rb", 0) for path in ("/proc/self/stat", "/proc/meminfo", "/proc/uptime", "/dev/urandom",
+         "/etc/passwd", "/sys/fs/cgroup/cpu.max", "/proc/1/cmdline", os.environ["TIDEPOOL_SAFE_POINT"])]
+move(); move()
+assert [len(file.read(3)) for file in files] == [3] * 7 + [0]
+""",
+    "full TCP connections": """
+a, b = connected()
+threading.Thread(target=a.sendall, args=(bytes(50 << 20),)).start(); b.recv(50 << 20, socket.MSG_WAITALL)  # widens them
+there, back = fill(a), fill(b); move(); move()
+for end, sent in ((b, there), (a, back)):
+    end.setblocking(True)
+    assert len(sent) > 1 << 20 and end.recv(len(sent), socket.MSG_WAITALL) == sent
+""",
+    "half-closed TCP": """
+a, b = connected(); a.sendall(b"question"); a.shutdown(socket.SHUT_WR)
+c, d = connected(); c.sendall(b"last"); c.close(); time.sleep(0.1)
+move()
+assert (b.recv(99), b.recv(99), d.recv(99), d.recv(99)) == (b"question", b"", b"last", b"")
+b.sendall(b"answer"); assert a.recv(99) == b"answer"
+""",
+    "listeners and UDP": """
+servers = [socket.create_server(("", 0)), *(socket.socket(socket.AF_UNIX) for _ in "123")]
+for server, name in zip(servers[1:], ("/tmp/s", "relative", "\\0abstract")): server.bind(name); server.listen()
+udp = socket.socket(type=socket.SOCK_DGRAM); udp.bind(("127.0.0.1", 0)); before = os.stat("/tmp").st_mtime_ns
+move(); move()
+for server in servers: socket.socket(server.family).connect(server.getsockname()); server.accept()
+udp.sendto(b"x", udp.getsockname()); assert udp.recv(9) == b"x" and os.stat("/tmp").st_mtime_ns == before
+""",
+    "queues of Unix sockets": """
+(a, b), (c, d), (e, f) = socket.socketpair(), socket.socketpair(type=socket.SOCK_DGRAM), socket.socketpair()
+sent = fill(a); c.send(b"1"); c.send(b"22"); socket.send_fds(e, [b"x"], [os.open("/etc/passwd", 0)])
+move(); move()
+assert b.recv(len(sent), socket.MSG_WAITALL) == sent and (d.recv(9), d.recv(9)) == (b"1", b"22")
+assert os.read(socket.recv_fds(f, 9, 1)[1][0], 3) == b"job"
+""",
+    "inotify": """
+os.mkdir("/var/tmp/d"); events = libc.inotify_init(); watch = libc.inotify_add_watch(events, b"/var/tmp/d", 0x100)
+move(); open("/var/tmp/d/new", "w")
+assert struct.unpack("iIII16s", os.read(events, 999))[::4] == (watch, b"new".ljust(16, b"\\0"))
+""",
+    "orphans, daemons, zombies and stopped children": """
+zombie, stopped = subprocess.Popen("exit 7", shell=True), subprocess.Popen("kill -STOP $$; exit 8", shell=True)
+os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT); os.waitid(os.P_PID, stopped.pid, os.WSTOPPED)
+orphans = [subprocess.Popen("exec 3<&0; cat <&3 &", shell=True, stdin=-1, stdout=-1, **how)
+           for how in ({}, {"start_new_session": True}, {"preexec_fn": os.setpgrp})]
+[each.wait() for each in orphans]
+move(); move(); stopped.send_signal(signal.SIGCONT)
+assert (zombie.wait(), stopped.wait()) == (7, 8) and [each.communicate(b"x")[0] for each in orphans] == [b"x"] * 3
+""",
+    "a terminal": """
+import pty
+pid, master = pty.fork()
+if not pid: os.execlp("sh", "sh", "-c", "stty -echo; printf r; read line </dev/tty; exit $line")
+os.read(master, 1); move(); move(); os.write(master, b"9\\n")
+assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 9
+""",
+    "a pidfd": """
+child = subprocess.Popen(["sleep", "500"]); handle = os.pidfd_open(child.pid)
+move(); signal.pidfd_send_signal(handle, 15)
+assert child.wait() == -15
+""",
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+async def test_it_comes_back(moved, case):
+    await moved(IMPORTS + CASES[case])
