@@ -1,4 +1,4 @@
-"""Calls whose effects no snapshot could see or keep. They fail as on an older kernel, so programs do without."""
+"""Calls whose effects no snapshot could see or keep. They fail as on an older kernel."""
 
 import errno
 
