@@ -30,6 +30,7 @@ static struct interrupted {
 	long resumed_call;	/* that a restart_syscall stands for */
 	unsigned long message;	/* to which control_room belongs */
 	unsigned long pause_at; /* a syscall instruction */
+	bool is_early; /* interrupted before CRIU came to it, and not yet seen stopped */
 } *interrupted;
 static int parked_file = -1;
 
@@ -75,7 +76,7 @@ static long resumed_call(int thread, long first_argument)
 }
 
 /* Notes what the interruption will destroy, and takes room in the file while a full disk can still do no harm. */
-static int before_interrupt(int thread)
+static int note_call(int thread)
 {
 	struct interrupted *it = interrupted_thread(thread);
 	unsigned long arguments[2];
@@ -99,6 +100,23 @@ static int before_interrupt(int thread)
 		return 0;
 	pr_perror("The image cannot be written");
 	return -1;
+}
+
+/* A process's other threads go first, or one of them would take a signal that Linux gives to the first. */
+static int before_interrupt(int thread)
+{
+	struct interrupted *it = interrupted_thread(thread);
+	struct pid *all = NULL;
+	int count = 0;
+
+	if (it && it->is_early)
+		return 1;
+	if (!it && !syscall(SYS_tgkill, thread, thread, 0) && !parse_threads(thread, &all, &count))
+		while (--count > 0 && !note_call(all[count].real))
+			if (!ptrace(PTRACE_SEIZE, all[count].real, 0, 0))
+				interrupted_thread(all[count].real)->is_early = !ptrace(PTRACE_INTERRUPT, all[count].real, 0, 0);
+	xfree(all);
+	return note_call(thread);
 }
 
 static void park(struct interrupted *it, struct user_regs_struct regs, unsigned long pause_at)
@@ -145,23 +163,26 @@ static void park_if_in_call(struct interrupted *it)
 	park(it, regs, regs.rip - 2);
 }
 
-/* Once a thread is interrupted it must be seen stopped, however late. Only a vfork may be given up on. */
+/* Once a thread is interrupted it must be seen stopped, however late. Only a vfork or an exec may be given up on. */
 static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *usage)
 {
+	struct interrupted *it = interrupted_thread(thread);
 	pid_t got = wait4(thread, status, flags, usage);
 	unsigned long arguments[2];
 
 	if (got < 0 && errno == EINTR) {
 		int number = sleeps_in(thread, arguments);
 
-		if (number == SYS_vfork || number == SYS_clone || number == SYS_clone3)
+		if (number == SYS_vfork || number == SYS_clone || number == SYS_clone3 || number == SYS_execve)
 			return errno = EINTR, -1;
 		alarm(0);
 		got = wait4(thread, status, flags, usage);
 		alarm(opts.timeout);
 	}
+	if (it)
+		it->is_early = false;
 	if (got > 0 && WIFSTOPPED(*status) && *status >> 16 == PTRACE_EVENT_STOP)
-		park_if_in_call(interrupted_thread(thread));
+		park_if_in_call(it);
 	return got;
 }
 
@@ -172,6 +193,16 @@ static int begin_parking(void)
 	if (parked_file < 0)
 		pr_perror("The image cannot be written");
 	return parked_file < 0;
+}
+
+static void park_early_ones(void)
+{
+	int status;
+
+	for (struct interrupted *it = interrupted; it; it = it->next)
+		for (bool waits = it->is_early; waits;)
+			waits = wait_and_park(it->thread, &status, __WALL, NULL) > 0 && WIFSTOPPED(status) &&
+				!(status >> 16) && !ptrace(PTRACE_CONT, it->thread, 0, WSTOPSIG(status));
 }
 
 /* As the kernel would, had the thread gone on from where it was. */

@@ -30,6 +30,7 @@ _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, men
 _SEEN = 1 << 32
 _MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
 _PSELECT = 270
+_HEAD_START = 0.05  # seconds, at most
 _OPTIONS = ptrace.MARK_CALL_STOPS | 1 << 20  # and PTRACE_O_EXITKILL, as a transfer must not go on by itself
 _LEAST_PAUSE, _MOST_PAUSE = 0.0001, 0.01  # between looks at a transfer, in seconds
 
@@ -200,16 +201,20 @@ class Calls:
                         time.monotonic() + left / 1e9, max(record.registers[RESULT], 0), False
                     )
             stopped = self._stop(parked)
-            for thread in parked:  # the first thread first, as Linux offers it a process's signals first
+            for place, (thread, record) in enumerate(parked.items()):
                 if thread in stopped:
-                    self._let_go_of(thread, stopped[thread], parked[thread], earlier.get(thread))
+                    has_head_start = (
+                        not place and len(parked) > 1 and record.registers[RESULT] in _INTERRUPTED
+                    )
+                    self._let_go_of(thread, stopped[thread], record, earlier.get(thread))
+                    if has_head_start:
+                        _await_sleep(thread)
                 elif process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0] == "S":
                     raise PermissionError(f"thread {thread} cannot be traced")
         self._parked, self._is_dumping = {}, False
 
     def _let_go_of(self, thread: int, status: int, parked: _Parked, earlier: _Wait | None) -> None:
         registers = parked.registers
-        is_interrupted = registers[RESULT] in _INTERRUPTED
         if timeout := _timeout(thread, registers):
             self._keep_time(thread, registers, timeout, earlier)
         if registers[RESULT] == _RESTART_FROM_BLOCK and mending.ended_call(thread, registers).name:
@@ -224,14 +229,6 @@ class Calls:
         ptrace.set_registers(thread, registers)
         ptrace.set_signal_mask(thread, parked.mask)
         self._mender.let_go_of(thread, status, parked.control_room)
-        patience = time.monotonic() + 0.1
-        while (
-            is_interrupted
-            and arriving
-            and arriving == _pending(thread) & arriving
-            and time.monotonic() < patience
-        ):
-            time.sleep(_LEAST_PAUSE)
 
     def _keep_time(self, thread: int, registers: list[int], timeout: Timeout, earlier: _Wait | None) -> None:
         now, done = time.monotonic(), max(registers[RESULT], 0)
@@ -289,6 +286,16 @@ def _timeout(thread: int, registers: list[int]) -> Timeout | None:
 
 def _time_out(registers: list[int], timeout: Timeout) -> None:
     registers[RESULT], registers[NUMBER] = registers[RESULT] if registers[RESULT] > 0 else timeout.result, -1
+
+
+def _await_sleep(thread: int) -> None:
+    """Linux gives a process's signals to its first thread, but not on its way back into a call."""
+    patience = time.monotonic() + _HEAD_START
+    while (
+        process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0] in "RD"
+        and time.monotonic() < patience
+    ):
+        time.sleep(_LEAST_PAUSE)
 
 
 def _pending(thread: int) -> int:

@@ -1,6 +1,7 @@
 """The platform to which this host's snapshots are bound. The rule is in journal/snapshot-platforms.md."""
 
 import os
+import re
 from functools import cache
 from platform import freedesktop_os_release
 
@@ -14,6 +15,7 @@ from tidepool.model.platforms import Cpu, Platform
 FORMAT = 1
 # For tests and local pools: a `Platform` as JSON, which the host claims in place of its own.
 CLAIM = "TIDEPOOL_TEST_PLATFORM"
+OLDEST_LINUX = (5, 15)  # calls.py marks a call in bits of its number that older ones do not ignore
 _PKRU = 9  # among the components of XSAVE
 
 
@@ -22,6 +24,8 @@ def this_platform() -> Platform:
     """Raises `NoEngine`."""
     if claim := os.environ.get(CLAIM):
         return msgspec.json.decode(claim, type=Platform)
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < OLDEST_LINUX:
+        raise source.NoEngine("Snapshots need Linux 5.15 or newer. Upgrade the kernel.")
     return Platform(os_release(), cpu_of(source.run(building.program("cpuid"))), FORMAT)
 
 
