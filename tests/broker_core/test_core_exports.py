@@ -118,7 +118,6 @@ def test_a_resumed_job_keeps_its_origin_and_its_raised_limits_and_needs_a_new_ho
     pool.core.control.release("ada", job, ReleaseRequest(memory=3 << 30))
     pool.core.control.cancel("ada", job)
     export(pool, job)
-    refused(Code.INVALID, pool.core.admission.rerun, "ada", job, RerunRequest(memory=1 << 30))
     new = pool.core.admission.rerun("ada", job, RerunRequest("key", True, time_limit=5.0)).id
     refused(Code.CONFLICT, pool.core.admission.rerun, "ada", job, RerunRequest("key"))
     pool.core.control.remove("ada", job)

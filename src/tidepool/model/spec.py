@@ -11,6 +11,7 @@ GIB = 1 << 30
 CHECKPOINT_EXIT_CODE = 85
 VM = "vm"
 SNAPSHOT, FILES = "snapshot", "files"  # what a checkpoint holds: the whole sandbox, or only `/work`
+CONTENTS = "."  # in place of a name: what a folder holds goes straight into the job's directory
 DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the same hash
 SOFTWARE_DRIVE = ".software"  # a VM's `software` goes as data of this name, since its image takes the place
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
@@ -40,6 +41,12 @@ def architecture_name(text: str) -> str:
     """As Linux spells it."""
     name = text.strip().lower()
     return _LINUX_NAMES.get(name, name)
+
+
+def lands_as(path: str) -> str:
+    """An input's base name, or CONTENTS for `.`, `..` or a trailing slash."""
+    name = path.rpartition("/")[2]
+    return CONTENTS if name in ("", ".", "..") else name
 
 
 class Bundle(Struct, frozen=True, omit_defaults=True):
@@ -73,6 +80,10 @@ class Excerpt(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     bundle: Bundle | None = None
     size: int = 0  # of the largest entry in the bundle
     replaces: bool = False  # an earlier input of that name, as in a rerun
+
+    @property
+    def lands_as(self) -> str:
+        return self.name or lands_as(self.path)
 
 
 class Resources(Struct, frozen=True):

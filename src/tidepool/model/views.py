@@ -33,6 +33,7 @@ class RerunRequest(Request, frozen=True, omit_defaults=True):
     memory: int | None = None
     disk: int | None = None
     excerpts: tuple[Excerpt, ...] = ()  # more inputs
+    tasks: tuple[int, ...] = ()  # of an array, only these, since `excerpts` may hold no others' files
     contents: Contents | None = None
 
 
@@ -110,7 +111,6 @@ class JobView(Struct, frozen=True):
     may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
     checkpoint: str = FILES  # what a checkpoint of it holds
     row: dict[str, str] | None = None  # of a sweep's table, by column
-    after: tuple[JobId, ...] = ()
 
     @property
     def is_over(self) -> bool:

@@ -5,6 +5,7 @@ from typing import Any, TypeAlias
 
 from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
+from tidepool.broker.api.rows import table_of, with_rows
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.vault.service import Vault
@@ -31,7 +32,7 @@ from tidepool.model.routes import (
     Users,
 )
 from tidepool.model.upkeep import Drains
-from tidepool.model.views import JobView, Member, Request, Role, UserRequest, UserView
+from tidepool.model.views import JobPage, JobView, Member, Request, Role, UserRequest, UserView
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
 HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
@@ -66,11 +67,27 @@ def _change(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A
 
 
 async def _status(call: Call, query: StatusQuery) -> JobView:
-    return await call.watch(
-        lambda core, user: core.reports.status(user, call.subject),
-        lambda view: view.is_over or query.state not in (None, view.state),
+    view, table = await call.watch(
+        lambda core, user: (core.reports.status(user, call.subject), table_of(core, user, call.subject)),
+        lambda seen: seen[0].is_over or query.state not in (None, seen[0].state),
         query.wait,
     )
+    return (await with_rows(call, table, [view]))[0]
+
+
+async def _tasks(call: Call, query: routes.TasksQuery) -> JobPage:
+    def read(core: BrokerCore, user: UserName) -> JobPage:
+        return core.reports.tasks(
+            user,
+            call.subject,
+            state=query.state,
+            after=query.after,
+            limit=query.limit,
+            started=bool(query.started),
+        )
+
+    page, table = await call.run(lambda core, user: (read(core, user), table_of(core, user, call.subject)))
+    return JobPage(await with_rows(call, table, page.jobs), page.next)
 
 
 async def _output(call: Call, query: OutputQuery) -> OutputPart:
@@ -198,12 +215,7 @@ _step(
 _step(
     routes.JOBS, lambda core, user, _, q: core.reports.jobs(user, state=q.state, after=q.after, limit=q.limit)
 )
-_step(
-    routes.TASKS,
-    lambda core, user, job, q: core.reports.tasks(
-        user, job, state=q.state, after=q.after, limit=q.limit, started=bool(q.started)
-    ),
-)
+_serve(routes.TASKS, _tasks)
 _step(
     routes.HOSTS,
     lambda core, user, _, q: core.reports.hosts(

@@ -1,18 +1,21 @@
 """Takes new jobs in, or refuses them with a reason (P4). A refusal changes nothing."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from itertools import filterfalse, islice
 
 import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.family import Family, to_bitmap
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.parents import UNSUCCESSFUL
 from tidepool.broker.core.schema import Submission
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.storage import Storage
@@ -22,12 +25,13 @@ from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
-from tidepool.model.spec import VM, JobSpec
+from tidepool.model.spec import CONTENTS, VM, Bundle, JobSpec
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
 
 MAX_SUBMISSION_BYTES = 480 << 10  # what one step may write. It holds about 5,000 checkpoints.
+MAX_RERUNS = 10_000  # of one submission, whose record lists them
 
 
 def why_too_much(demand: Demand, offers: Collection[Offer]) -> str:
@@ -91,6 +95,7 @@ class Admission:
         directory: Directory,
         storage: Storage,
         exports: Exports,
+        dependencies: Dependencies,
         clock: Clock,
         settings: Settings,
     ) -> None:
@@ -101,48 +106,61 @@ class Admission:
         self._directory = directory
         self._storage = storage
         self._exports = exports
+        self._dependencies = dependencies
         self._clock = clock
         self._settings = settings
 
     def submit(self, user: UserName, request: SubmitRequest) -> Submitted:
-        submission = Submission(user, request.spec, self._clock.wall, request.key)
-        try:
+        submission = Submission(user, request.spec, self._clock.wall, request.key, contents=request.contents)
+        with self._settling(user, request.spec.uploads):
             limits.check_spec(request.spec)
-            submitted = self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
-        except TidepoolError as error:
-            if error.code is not Code.UNAVAILABLE:
-                self._storage.settle_uploads(user, request.spec.bundles())
-            raise
-        self._storage.settle_uploads(user, request.spec.bundles())
-        return submitted
+            return self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
 
     def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
         """Submits the failed jobs afresh, under a new id with the same task numbers (rule 1)."""
-        if not request.resume and request != RerunRequest(request.key):
-            raise TidepoolError(Code.INVALID, "Only a job that resumes takes new limits. Add --resume.")
-        first = self._with_key(user, request.key)
-        if first and _is_rerun_by(first.submission, job, request):  # `job` may have been removed since
-            return Submitted(str(first.number), len(first.tasks), repeated=True)
-        family, record = self._jobs.owned(user, job)
-        if first:
-            raise _key_is_taken(first)
-        if request.resume:
-            return self._resume(job, family, record, request)
-        spec = family.submission.spec
-        asked = Submission(
-            user, spec, self._clock.wall, request.key, rerun_of=job, lender=family.submission.lender
-        )
-        tasks = [task_of(record.id)] if record else family.records
-        failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]
+        with self._settling(user, [each.bundle for each in request.excerpts if each.bundle]):
+            first = self._with_key(user, request.key)
+            if first and _is_rerun_by(first.submission, job, request):  # `job` may have been removed since
+                return Submitted(str(first.number), len(first.tasks), repeated=True)
+            family, record = self._jobs.owned(user, job)
+            if first:
+                raise _key_is_taken(first)
+            return (self._resume if request.resume else self._start_over)(job, family, record, request)
+
+    @contextmanager
+    def _settling(self, user: UserName, uploads: list[Bundle]) -> Iterator[None]:
+        try:
+            yield
+        except TidepoolError as error:
+            if error.code is not Code.UNAVAILABLE:
+                self._storage.settle_uploads(user, uploads)
+            raise
+        self._storage.settle_uploads(user, uploads)
+
+    def _start_over(
+        self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest
+    ) -> Submitted:
+        old = family.submission
+        if only:
+            failed = [task_of(only.id)] if only.state in UNSUCCESSFUL else []
+        else:
+            tasks = family.records.keys() & request.tasks if request.tasks else family.records
+            failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]
         if not failed:
             raise TidepoolError(
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again."
             )
-        only = to_bitmap(failed, spec.array) if spec.array else None
-        return self._admit(replace(asked, only=only), len(failed))
+        limits.check_spec(spec := _as_asked(old.spec, request))
+        chosen = to_bitmap(failed, spec.array) if spec.array else None
+        new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
+        return self._admit(replace(new, contents=request.contents), len(failed), family)
 
     def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
         old = family.submission
+        if request.excerpts or request.tasks:
+            raise TidepoolError(
+                Code.INVALID, "A job that resumes has its checkpoint's files, and takes no inputs."
+            )
         tasks = self._exports.to_resume(family, only)
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
@@ -150,7 +168,7 @@ class Admission:
         untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
         known = (*filter(family.records.__contains__, tasks), *untouched)
         records = filter(None, (self._jobs.record(family, task) for task in known))
-        spec = _with_limits(_as_released(old.spec, list(records)), request)
+        spec = _as_asked(_as_released(old.spec, list(records)), request)
         limits.check_spec(spec)
         if spec.runtime == VM and spec.memory != old.spec.memory:
             raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")
@@ -168,7 +186,7 @@ class Admission:
                 f"{len(origins):,} checkpoints are more than one array can resume. Resume its jobs singly, "
                 f"as in `tidepool rerun {family.job_id(tasks[0])} --resume`.",
             )
-        admitted = self._admit(new, len(tasks))
+        admitted = self._admit(new, len(tasks), family)
         self._exports.resumed(job)
         return admitted
 
@@ -187,12 +205,19 @@ class Admission:
             raise _key_is_taken(family)
         return Submitted(str(family.number), len(family.tasks), repeated=True)
 
-    def _admit(self, submission: Submission, count: int) -> Submitted:
+    def _admit(self, submission: Submission, count: int, rerun_of: Family | None = None) -> Submitted:
         self._outbox.refuse_if(self._outbox.doubt.explain())
         submission = self._bound(submission)
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)
         self._accounts.get(user)
+        if rerun_of:
+            limits.check_range("the number of its reruns", len(rerun_of.submission.reruns) + 1, 1, MAX_RERUNS)
+            self._dependencies.require_unchanged(rerun_of.submission.gathered, spec)
+            if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed
+                spec = replace(spec, after=())
+        self._dependencies.require_parents(user, spec)
+        submission = replace(submission, spec=spec, is_waiting=bool(spec.parents))
         require_offered(demand, self._directory)
         for bundle, owner in submission.uploads.items():
             self._storage.require_inputs(owner, bundle)
@@ -203,7 +228,11 @@ class Admission:
             user, (each for each, owner in submission.uploads.items() if owner == user)
         )
         self._outbox.boundary()
-        return Submitted(str(self._jobs.add(submission).number), count)
+        if rerun_of is None:
+            return Submitted(str(self._jobs.add(submission).number), count)
+        family = self._jobs.add_rerun(submission, rerun_of)
+        self._dependencies.refresh(rerun_of.number)
+        return Submitted(str(family.number), count)
 
     def _bound(self, submission: Submission) -> Submission:
         """A VM gets its flavour and its image for good, so that any host that suits it can resume it."""
@@ -282,7 +311,11 @@ def _as_released(spec: JobSpec, records: list[JobRecord]) -> JobSpec:
     return replace(spec, memory=max(each.memory for each in needs), cores=max(each.cores for each in needs))
 
 
-def _with_limits(spec: JobSpec, request: RerunRequest) -> JobSpec:
+def _as_asked(spec: JobSpec, request: RerunRequest) -> JobSpec:
+    added = [replace(each, replaces=True) for each in request.excerpts]
+    names = {each.lands_as for each in added} - {CONTENTS}
+    kept = (each for each in spec.excerpts if each.lands_as not in names and each not in added)
+    spec = replace(spec, excerpts=(*kept, *added))
     given = {"time_limit": request.time_limit, "memory": request.memory, "disk": request.disk}
     return replace(spec, **{name: value for name, value in given.items() if value is not None})
 
@@ -296,13 +329,17 @@ def _key_is_taken(family: Family) -> TidepoolError:
 
 
 def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
-    has_its_limits = first.spec == _with_limits(first.spec, request)
+    if request.contents and request.contents == first.contents:
+        request = replace(request, excerpts=())
+    has_its_limits = first.spec == _as_asked(first.spec, request)
     has_resumed = bool(first.origins) or first.resumes_nothing
     return first.rerun_of == job and has_resumed == request.resume and has_its_limits
 
 
 def _is_repeated_by(first: Submission, again: Submission) -> bool:
-    """Apart from what the broker filled in."""
+    """Apart from what the broker filled in, and from the times of its files."""
+    if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
+        return True
     software = again.spec.software or (first.spec.software if first.lender else None)
     spec = replace(again.spec, flavour=first.spec.flavour, software=software)
     return (first.spec, first.rerun_of) == (spec, again.rerun_of) and not first.origins

@@ -89,11 +89,11 @@ class Archive:
             family.stored_bytes = stored_bytes(record)
         return family
 
-    def state_of(self, number: int) -> JobState:
-        return self._singles[number].state
+    def state_of(self, number: int) -> JobState | None:
+        return volume.state if (volume := self._singles.get(number)) else None
 
     def has_finished(self, number: int) -> bool:
-        return number in self._singles and self.state_of(number) in FINAL_STATES
+        return self.state_of(number) in FINAL_STATES
 
     def record(self, volume: Volume, task: int) -> JobRecord:
         return _decode_record(self._open(volume)[task].record or b"")

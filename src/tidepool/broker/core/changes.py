@@ -253,7 +253,7 @@ class Changes:
         return replace(
             record,
             output=ending.output or record.output,
-            exit_code=ending.outcome.exit_code,
+            exit_code=ending.outcome.shown_code,
             results=ending.results.bundle if ending.results else None,
         )
 

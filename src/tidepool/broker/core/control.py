@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import cancellations, transitions
 from tidepool.broker.core.admission import require_offered
+from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.family import Family, raised
@@ -29,7 +30,6 @@ from tidepool.model.views import Affected, ReleaseRequest
 from tidepool.model.withdrawals import Withdrawn
 
 _NO_LARGER = ReleaseRequest()
-_HOLD = Sweep(JobState.HELD)
 
 
 class Control:
@@ -41,6 +41,7 @@ class Control:
         directory: Directory,
         storage: Storage,
         exports: Exports,
+        dependencies: Dependencies,
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
@@ -48,6 +49,7 @@ class Control:
         self._directory = directory
         self._storage = storage
         self._exports = exports
+        self._dependencies = dependencies
 
     def hold(self, user: UserName, job: JobId) -> Affected:
         return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD))
@@ -108,7 +110,7 @@ class Control:
         """Every job that is not over. The tasks of an array that never had a turn keep the usual reason."""
         for portfolio in list(self._jobs.portfolios.values()):
             for number in list(portfolio.numbers):
-                if any(self._jobs.has_any(number, state) for state in JobState if _applies(_HOLD, state)):
+                if any(self._jobs.has_any(number, state) for state in JobState if state not in FINAL_STATES):
                     family = self._jobs.numbered(number)
                     self._apply(
                         family,
@@ -118,6 +120,12 @@ class Control:
 
     def release(self, user: UserName, job: JobId, request: ReleaseRequest = _NO_LARGER) -> Affected:
         family, record = self._jobs.owned(user, job)
+        if record and record.reason_code == Reason.DEPENDENCY_FAILED:
+            raise TidepoolError(Code.CONFLICT, f"{job} cannot be released: {record.reason}")
+        if not record and family.rest_count and (failed := family.submission.held_for):
+            raise TidepoolError(
+                Code.CONFLICT, f"{job} cannot be released: {transitions.dependency_failed(failed)}"
+            )
         if request != _NO_LARGER:
             self._check_limits(family, record, request)
         return self._apply(family, record, Sweep(JobState.QUEUED, request))
@@ -129,14 +137,17 @@ class Control:
         family, record = self._jobs.owned(user, job)
         if not FINAL_STATES.issuperset([record.state] if record else family.counts):
             raise TidepoolError(Code.CONFLICT, f"{job} is not over. Wait for it, or cancel it first.")
+        left = len(family.tasks) - family.removed
+        self._dependencies.require_removable(family, record if left > 1 else None)
         self._exports.forget(family, record)
         family, record = self._jobs.owned(user, job)  # as that has left them
-        left = len(family.tasks) - family.removed
         self._outbox.boundary()
         if record and left > 1:
             self._jobs.remove_task(family, record)
+            self._dependencies.refresh(family.number)
             return Affected(job, 1)
         self._jobs.remove_family(family)
+        self._dependencies.refresh(family.number)
         self._answer_early(Affected(job, left))
         for bundle, owner in family.submission.uploads.items():
             self._outbox.boundary()
@@ -189,12 +200,13 @@ class Control:
         count += sum(
             _holds_too(sweep, each) for each in family.records.values() if isinstance(each, JobRecord)
         )
-        if count:
+        holds_rest_too = sweep.state is JobState.HELD and family.submission.held_for is not None
+        if count := count + holds_rest_too * family.rest_count:
             submission = replace(family.submission, sweep=sweep)
-            if _applies(sweep, submission.rest):
+            if holds_rest_too or _applies(sweep, submission.rest):
                 needs, time_limit = raised(*family.rest_limits, sweep.limits)
                 kept = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
-                submission = replace(submission, rest=sweep.state, limits=kept)
+                submission = replace(submission, rest=sweep.state, limits=kept, held_for=None)
             self._outbox.boundary()
             self._jobs.amend(family, submission)
             self._answer_early(Affected(str(family.number), count))
@@ -214,9 +226,9 @@ class Control:
         self._jobs.amend(family, replace(family.submission, sweep=None))
 
     def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
-        if _holds_too(sweep, old):  # its reason stays, by which it is known to have no copy
+        if _holds_too(sweep, old) and old.waits_for_a_copy:  # it is known by its reason, which stays
             new = transitions.held(old, old.reason, code=Reason.HELD_BY_OWNER)
-        elif not _applies(sweep, old.state):
+        elif not (_applies(sweep, old.state) or _holds_too(sweep, old)):
             return 0
         elif sweep.state is JobState.HELD:
             code = Reason.LEDGER_RECOVERED if sweep.reason else Reason.HELD_BY_OWNER
@@ -238,5 +250,8 @@ def _applies(sweep: Sweep, state: JobState) -> bool:
 
 
 def _holds_too(sweep: Sweep, record: JobRecord) -> bool:
-    """The pool's hold would end when a copy turns up, and the owner's must not."""
-    return sweep.state is JobState.HELD and not sweep.reason and record.waits_for_a_copy
+    """The pool's hold would end when a copy turns up or a parent is rerun, and the owner's must not."""
+    would_end = record.reason_code == Reason.DEPENDENCY_FAILED or (
+        not sweep.reason and record.waits_for_a_copy
+    )
+    return sweep.state is JobState.HELD and would_end

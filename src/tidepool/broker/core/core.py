@@ -9,6 +9,7 @@ from tidepool.broker.core.assignments import Assignments
 from tidepool.broker.core.callers import Callers
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
+from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.drains import Drainer
@@ -77,10 +78,11 @@ class BrokerCore:
         changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, signer, clock)
         self._assignments = assignments
         self.storage = storage
+        dependencies = self.dependencies = Dependencies(outbox, jobs)
         self.admission = Admission(
-            outbox, jobs, queue, accounts, directory, storage, exports, clock, settings
+            outbox, jobs, queue, accounts, directory, storage, exports, dependencies, clock, settings
         )
-        self.control = Control(outbox, jobs, histories, directory, storage, exports)
+        self.control = Control(outbox, jobs, histories, directory, storage, exports, dependencies)
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, witnesses, signer, clock)
         lost_saves = LostSaves(outbox, jobs, histories, signer)
@@ -198,6 +200,7 @@ class BrokerCore:
     def drain(self) -> list[Batch]:
         """Dispatches what can be, and returns all that has been decided since the last call."""
         if not self.halted:
+            self._do("reviewing dependencies", self.dependencies.review)
             self._do("dispatching", self._dispatcher.run)
         batches = self._outbox.drain()
         for batch in batches:

@@ -40,7 +40,7 @@ class Demand(Struct, frozen=True, cache_hash=True):
     @classmethod
     def of(cls, submission: Submission, needs: Resources) -> "Demand":
         spec = submission.spec
-        data_disk = spec.data_disk + -spec.data_disk % DATA_STEP_BYTES
+        data_disk = submission.data_disk + -submission.data_disk % DATA_STEP_BYTES
         return cls(
             needs, spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features, data_disk
         )

@@ -28,12 +28,7 @@ def judge(
     outcome = end.ending.outcome
     end_is_saved = record.saved is not None and record.saved.end is not None
     failure = Verdict.RETRY if record.failures < retries and not end_is_saved else Verdict.FAIL
-    if (
-        end.doubted
-        and outcome.cause in OWN_FAILURES
-        and not end_is_saved
-        and outcome != Outcome(Cause.EXITED, 0)
-    ):
+    if end.doubted and outcome.cause in OWN_FAILURES and not end_is_saved and not outcome.is_success:
         return Verdict.BLAME_HOST
     match outcome.cause:
         case Cause.EXITED:
@@ -80,7 +75,7 @@ def remedy(outcome: Outcome, record: JobRecord) -> str:
 def _words(outcome: Outcome, record: JobRecord) -> str:
     match outcome.cause:
         case Cause.EXITED:
-            return f"exited with code {outcome.exit_code}"
+            return f"exited with code {outcome.shown_code}"
         case Cause.MISSING_RESULT:
             return "a declared result is missing"
         case Cause.TIME_LIMIT:

@@ -92,6 +92,7 @@ class Family(Struct, eq=False, gc=False):
     removed: int = 0
     stored_bytes: int = 0  # of output and results
     cursor: int = 0  # every task before this position has a record
+    awaited: JobId = ""  # the first of its parents that has yet to succeed
 
     @classmethod
     def of(cls, number: int, submission: Submission) -> "Family":

@@ -75,7 +75,7 @@ class Histories:
                     ended = replace(ended, ended="its trial start was not needed")
                 elif outcome:
                     ended = replace(
-                        ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.exit_code
+                        ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.shown_code
                     )
                 else:
                     ended = replace(ended, ended=clipped(why))

@@ -3,7 +3,7 @@
 import bisect
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -17,7 +17,7 @@ from tidepool.broker.core.footprint import Footprint, weight_of
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table
-from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
+from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import (
     JOB_ID_PATTERN,
@@ -30,6 +30,7 @@ from tidepool.model.ids import (
     task_of,
 )
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import JobNews
 from tidepool.policy.fair_share import FairQueue
 
@@ -85,6 +86,8 @@ class Jobs:
         self.invited: dict[JobId, tuple[HostName, ...]] = {}  # to read inputs, while a campus has the job
         self.queue_grew = False  # since dispatch last looked
         self.before_end: Callable[[JobRecord], JobRecord] = lambda record: record
+        # Told of each change of state, with the tasks that it may have ended.
+        self.on_change: Callable[[Family, Sequence[int]], None] = lambda family, ended: None
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self._load(snapshot)
 
@@ -92,6 +95,14 @@ class Jobs:
         family = self._family(str(number))
         assert family is not None
         return family
+
+    def family(self, number: int) -> Family | None:
+        return self._family(str(number))
+
+    def state_of(self, number: int, task: int) -> JobState | None:
+        """None if it was removed. It opens no volume."""
+        family = self.families.get(str(number))
+        return family.state_of(task) if family else self.archive.state_of(number)
 
     def has_any(self, number: int, state: JobState) -> bool:
         """Whether a job of that submission is in that state. It opens no volume."""
@@ -138,13 +149,15 @@ class Jobs:
             entry = family.records[task]
             return self.archive.record(entry, task) if isinstance(entry, Volume) else entry
         submission, floors = family.submission, self._outbox.floors
+        failed = submission.held_for
         return JobRecord(
             family.job_id(task),
             submission.user,
             floors.version,
             submission.rest,
             *family.rest_limits,
-            reason=_REASON_OF_REST.get(submission.rest, ""),
+            reason=dependency_failed(failed) if failed else _REASON_OF_REST.get(submission.rest, ""),
+            reason_code=Reason.DEPENDENCY_FAILED if failed else "",
             last_epoch=floors.epoch,
         )
 
@@ -162,12 +175,28 @@ class Jobs:
         self._admit(family)
         self._count_rest(family, +1)
         self._outbox.put(Table.SUBMISSION.key(str(family.number)), submission)
+        self.on_change(family, ())
+        return family
+
+    def add_rerun(self, submission: Submission, of: Family) -> Family:
+        """One write also lists it in the submission that it runs again."""
+        if not of.is_array and (volume := self.archive.unpack(of, 0)):
+            self._line_up_packed(volume.group, volume.members)
+        self._outbox.cut()
+        family = self.add(submission)
+        self.amend(of, replace(of.submission, reruns=(*of.submission.reruns, family.number)))
         return family
 
     def amend(self, family: Family, submission: Submission) -> None:
         self._count_rest(family, -1)
-        family.submission = submission
+        old, family.submission = family.submission, submission
         self._count_rest(family, +1)
+        for task, record in family.records.items() if old.is_waiting and not submission.is_waiting else ():
+            if isinstance(record, JobRecord) and record.state is JobState.QUEUED:
+                self._count_record(family, task, record, -1)
+                self._count_record(family, task, record, +1)  # which now puts it in the queue
+        has_ended = submission.rest is JobState.CANCELLED and old.rest is not JobState.CANCELLED
+        self.on_change(family, family.tasks if has_ended else ())
         self._outbox.put(Table.SUBMISSION.key(str(family.number)), submission)
         self._outbox.note_change(f"{family.number}.*")
 
@@ -188,6 +217,8 @@ class Jobs:
         outbox = self._outbox
         outbox.put(Table.JOB.key(new.id), new)
         outbox.note_change(new.id, of_state=new.state is not old.state)
+        if new.state is not old.state:
+            self.on_change(family, [task_of(new.id)] if new.state in FINAL_STATES else ())
         if old.campus:
             outbox.send(old.campus, JobNews(new, dispatched=dispatched, answers=answers))
         if new.campus and new.campus != old.campus:
@@ -356,7 +387,10 @@ class Jobs:
         self.portfolios[family.submission.user].stored_bytes += change
 
     def _line_up(self, family: Family, demand: Demand, task: int, change: int) -> None:
-        if task == REST and not family.is_array:
+        if family.submission.is_waiting:
+            return
+        # One that reads other jobs' results is not packed, or a new leader would not know to keep those.
+        if task == REST and not (family.is_array or family.submission.gathered):
             self.archive.count(family, 0, JobState.QUEUED, demand, change)
         if change > 0:
             self._queue.add(family.submission.user, demand, queue_place(family.number, task))

@@ -37,6 +37,9 @@ class LostSaves:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old):
             return
+        submission = family.submission
+        if (submission.is_waiting and submission.spec.read_jobs) or _epoch(save) < submission.since_epoch:
+            return  # it was computed from results that were lost too, and that its parents make afresh
         names = tuple(each.name for each in holders)
         if names and not (old.holders or old.is_settled) and old.checkpoint == save.saved.checkpoint:
             self._outbox.boundary()  # it came from a label, which names no holders

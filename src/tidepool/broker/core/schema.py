@@ -6,6 +6,7 @@ from enum import StrEnum
 from typing import TypeVar
 
 import msgspec
+from blake3 import blake3
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -212,9 +213,32 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     origins: dict[int, Origin] = {}  # by task, the checkpoints of `rerun_of` that they resume
     may_lack_ends: bool = False  # its cancelled jobs may have committed output that the ledger has lost
     resumes_nothing: bool = False  # it was asked to resume, and none of its jobs had saved
+    contents: str | None = None  # as in its request
+    reruns: tuple[int, ...] = ()  # the submissions that run some of its jobs again
+    # See `dependencies` for the rest.
+    is_waiting: bool = False  # for its parents
+    held_for: JobId | None = None  # the failed job because of which `rest` is held
+    gathered: dict[JobId, Bundle] = {}  # as in `JobSpec`, once it has stopped waiting
+    since_epoch: int = (
+        0  # an earlier one ran before the ledger was recovered, and may have read other results
+    )
 
     def spec_of(self, task: int) -> JobSpec:
-        return replace(self.spec, resume=self.origins[task]) if task in self.origins else self.spec
+        """As its controller and its host get it."""
+        spec = self.spec
+        if task in self.origins:
+            spec = replace(spec, resume=self.origins[task])
+        elif spec.excerpts:
+            read = {each.job for each in spec.excerpts}
+            size = sum(each.size for each in spec.excerpts)
+            size += sum(results.size for job, results in self.gathered.items() if job in read)
+            name = blake3(msgspec.msgpack.encode((self.user, self.at, self.key, task))).hexdigest()
+            spec = replace(spec, excerpted=Bundle(name, min(size, spec.disk)))
+        return replace(spec, after=(), gathered=self.gathered) if spec.after or self.gathered else spec
+
+    @property
+    def data_disk(self) -> int:
+        return (replace(self.spec, gathered=self.gathered) if self.gathered else self.spec).data_disk
 
     @property
     def features(self) -> tuple[str, ...]:
@@ -225,7 +249,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     def uploads(self) -> dict[Bundle, UserName]:
         """The bundles that it keeps in the vault, and whose each is."""
         spec = self.spec
-        bundles = [*spec.bundles(), *(origin.bundle for origin in self.origins.values())]
+        bundles = [*spec.uploads, *(origin.bundle for origin in self.origins.values())]
         return {each: (each == spec.software and self.lender) or self.user for each in bundles}
 
 

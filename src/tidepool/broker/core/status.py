@@ -11,7 +11,7 @@ from tidepool.broker.core.family import Family
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.losses import losses_of
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER
+from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
 from tidepool.broker.core.waits import Waits
 from tidepool.model.ids import HostName, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState
@@ -66,6 +66,8 @@ class Viewer:
         if family.rest_count and submission.rest is JobState.QUEUED:
             code, why = self._why_queued(family, needs)
             reason += f"; {why}"
+        elif family.rest_count and submission.held_for:
+            code, reason = Reason.DEPENDENCY_FAILED, f"{reason}; {dependency_failed(submission.held_for)}"
         return JobView(
             str(family.number),
             submission.user,
@@ -178,6 +180,8 @@ class Viewer:
         return code, record.reason
 
     def _why_queued(self, family: Family, needs: Resources) -> tuple[str, str]:
+        if family.submission.is_waiting:
+            return Reason.WAITING_FOR_JOBS, f"waiting for {family.awaited or 'other jobs'} to succeed"
         demand = family.demand(needs)
         if demand not in self._reasons:
             self._reasons[demand] = self._waits.explain(family.submission.user, demand)

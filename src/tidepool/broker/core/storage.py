@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.family import Family
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER, Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Inputs, Snapshot, Table
@@ -95,17 +96,22 @@ class Storage:
             raise TidepoolError(Code.FORBIDDEN, f"{host} is not the runner of job {job[:80]}.")
         return record
 
-    def inputs_for(self, host: HostName, job: JobId, digest: Digest = "") -> tuple[UserName, Bundle]:
-        """One of the job's bundles, by default its first, and who uploaded it."""
+    def given_to(self, host: HostName, job: JobId) -> Family:
+        """Of a job whose inputs that host may read."""
         found = self._jobs.find(job)
         if not (found and looked_after_by(found[1]) and self._directory.usable(host)):
             raise TidepoolError(Code.FORBIDDEN, f"{host} has not been given job {job[:80]}.")
         if not self._is_named(host, found[1]):  # its invitation may be on its way, so it asks again
             raise TidepoolError(Code.CONFLICT, f"No controller has yet named {host} for job {job}.")
-        submission = found[0].submission
-        own = replace(submission, origins={}, spec=submission.spec_of(task_of(job)))
-        inputs = {own.spec.inputs: own.user} if own.spec.inputs else {}
-        for bundle, owner in (inputs | own.uploads).items():
+        return found[0]
+
+    def inputs_for(self, host: HostName, job: JobId, digest: Digest = "") -> tuple[UserName, Bundle]:
+        """One of the job's bundles, by default its first, and who uploaded it."""
+        submission, task = self.given_to(host, job).submission, task_of(job)
+        own = replace(
+            submission, origins={task: submission.origins[task]} if task in submission.origins else {}
+        )
+        for bundle, owner in own.uploads.items():
             if digest in ("", bundle.digest):
                 return owner, bundle
         raise TidepoolError(Code.NOT_FOUND, f"Job {job} has no such inputs.")

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from tidepool.broker.core.family import raised
-from tidepool.model.ids import HostName
+from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
@@ -22,6 +22,12 @@ MAX_FORMER_HOLDERS = 16
 
 def clipped(text: str) -> str:
     return text[:MAX_REASON_CHARACTERS]
+
+
+def dependency_failed(job: JobId) -> str:
+    return (
+        f"it needs {job}, which failed or was cancelled. It goes on by itself after `tidepool rerun {job}`."
+    )
 
 
 def total_seconds(record: JobRecord, reported: float) -> float:

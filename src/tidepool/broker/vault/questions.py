@@ -11,6 +11,7 @@ from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Gap, Output
+from tidepool.model.parents import JobResults
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle
 
@@ -45,6 +46,7 @@ class Answer(Struct, frozen=True):
     shares: Shares | None = None
     rate: int = 0
     answers: tuple["Answer", ...] = ()  # to `Several`
+    results: tuple[JobResults, ...] = ()
 
 
 class _Question(Struct, frozen=True, tag=True):
@@ -74,10 +76,26 @@ class ReadInputs(_Question, frozen=True):
     host: HostName
     job: JobId
     bundle: Digest = ""
+    of: JobId = ""  # in place of a bundle, the job whose results it reads
 
     def put_to(self, core: BrokerCore) -> Answer:
+        if self.of:
+            record = core.dependencies.record_read_by(core.storage.given_to(self.host, self.job), self.of)
+            return Answer(Grant(Namespace.of_job(record.user, record.id), record.results))
         user, bundle = core.storage.inputs_for(self.host, self.job, self.bundle)
-        return Answer(Grant(_inputs_namespace(core, user, bundle.digest), bundle))
+        return Answer(Grant(inputs_namespace(core, user, bundle.digest), bundle))
+
+
+class ListResults(_Question, frozen=True):
+    host: HostName
+    job: JobId
+    parent: JobId
+    first_task: int
+    limit: int
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        child = core.storage.given_to(self.host, self.job)
+        return Answer(results=core.dependencies.results(child, self.parent, self.first_task, self.limit))
 
 
 class ReadResults(_Question, frozen=True):
@@ -99,7 +117,7 @@ class ReadCheckpoint(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
         bundle = core.exports.files(user, self.job, self.bundle)
-        return Answer(Grant(_inputs_namespace(core, user, bundle.digest), bundle))
+        return Answer(Grant(inputs_namespace(core, user, bundle.digest), bundle))
 
 
 class OpenCheckpoint(_Question, frozen=True):
@@ -204,6 +222,7 @@ class Several(_Question, frozen=True):
 Question: TypeAlias = (
     Routine
     | Several
+    | ListResults
     | ReadCheckpoint
     | OpenCheckpoint
     | WriteCheckpoint
@@ -225,12 +244,12 @@ def _answer_or_refusal(question: Routine, core: BrokerCore) -> Answer:
 
 
 def _go_on_uploading(core: BrokerCore, user: UserName, bundle: Digest) -> Answer:
-    namespace = _inputs_namespace(core, user, bundle)
+    namespace = inputs_namespace(core, user, bundle)
     core.storage.pin(user, bundle)  # behind a thin link, it may take longer than one pin lasts
     return Answer(Grant(namespace))
 
 
-def _inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:
+def inputs_namespace(core: BrokerCore, user: str, bundle: Digest) -> Namespace:
     number = core.storage.inputs_number(user, bundle)
     if number is None:
         raise TidepoolError(Code.NOT_FOUND, "No upload of those inputs is open. Submit the job again.")

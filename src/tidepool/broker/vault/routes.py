@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import TypeVar
 
+import msgspec
 from aiohttp import web
 
 from tidepool.broker.api.requests import acting_as
@@ -20,6 +21,7 @@ from tidepool.broker.vault.questions import (
     Authenticate,
     Brokers,
     Grant,
+    ListResults,
     Question,
     ReadCheckpoint,
     ReadInputs,
@@ -73,6 +75,8 @@ def routes(
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
         web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
         web.get(f"{job}/inputs/{_DIGEST}", public.get_inputs, allow_head=False),
+        web.get(f"{job}/parents/{{parent}}", public.list_results, allow_head=False),
+        web.get(f"{job}/small-inputs/{{of}}", public.get_small_inputs, allow_head=False),
         web.put(f"{job}/small-results/{_DIGEST}", public.put_small_results, expect_handler=public.give_leave),
         web.put(f"{job}/results/{_DIGEST}", public.offer_results, expect_handler=public.give_leave),
         web.put(
@@ -169,12 +173,31 @@ class _Public:
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
         rate = _number(request, "rate") if "rate" in request.query else 0
-        grant, _ = await self._vault(Vault.grant, ReadInputs(host, _job(request), bundle))
+        grant, _ = await self._vault(
+            Vault.grant, ReadInputs(host, _job(request), bundle, request.query.get("of", ""))
+        )
         async with self._downloads.of(request):
             key = (grant.namespace, request.match_info["digest"])
             blob = self._inputs.get(key) or await self._read(request, grant)
             self._inputs.put(key, blob, max(len(blob), PIECE_BYTES))
             return await send_blob(self._vault, request, blob, rate)
+
+    async def list_results(self, request: web.Request) -> web.Response:
+        host, parent = require_member(request, Role.HOST).name, request.match_info["parent"]
+        question = ListResults(
+            host, _job(request), parent, _number(request, "first"), _number(request, "limit")
+        )
+        return json_response((await self._vault(Vault.ask, question)).results)
+
+    async def get_small_inputs(self, request: web.Request) -> web.StreamResponse:
+        question = ReadInputs(
+            require_member(request, Role.HOST).name, _job(request), of=request.match_info["of"]
+        )
+        async with self._downloads.of(request):
+            blobs = await self._vault(Vault.read_small_bundle, question)
+            return await send_blob(
+                self._vault, request, msgspec.msgpack.encode(blobs), _number(request, "rate")
+            )
 
     async def give_leave(self, request: web.Request) -> web.Response | None:
         """Answers `Expect: 100-continue` once the uplinks have room. Reading slowly would hold no crowd."""

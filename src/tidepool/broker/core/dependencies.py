@@ -1,0 +1,173 @@
+"""Keeps a submission out of the queue until its parents have succeeded. See journal/dependencies.md.
+
+All that is stored is in the child's own records, and a review only brings those in line with its parents'.
+So no write spans jobs (rule 1), and a new leader just reviews every child.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import islice
+
+from msgspec.structs import replace
+
+from tidepool.broker.core import transitions
+from tidepool.broker.core.family import Family
+from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.parents import Parent
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId, UserName, submission_of, task_of
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.limits import MAX_GATHERED, MAX_PAGE
+from tidepool.model.parents import JobResults
+from tidepool.model.reasons import Reason
+from tidepool.model.spec import Bundle, JobSpec
+
+REVIEWS_AT_ONCE = 1_000
+
+
+class Dependencies:
+    def __init__(self, outbox: Outbox, jobs: Jobs) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._needs: dict[int, tuple[JobId, ...]] = {}  # by child: the parents that it still needs
+        self._children: defaultdict[JobId, dict[int, None]] = defaultdict(dict)
+        self._parents: dict[JobId, Parent] = {}
+        self._part_of: defaultdict[int, dict[JobId, None]] = defaultdict(dict)  # by submission: parents
+        self._changed_parents: dict[JobId, None] = {}
+        self._to_review: dict[int, None] = {}
+        jobs.on_change = self._note_change
+        for family in list(jobs.families.values()):
+            self._note_change(family, ())
+
+    def require_parents(self, user: UserName, spec: JobSpec) -> None:
+        """Only earlier submissions can be named, so there are no cycles."""
+        read = set(spec.read_jobs)
+        for name in spec.parents:
+            family, record = self._jobs.owned(user, name)
+            if name in read and not record and len(family.tasks) > MAX_GATHERED:
+                raise TidepoolError(
+                    Code.TOO_LARGE,
+                    f"A job can read an array of at most {MAX_GATHERED:,} jobs, and {name} has more.",
+                )
+
+    def require_unchanged(self, gathered: dict[JobId, Bundle], spec: JobSpec) -> None:
+        """A rerun sees what the first run saw, or is refused."""
+        for name in spec.read_jobs:
+            parent = Parent(self._jobs, name)
+            if name in gathered and not (parent.has_succeeded() and parent.gathered == gathered[name]):
+                raise TidepoolError(
+                    Code.CONFLICT, f"Results of {name}, which it read, have been removed. Submit a new job."
+                )
+
+    def require_removable(self, family: Family, only: JobRecord | None) -> None:
+        """What failed can go, unless it is all that leads from a parent's name to its reruns."""
+        for name in self._part_of.get(family.number, ()):
+            parent = self._parents[name]
+            tasks = list(filter(parent.includes, [task_of(only.id)] if only else family.tasks))
+            is_link = family.number == parent.numbers[0] or bool(tasks and family.submission.reruns)
+            if (only.id == name if only else is_link) or any(
+                map(parent.has_results_of, map(family.job_id, tasks))
+            ):
+                child = next(iter(self._children[name]))
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"{child} still needs {only.id if only else family.number}. Let it end, or cancel it.",
+                )
+
+    def refresh(self, number: int) -> None:
+        """That submission has gained a rerun, or lost jobs."""
+        for name in list(self._part_of.get(number, ())):
+            self._unwatch(name)
+            self._watch(name)
+
+    def results(self, child: Family, name: JobId, first_task: int, limit: int) -> tuple[JobResults, ...]:
+        if name not in child.submission.gathered or child.number not in self._needs:
+            raise TidepoolError(Code.FORBIDDEN, f"Job {child.number} does not read {name[:80]}.")
+        return tuple(islice(self._parents[name].results(first_task), min(limit, MAX_PAGE)))
+
+    def record_read_by(self, child: Family, job: JobId) -> JobRecord:
+        if found := self._jobs.find(job):
+            for name in (
+                child.submission.gathered.keys() & self._part_of.get(int(submission_of(job)), {}).keys()
+            ):
+                if self._parents[name].has_results_of(job):
+                    return found[1]
+        raise TidepoolError(Code.FORBIDDEN, f"Job {child.number} does not read {job[:80]}.")
+
+    def review(self) -> None:
+        for name in self._changed_parents:
+            self._to_review.update(self._children.get(name, ()))
+        self._changed_parents.clear()
+        for number in list(islice(self._to_review, REVIEWS_AT_ONCE)):
+            if number in self._needs and (child := self._jobs.numbered(number)).submission.is_waiting:
+                self._review(child, [self._parents[name] for name in self._needs[number]])
+            del self._to_review[number]
+
+    def _review(self, child: Family, parents: list[Parent]) -> None:
+        self._hold_for(child, next((parent.failed for parent in parents if parent.failed), None))
+        child.awaited = next((parent.name for parent in parents if not parent.has_succeeded()), "")
+        if not child.awaited:
+            gathered = {name: self._parents[name].gathered for name in child.submission.spec.read_jobs}
+            since = self._outbox.floors.epoch if gathered else 0
+            self._outbox.boundary()
+            self._jobs.amend(
+                child, replace(child.submission, is_waiting=False, gathered=gathered, since_epoch=since)
+            )
+
+    def _hold_for(self, child: Family, failed: JobId | None) -> None:
+        """With None, it lets go of what it has held. Its owner's holds stay."""
+        submission = child.submission
+        if submission.held_for != failed and (submission.held_for or submission.rest is JobState.QUEUED):
+            self._outbox.boundary()
+            rest = JobState.HELD if failed else JobState.QUEUED
+            self._jobs.amend(child, replace(submission, rest=rest, held_for=failed))
+        reason = transitions.dependency_failed(failed) if failed else ""
+        for old in [each for each in child.records.values() if isinstance(each, JobRecord)]:
+            is_held = old.reason_code == Reason.DEPENDENCY_FAILED
+            if failed and (old.state is JobState.QUEUED or (is_held and old.reason != reason)):
+                new = transitions.held(old, reason, code=Reason.DEPENDENCY_FAILED)
+            elif is_held and not failed:
+                new = transitions.closed(old, JobState.QUEUED, "")
+            else:
+                continue
+            self._outbox.boundary()
+            self._jobs.put(child, old, new)
+
+    def _note_change(self, family: Family, ended: Sequence[int]) -> None:
+        for name in self._part_of.get(family.number, ()) if ended else ():
+            parent = self._parents[name]
+            failed = parent.failed
+            parent.note_ends(ended)
+            if parent.failed != failed or parent.has_succeeded():
+                self._changed_parents[name] = None
+        submission = family.submission
+        if submission.is_waiting or submission.gathered or family.number in self._needs:
+            needs = submission.spec.parents if submission.is_waiting else tuple(submission.gathered)
+            self._set_needs(family.number, () if FINAL_STATES.issuperset(family.counts) else needs)
+            self._to_review[family.number] = None
+
+    def _set_needs(self, child: int, needs: tuple[JobId, ...]) -> None:
+        if needs == self._needs.get(child, ()):
+            return
+        for name in set(self._needs.pop(child, ())).difference(needs):
+            del self._children[name][child]
+            if not self._children[name]:
+                del self._children[name]
+                self._unwatch(name)
+        for name in needs:
+            self._needs[child], self._children[name][child] = needs, None
+            if name not in self._parents:
+                self._watch(name)
+
+    def _watch(self, name: JobId) -> None:
+        parent = self._parents[name] = Parent(self._jobs, name)
+        self._changed_parents[name] = None
+        for number in parent.numbers:
+            self._part_of[number][name] = None
+
+    def _unwatch(self, name: JobId) -> None:
+        for number in self._parents.pop(name).numbers:
+            del self._part_of[number][name]
+            if not self._part_of[number]:
+                del self._part_of[number]
