@@ -37,6 +37,7 @@ class Agent(Shell):
         self._alarm_at = inf
         self.peers = Peers(self)
         self.link = Link(self)
+        self.peers.report = self.link.send
         self._exports = Exports(self, self.link.send)
         self.process.spawn(self._keep_written)
 

@@ -8,6 +8,7 @@ from typing import cast
 
 import msgspec
 
+from drills.chaos.barriers import Relay
 from drills.chaos.broker import Broker
 from drills.chaos.network import End
 from drills.chaos.process import Reply, sleep
@@ -15,7 +16,7 @@ from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
 from tidepool.model.host_messages import Beat, FromHost, Hello, TurnAway
 from tidepool.model.site_messages import SITE_BEAT_SECONDS, SITE_SILENCE_SECONDS, FromCampus, FromSite, ToSite
-from tidepool.site.controller import ControllerCore, Probe, ToConnection
+from tidepool.site.controller import ControllerCore, Grant, Probe, ToConnection
 from tidepool.site.server import PROBE_SECONDS, REDIAL_SECONDS, REPROBE_SECONDS
 
 _decode_up = msgspec.msgpack.Decoder(FromSite).decode
@@ -34,6 +35,8 @@ class Controller:
         self.process = process = world.new_process(self.name)
         random = Random(world.random.random())
         self.core = ControllerCore(self.name, world.layout.tuning, random, process.now)
+        self._relay_of = world.barriers.relays
+        self._relay_of[self.name] = Relay(process)
         self._leader: End | None = None
         self._leader_heard_at = 0.0
         self._awaiting_loss: list[Reply[None]] = []
@@ -82,6 +85,8 @@ class Controller:
                 case FromCampus():
                     if self._leader:
                         self._leader.send(effect)
+                case Grant(token):
+                    self._relay_of[self.name].grants.add(token)
                 case Probe():
                     self.process.spawn(self._probe, effect)
         if self.core.next_wake <= now:
@@ -94,7 +99,8 @@ class Controller:
         while True:
             was_open = end.is_open
             await sleep(2 * network.delay(self.name, machine.node))
-            answers = machine.is_dialable and network.joins(self.name, machine.node)
+            is_open = self._world.barriers.admit(self.name.removesuffix("-site"), machine)
+            answers = is_open and network.joins(self.name, machine.node)
             accepted = answers and machine.port is not None
             if not answers:
                 await sleep(PROBE_SECONDS)

@@ -1,15 +1,17 @@
 """Copies on their way between hosts. Each end acts only on its own order, and gives up on its own."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from drills.chaos import disk
+from drills.chaos.barriers import Relay
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.shell import Shell
+from tidepool.host import old_peers, stream
 from tidepool.host.core.events import Copy, TransferEnded
-from tidepool.host.peers import DIAL_SECONDS
-from tidepool.host.pipe import STALL_SECONDS
-from tidepool.model.host_messages import Transfer, TransferFault
+from tidepool.host.meetings import MEET_SECONDS, REACH_SECONDS
+from tidepool.model.host_messages import CRAWL_SECONDS, Transfer, TransferFailed, TransferFault, crawl_report
 
 POLL_SECONDS = 0.5
 
@@ -23,6 +25,7 @@ class Session:
     rate: int
     heard_at: float
     other: "Session | None" = None
+    relay: Relay | None = None
 
     @property
     def is_current(self) -> bool:
@@ -40,6 +43,7 @@ class Session:
 class Peers:
     def __init__(self, agent: Shell) -> None:
         self.sessions: dict[str, Session] = {}
+        self.report: Callable[[TransferFailed], None] = lambda _: None
         self._agent = agent
         self._world = agent.world
 
@@ -58,23 +62,50 @@ class Peers:
         self.sessions.pop(transfer_id, None)
 
     async def _run(self, session: Session) -> None:
-        fault = await self._meet(session)
+        fault = await (self._meet(session) if session.order.rendezvous else self._meet_as_of_old(session))
         if fault is None and session.is_current:
             fault = await (self._wait(session) if session.is_sending else self._receive(session))
         session.end(fault)
 
     async def _meet(self, session: Session) -> TransferFault | None:
+        order, process, barriers = session.order, self._agent.process, self._world.barriers
+        assert order.rendezvous is not None
+        peer, was_answered = order.target if session.is_sending else order.source, False
+        machine = self._world.machines[peer.own_address or peer.name]
+        while session.is_current and session.other is None:
+            peers = machine.port if isinstance(machine.port, Peers) else None
+            if relay := barriers.relays.get(order.rendezvous.relay or ""):
+                was_answered |= relay.controller.alive and self._joins(relay.controller.node)
+                may_pass = order.rendezvous.token in relay.grants
+            else:
+                may_pass = peers is not None and barriers.admit(self._agent.machine.desktop.campus, machine)
+                was_answered |= may_pass and self._joins(machine.node)
+            in_reach = peers and may_pass and self._can_talk(peers._agent, relay)
+            other = peers.sessions.get(order.id) if peers and in_reach else None
+            if other and other.other is None and other.is_sending != session.is_sending:
+                session.other, other.other = other, session
+                session.relay = other.relay = relay
+                self._world.note("two hosts met at a relay" if relay else "two hosts met directly")
+            elif process.now > session.heard_at + (MEET_SECONDS if was_answered else REACH_SECONDS):
+                return TransferFault.BROKEN if was_answered else TransferFault.UNREACHABLE
+            else:
+                await sleep(min(POLL_SECONDS, 0.01 + process.now - session.heard_at))
+        session.heard_at = process.now
+        return None
+
+    async def _meet_as_of_old(self, session: Session) -> TransferFault | None:
         order, process = session.order, self._agent.process
         peer = order.target if session.is_sending else order.source
         dials = (order.target.address is not None or order.source.address is None) == session.is_sending
         machine = self._world.machines[peer.address or peer.name]
         while session.is_current and session.other is None:
             peers = machine.port if isinstance(machine.port, Peers) else None
-            in_reach = peers is not None and self._can_talk(peers._agent) and machine.is_dialable
+            is_open = self._world.barriers.admit(self._agent.machine.desktop.campus, machine)
+            in_reach = peers is not None and self._can_talk(peers._agent) and is_open
             other = peers.sessions.get(order.id) if peers and dials and in_reach else None
             if other and other.other is None and other.is_sending != session.is_sending:
                 session.other, other.other = other, session
-            elif process.now > session.heard_at + (DIAL_SECONDS if dials else STALL_SECONDS):
+            elif process.now > session.heard_at + (MEET_SECONDS if dials else old_peers.STALL_SECONDS):
                 return TransferFault.UNREACHABLE if dials and not in_reach else TransferFault.BROKEN
             else:
                 await sleep(min(POLL_SECONDS, 0.01 + process.now - session.heard_at))
@@ -89,28 +120,34 @@ class Peers:
         agent, order, source = self._agent, session.order, session.other
         assert source is not None
         key = (order.job, order.checkpoint)
-        left = float(order.size)
+        left, measured_at = float(order.size), agent.process.now
         while left > 0:
-            seconds = min(POLL_SECONDS, left / source.rate + 0.002)
+            wire = self._world.barriers.rate_between(agent.machine, source.agent.machine)
+            seconds = min(POLL_SECONDS, left / min(source.rate, wire) + 0.002)
             await sleep(seconds)
             if not session.is_current or (fault := self._look(session)):
                 return TransferFault.BROKEN
-            left -= seconds * source.rate if self._can_talk(source.agent) else 0
-        is_relay = False
+            left -= seconds * min(source.rate, wire) if self._can_talk(source.agent, session.relay) else 0
+            if wire < source.rate and agent.process.now >= measured_at + CRAWL_SECONDS:
+                measured_at = agent.process.now
+                if report := crawl_report(order, session.rate, int(wire * CRAWL_SECONDS), CRAWL_SECONDS):
+                    self._world.note("a transfer crawled")
+                    self.report(report)
+        is_chained = False
         while not (state := source.agent.disk.written.get(key) or source.agent.in_memory.get(key)):
             if not any(each.brings(key) for each in source.peers.sessions.values()):
                 break
-            is_relay = True
+            is_chained = True
             await sleep(0.05)
             if not session.is_current or self._look(session):
                 return TransferFault.BROKEN
-        fault = TransferFault.BROKEN if is_relay and not state else self._fault_of(order, state)
+        fault = TransferFault.BROKEN if is_chained and not state else self._fault_of(order, state)
         if not (fault or source.agent.can_serve(key, agent)):
             self._world.note("a runner could not serve a host with no base")
             fault = TransferFault.NO_BASE
         source.agent.process.after(0.0, source.end, fault)
         if state and not fault and (copy := await self._keep(order, state)):
-            if is_relay:
+            if is_chained:
                 self._world.note("a copy was relayed as it arrived")
             if session.is_current:
                 del self.sessions[order.id]
@@ -131,16 +168,25 @@ class Peers:
     def _look(self, session: Session) -> TransferFault | None:
         other, now = session.other, self._agent.process.now
         assert other is not None
-        if (
-            self._world.network.joins(self._agent.machine.node, other.agent.machine.node)
-            and not other.is_current
-        ):
+        relay = session.relay
+        has_closed = not other.is_current or (relay is not None and relay.was_killed)
+        if has_closed and self._joins(relay.controller.node if relay else other.agent.machine.node):
             return TransferFault.BROKEN
-        if self._can_talk(other.agent):
+        if self._can_talk(other.agent, relay):
             session.heard_at = now
-        return TransferFault.BROKEN if now > session.heard_at + STALL_SECONDS else None
+        patience = stream.STALL_SECONDS if session.order.rendezvous else old_peers.STALL_SECONDS
+        return TransferFault.BROKEN if now > session.heard_at + patience else None
 
-    def _can_talk(self, other: Shell) -> bool:
-        return other.process.is_running and self._world.network.joins(
-            self._agent.machine.node, other.machine.node
+    def _can_talk(self, other: Shell, relay: Relay | None = None) -> bool:
+        if relay is None:
+            return other.process.is_running and self._joins(other.machine.node)
+        middle = relay.controller
+        is_running = other.process.is_running and middle.is_running and not relay.was_killed
+        return (
+            is_running
+            and self._joins(middle.node)
+            and self._world.network.joins(middle.node, other.machine.node)
         )
+
+    def _joins(self, node: str) -> bool:
+        return self._world.network.joins(self._agent.machine.node, node)

@@ -24,6 +24,8 @@ class Shell(ABC):
         self.process = world.new_process(machine.node)
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
         self.streams = world.streaming_share > 0 and world.random.random() < world.streaming_share
+        self.own_address: str | None = None
+        self.upgrade_by_chance()
         self.in_memory: dict[Key, State] = {}
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
         left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
@@ -31,6 +33,10 @@ class Shell(ABC):
         copies = [(job, events.Copy(checkpoint, state.size, 0)) for (job, checkpoint), state in left]
         desktop = machine.desktop
         self.core = HostCore(desktop.name, world.new_id("run"), desktop.offer, self.process.now, copies)
+
+    def upgrade_by_chance(self) -> None:
+        if self.world.is_upgraded():
+            self.own_address, self.streams = self.machine.node, True
 
     @abstractmethod
     def obey(self, order: JobOrder) -> None: ...

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from itertools import count
 from random import Random
 
+from drills.chaos.barriers import Barriers
 from drills.chaos.describe import describe
 from drills.chaos.hardware import Hardware
 from drills.chaos.layout import MIDNIGHT, Layout
@@ -34,6 +35,8 @@ class Stage(ABC):
         self.may_overrun = False  # a controller's bound on its rounds for one event
         self.may_err = False
         self.streaming_share = 0.0  # of the agents that start; the rest work as those of 0.3.0
+        self.is_upgraded: Callable[[], bool] = lambda: False  # an agent that starts, from 0.4.0
+        self.barriers = Barriers()
         self._trace = trace
         self._ids = count(1)
         self.traffic = Traffic(self.clock, self.note)

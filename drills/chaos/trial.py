@@ -14,6 +14,7 @@ from drills.chaos.damage import Damage, with_a_large_lab
 from drills.chaos.duties import Duties
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
+from drills.chaos.network_faults import network_faults, raise_barriers
 from drills.chaos.upkeep import Upkeep
 from drills.chaos.usage import Usage
 from drills.chaos.users import Users
@@ -48,6 +49,7 @@ def run_seed(
     damage: bool = False,
     streams: bool = False,
     crowd: bool = False,
+    networks: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -62,12 +64,14 @@ def run_seed(
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
     world.streaming_share = (1.0 if seed % 3 else 0.5) if streams else 0.0
+    if networks:
+        raise_barriers(world, random)
     world.log(world.layout)
     promise = how = ""
     try:
         with watchdog(SEED_CPU_SECONDS):
             mix = Crowd if crowd else Damage if damage else Upkeep if upkeep else Faults
-            _run(world, random, mix, old_ledger=seed % 10 == 9 and not (damage or crowd))
+            _run(world, random, mix, old_ledger=seed % 10 == 9 and not (damage or crowd), networks=networks)
     except Broken as broken:
         promise, how = broken.promise, str(broken)
     except Exception:
@@ -75,12 +79,13 @@ def run_seed(
     return Result(seed, promise, how, world.clock.now, world.reached)
 
 
-def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool) -> None:
+def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool, networks: bool) -> None:
     users = Users(world, Random(random.random()), brings_software=mix is Upkeep)
     if mix is Crowd:
         users.new_spec = demanding_spec
     faults, usage = mix(world, Random(random.random())), Usage(world)
     kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
+    kinds += network_faults(world, faults, random) if networks else []
     users.begin(FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)
     if old_ledger:

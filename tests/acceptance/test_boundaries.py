@@ -7,7 +7,7 @@ import shutil
 import aiohttp
 import pytest
 
-from tidepool.host.peers import COPY_PATH
+from tidepool.host.old_peers import COPY_PATH
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Room

@@ -15,7 +15,7 @@ from tidepool.checkpoint.capture.tracker import Capture
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
-from tidepool.host import peers, server
+from tidepool.host import old_peers, server
 from tidepool.host.inputs import Inputs
 from tidepool.host.lending import owner
 from tidepool.host.memory import Known
@@ -33,6 +33,7 @@ from tidepool.model.host_messages import (
     News,
     Phase,
     Prepare,
+    Rendezvous,
     ShareInputs,
     Tail,
     Transfer,
@@ -272,7 +273,7 @@ async def test_a_start_that_is_refused_memory_costs_only_that_instance(pool, mon
 
 
 async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatch):
-    monkeypatch.setattr(peers, "ORDER_WAIT_SECONDS", 0.2)
+    monkeypatch.setattr(old_peers, "ORDER_WAIT_SECONDS", 0.2)
     site = await pool.controller()
     runner, holder = await pool.start("a", site), await pool.start("b", site)
     checkpoint = replace((await saved_on(runner, holder)).checkpoint, number=2)
@@ -281,7 +282,7 @@ async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatc
         for transfer in ("next", "unordered"):
             with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
                 await bystander.ws_connect(
-                    f"https://{holder.peer.address}{peers.COPY_PATH}?job=7&id={transfer}",
+                    f"https://{holder.peer.address}{old_peers.COPY_PATH}?job=7&id={transfer}",
                     server_hostname=tls_name(Role.HOST, "b"),
                 )
 
@@ -318,11 +319,11 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
 
     monkeypatch.setattr(VaultLine, "request", vault)
     site, spec = await pool.controller(), replace(SPEC, inputs=packed.bundle)
-    first, invited, uninvited, rationed = [await pool.start(name, site) for name in "abcd"]
+    first, invited, uninvited, rationed, called = [await pool.start(name, site) for name in "abcde"]
 
-    async def vault_requests(host, nearby):
+    async def vault_requests(host, nearby, rendezvous=None):
         from_vault.clear()
-        host.channel.send(Prepare("7", QUEUED, spec, nearby))
+        host.channel.send(Prepare("7", QUEUED, spec, nearby, rendezvous=rendezvous))
         ticket = (await host.reaches(Phase.READY)).ticket
         assert (pool.path / host.peer.name / "data/work" / ticket / "state/data").read_text() == "given"
         return len(from_vault)
@@ -331,6 +332,9 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
     first.channel.send(ShareInputs("7", packed.bundle.digest, "b"))
     assert await vault_requests(invited, (first.peer,)) == 0
     assert await vault_requests(uninvited, (first.peer,)) == everything > 0
+    place = Rendezvous("0" * 32)  # to which only the sharer can dial
+    first.channel.send(ShareInputs("7", packed.bundle.digest, "e", called.peer, place))
+    assert await vault_requests(called, (replace(first.peer, address=None),), place) == 0
 
     from_vault.clear()
     monkeypatch.setattr("tidepool.host.inputs.UNGRANTED_RATE", 1)

@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from tidepool.host import pipe
+from tidepool.host import old_peers as pipe
 from tidepool.host.instance.output import Spool
 from tidepool.host.lending import owner
 from tidepool.host.memory import Known, Memory

@@ -132,7 +132,7 @@ def test_a_host_that_loses_what_it_is_sending_is_not_served_by_its_own_target():
     for controller in pool.controllers.values():
         for campus in controller.core._campuses.values():
             (shipment,) = campus._transfers.of(campus.state.jobs[job]).values()
-            shipment.may_relay = True
+            shipment.may_chain = True
     (key,) = first.disk.written
     first.disk.corrupt(key)
     first.agent.read(key)

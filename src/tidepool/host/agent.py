@@ -13,7 +13,6 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.bulk import Connections
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.exports import Exports
@@ -23,11 +22,14 @@ from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.link import ControllerLink
+from tidepool.host.meetings import Meetings
 from tidepool.host.memory import Memory
 from tidepool.host.mishaps import CoreFailed, Mishaps
-from tidepool.host.peers import COPY_PATH, HostPeers
+from tidepool.host.old_peers import COPY_PATH, OldPeers
+from tidepool.host.peers import HostPeers
 from tidepool.host.runtime.interface import Runtime
 from tidepool.host.runtime.safe_points import offered_features
+from tidepool.host.shared_inputs import SharedInputs
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
@@ -69,13 +71,13 @@ class Agent:
         brokers: tuple[Address, ...],
         http: aiohttp.ClientSession,
         to_vault: aiohttp.ClientSession,
-        connections: Connections,
+        meetings: Meetings,
         group: asyncio.TaskGroup,
         on_damage: Callable[[str], None],
         mishaps: Mishaps,
     ) -> None:
         self.port = 0
-        self.connections = connections
+        self.meetings = meetings
         self.advertise: Address | None = None
         self.link = ControllerLink(http, memory, brokers, self)
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
@@ -88,10 +90,14 @@ class Agent:
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._vault_line = vault.line
+        self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send)
         self._inputs = Inputs(
-            work / "inputs", http, vault, self.spawn, throttle, on_damage, core.offer.total.disk
+            work / "inputs", http, vault, self.spawn, throttle, on_damage, core.offer.total.disk, self._shared
         )
-        self._peers = HostPeers(http, self.adapter, self.spawn, self.tell, throttle, connections)
+        self._old_peers = OldPeers(http)
+        self._peers = HostPeers(
+            meetings, self._old_peers, self.adapter, self.spawn, self.tell, throttle, self.link.send
+        )
         self._services = Services(
             work,
             runtime,
@@ -132,7 +138,7 @@ class Agent:
         return Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.get(COPY_PATH, self._peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]
+        return [web.get(COPY_PATH, self._old_peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._group.create_task(work)
@@ -157,6 +163,8 @@ class Agent:
         if isinstance(order, Due):
             for worker in self._workers_of(order.job):
                 worker.most_output = order.most_output
+        if isinstance(order, Prepare):
+            self._shared.visit(order)
         if isinstance(order, ShareInputs):
             self._inputs.permit(order)
         elif isinstance(order, SetResultRate):

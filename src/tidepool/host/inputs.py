@@ -24,6 +24,7 @@ from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.retry import with_retries
 from tidepool.host.runtime.software_links import laid_entries, lay_links
+from tidepool.host.shared_inputs import SharedInputs
 from tidepool.host.tasks import Spawn, in_thread
 from tidepool.host.unpacked import Unpacked, disk_for
 from tidepool.host.vault import VaultClient
@@ -83,7 +84,9 @@ class Inputs:
         throttle: Throttle | None = None,
         on_damage: Callable[[str], None] = lambda _: None,
         lent_disk: float = inf,
+        shared: SharedInputs | None = None,
     ) -> None:
+        self._shared = shared
         self._lent_disk = lent_disk
         self._on_damage = on_damage
         self._throttle = throttle or Throttle()
@@ -165,6 +168,8 @@ class Inputs:
                 cached.unpacked += 1
                 cached.size = bundle.size + cached.unpacked * (bundle.size + cached.excess)
             cached.mounted_by.add(order.job)
+            if self._shared:
+                self._shared.has_arrived(order, bundle.digest)
             return cached.files
 
     async def index(self, order: Prepare) -> list[Entry]:
@@ -200,14 +205,22 @@ class Inputs:
                 self._spawn(_remove(cached.blobs.path))
 
     def permit(self, order: ShareInputs) -> None:
-        if cached := self._cached.get(order.bundle):
+        if self._shared and order.rendezvous:
+            self._shared.share(order, self._read_for_guest)
+        elif cached := self._cached.get(order.bundle):
             cached.guests[order.host] = None
             if len(cached.guests) > MAX_GUESTS:
                 cached.guests.popitem(last=False)
             self._permitted.set()
             self._permitted.clear()
 
+    async def _read_for_guest(self, bundle: Digest, blob: Digest) -> bytes:
+        with suppress(KeyError, TidepoolError, OSError):
+            return await in_thread(self._cached[bundle].blobs.get, blob)
+        return b""
+
     async def answer(self, request: web.Request) -> web.Response:
+        """To a host of 0.4.0."""
         peer = require_member(request, Role.HOST)
         cached = self._cached.get(request.query.get("bundle", ""))
         if cached:
@@ -236,9 +249,11 @@ class Inputs:
     async def _download(
         self, order: Prepare, bundle: Bundle, cached: _Cached, only_index: bool = False
     ) -> None:
-        peers = [peer for peer in order.nearby if peer.address]
+        peers = [peer for peer in order.nearby if peer.address and not order.rendezvous]
 
         async def from_nearby(digest: Digest) -> bytes | None:
+            if self._shared and (blob := await self._shared.fetch(order, bundle.digest, digest)):
+                return blob
             for peer in peers.copy():
                 if blob := await self._fetch(peer, bundle, digest):
                     await self._throttle.down.admit(len(blob))
@@ -263,6 +278,8 @@ class Inputs:
             )
             if await in_thread(_discard_damaged, cached.blobs):
                 self._on_damage(f"the cached files of job {order.job}")
+        if self._shared and not only_index:
+            self._shared.has_arrived(order, bundle.digest)
 
     async def _fetch(self, peer: Peer, bundle: Bundle, digest: Digest) -> bytes | None:
         with suppress(OSError, aiohttp.ClientError):

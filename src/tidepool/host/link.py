@@ -32,6 +32,7 @@ from tidepool.model.host_messages import (
     Welcome,
 )
 from tidepool.model.ids import Address
+from tidepool.net.addresses import join_address
 from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 
 log = logging.getLogger(__name__)
@@ -238,7 +239,9 @@ class ControllerLink:
 
     def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
-        line.channel.send(replace(self._host.hello(), brokers=tuple(self.brokers())))
+        hello = self._host.hello()
+        own_address = join_address(line.channel.own_ip, hello.port)
+        line.channel.send(replace(hello, brokers=tuple(self.brokers()), own_address=own_address))
         self._greeted[line] = Pulse(
             line.channel, lambda: self._host.is_busy, self._relies_on_deputy, self._review
         )

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree, trash_of
-from tidepool.host import bulk, memory_folders
+from tidepool.host import memory_folders
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.damage import Damage
@@ -34,6 +34,7 @@ from tidepool.host.lending.awake import Awake
 from tidepool.host.lending.lending import Lender
 from tidepool.host.lending.senses import Senses
 from tidepool.host.lending.writes import WriteMeter
+from tidepool.host.meetings import Contexts, Meetings
 from tidepool.host.memory import Memory
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime import cgroups
@@ -92,7 +93,7 @@ async def run(folder: Folder) -> None:
     tls = NodeTls(folder)
     http, to_vault = (client_session(each, folder.source_ip) for each in (tls.client, tls.client_of_vault))
     async with http, to_vault, asyncio.TaskGroup() as group:
-        connections = bulk.Connections(bulk.Contexts(tls.server, tls.client_of_bulk), folder.source_ip)
+        meetings = Meetings(Contexts(tls.server, tls.client_of_peer), folder.source_ip)
         agent = Agent(
             core,
             store,
@@ -102,12 +103,12 @@ async def run(folder: Folder) -> None:
             brokers.addresses,
             http,
             to_vault,
-            connections,
+            meetings,
             group,
             damage.found,
             mishaps,
         )
-        agent.spawn(connections.keep_answering(agent.spawn))
+        agent.spawn(meetings.keep_answering(agent.spawn))
         agent.spawn(damage.keep_telling(agent.tell))
         agent.spawn(_keep_measuring(agent, disk, offer.total.disk))
         agent.tell(events.Probed(problem))
@@ -134,7 +135,7 @@ async def _serve(folder: Folder, tls: NodeTls, agent: Agent, meter: WriteMeter, 
     agent.advertise = folder.settings.advertise
     app = web.Application()
     app.add_routes(agent.routes())
-    async with serve(app, folder.listen, tls.server, agent.connections.sender) as agent.port:
+    async with serve(app, folder.listen, tls.server, agent.meetings.sender) as agent.port:
         with owner.obeying(folder.path, answer_owner):
             agent.spawn(lender.keep_watch(Senses(), lambda: agent.has_jobs))
             if folder.host.stay_awake:

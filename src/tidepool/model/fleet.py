@@ -153,7 +153,7 @@ class HostInfo(Struct, frozen=True):
     state: HostState = HostState.AWAY
     reason: str = ""
     run: RunId = ""
-    address: Address | None = None  # None if peers cannot dial it
+    address: Address | None = None  # as its controller sees it; None if that cannot dial it
     offer: Offer | None = None  # None until it has first connected
     room: Room | None = None
     damaged: int = 0  # how often its agent has found something damaged on its disk since it started
@@ -163,8 +163,10 @@ class HostInfo(Struct, frozen=True):
     ready_for: tuple[JobId, ...] = ()  # other campuses' jobs, for which enough is now kept beside `room`
     cleared_for: JobId | None = None  # a waiting job that needs the disk that other jobs' copies take
     is_promised: bool = False  # `room` is kept for a new job, and so is open only to restores
+    own_address: Address | None = None  # see `Hello`
 
 
 class Peer(Struct, frozen=True):
     name: HostName
     address: Address | None
+    own_address: Address | None = None

@@ -4,9 +4,9 @@ Reports and orders describe states, not steps, so any of them may be repeated or
 """
 
 from enum import StrEnum
-from typing import TypeAlias
+from typing import Annotated, TypeAlias
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
@@ -30,6 +30,8 @@ SHUTTING_DOWN = "the host's agent is shutting down"  # the reason in its last vi
 STOCKING = "stock"  # the id by which an `Abort` ends a prefetch
 ANY_RATE = 1 << 60
 MAX_TAIL_BYTES = 64 * 1024
+CRAWL_SECONDS = 1.0  # over which a target measures a transfer's speed
+CRAWL_FACTOR = 4  # it reports one that is so many times slower than was granted
 
 
 class Message(Struct, frozen=True, tag=True):
@@ -105,8 +107,11 @@ class Hello(Message, frozen=True):
     stamp: Stamp | None  # the highest that it has seen
     transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
     advertise: Address | None = None  # where peers reach it instead
-    streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and relays while it receives
+    streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and sends while it receives
     brokers: tuple[Address, ...] = ()  # for a controller that was off while they were replaced
+    own_address: Address | None = (
+        None  # on its side of any NAT. A host of 0.4.0 has none, and no `Rendezvous`.
+    )
 
 
 class Beat(Message, frozen=True, omit_defaults=True):
@@ -119,7 +124,7 @@ class Beat(Message, frozen=True, omit_defaults=True):
 
 class TransferFault(StrEnum):
     FULL = "full"  # the target has no room
-    UNREACHABLE = "unreachable"  # the dialled end did not answer
+    UNREACHABLE = "unreachable"  # neither the peer nor a relay answered
     BAD_SOURCE = "bad_source"  # the source lacks the checkpoint, or what it sent did not verify
     NO_BASE = "no_base"  # the source holds only a delta, and the target lacks what that builds on
     BROKEN = "broken"
@@ -134,6 +139,22 @@ class TransferFailed(Message, frozen=True):
     fault: TransferFault
     needs: int = 0  # if it broke only by outgrowing its order: a size that is enough for the rest
     allowed: int = 0  # with BUSY: it goes on, but no faster than this. ANY_RATE lifts that.
+    is_measured: bool = False  # `allowed` is all that the network carries, as the target found
+
+
+def crawl_report(order: "Transfer", granted: int, size: int, waited: float) -> TransferFailed | None:
+    """For a target that got `size` bytes in CRAWL_SECONDS, of which it `waited` so long for the network."""
+    if waited < CRAWL_SECONDS / 2 or CRAWL_FACTOR * size >= granted * waited:
+        return None
+    rate = max(1, int(size / waited))
+    return TransferFailed(order.job, order.id, TransferFault.BUSY, allowed=rate, is_measured=True)
+
+
+class Rendezvous(Struct, frozen=True):
+    """How the two hosts that get it find each other."""
+
+    token: Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
+    relay: Address | None = None  # both dial that; or else they dial each other
 
 
 class Welcome(Message, frozen=True):
@@ -190,6 +211,7 @@ class Prepare(Message, frozen=True):
     # If set, it makes no candidate. It has this long to fetch the software, and then answers `Stocked`.
     stock_seconds: float = 0.0
     lone_rate: int = 0  # its slot's part of its lab's budget, for uploads that no controller paces
+    rendezvous: Rendezvous | None = None  # with the first of `nearby`
 
 
 class Stocked(Message, frozen=True):
@@ -203,6 +225,8 @@ class ShareInputs(Message, frozen=True):
     job: JobId
     bundle: Digest
     host: HostName
+    guest: Peer | None = None  # that host
+    rendezvous: Rendezvous | None = None
 
 
 class SetResultRate(Message, frozen=True, tag="Drain"):
@@ -251,10 +275,7 @@ class Due(Message, frozen=True):
 
 
 class Transfer(Message, frozen=True):
-    """Sent to both ends, as the order to one and the permission to the other. A repeat may change the rate.
-
-    The source dials, unless only the source can be dialled.
-    """
+    """Sent to both ends, as an order and a permission. A repeat may change the rate."""
 
     job: JobId
     id: str
@@ -272,6 +293,7 @@ class Transfer(Message, frozen=True):
     wanted_rate: int = (
         0  # another campus that has slowed it books up to this, but sends no faster than `rate`
     )
+    rendezvous: Rendezvous | None = None  # None if either end, or the controller, is of 0.4.0
 
 
 class Persist(Message, frozen=True):

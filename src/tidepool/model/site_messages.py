@@ -217,6 +217,7 @@ class SiteHello(Message, frozen=True):
     saves: tuple[KnownSave, ...] = ()
     was_away: bool = False  # stopped or paused, since a broker last let it in
     own_sequence: int | None = None  # of the latest stamp that came with its withdrawals, and not by a host
+    has_relay: bool = False
 
 
 class FromCampus(Message, frozen=True):
@@ -243,6 +244,7 @@ class ControllerAssignment(Message, frozen=True, tag="Posting"):
     deputy: Address | None = field(default=None, name="standby")  # the controller that would be given it next
     brokers: tuple[Address, ...] = ()  # those that stand on the campus
     reserved: tuple[int, int] = (0, 0)  # of its uplink, out and in, while a broker's ledger catches up
+    relay_on: CampusName | None = None  # where its controller stands, if that is connected and has a relay
 
 
 class Roster(Message, frozen=True):

@@ -22,6 +22,7 @@ from aiohttp import web
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
+from tidepool.net.dialling import outlast_cuts
 from tidepool.net.http import CONNECT_SECONDS
 from tidepool.net.identity import Identity, identity_in
 
@@ -79,6 +80,7 @@ class Channel(Generic[In, Out]):
             raise ConnectionError("the peer is not a member of this pool")
         self.peer: Identity = peer
         self.peer_ip: str = transport.get_extra_info("peername", ("",))[0]
+        self.own_ip: str = transport.get_extra_info("sockname", ("",))[0]
         self.reason = ""  # why it closed; empty while it is open
         self._socket = socket
         self._transport = transport
@@ -257,6 +259,7 @@ async def connect(
         connection = socket._conn  # aiohttp has no public way to drop a websocket at once
         if connection is None or connection.transport is None:
             raise ConnectionError("the connection was lost")
+        outlast_cuts(connection.transport.get_extra_info("socket"))
         channel: Channel[Any, Any] = Channel(socket, connection.transport, receives, max_queued_bytes)
     except aiohttp.WSServerHandshakeError as error:
         if error.headers and WIRE_HEADER in error.headers:

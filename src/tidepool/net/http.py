@@ -18,6 +18,7 @@ from tidepool.model.ids import Address
 from tidepool.net import handover
 from tidepool.net.acceptor import MAX_WAITING, Acceptor, Entrance, Listener
 from tidepool.net.addresses import split_address
+from tidepool.net.dialling import watched_socket
 from tidepool.net.identity import Identity, Role, identity_in
 
 FORWARDED = "Tidepool-Forwarded"  # on each request that a follower passes to the leader
@@ -98,6 +99,7 @@ def client_session(tls: ssl.SSLContext, source_ip: str | None = None) -> aiohttp
             ssl=tls,
             local_addr=(source_ip, 0) if source_ip else None,
             limit=0,
+            socket_factory=watched_socket,
             keepalive_timeout=KEEP_ALIVE_SECONDS,
         ),
         timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_SECONDS, sock_read=READ_SECONDS),

@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 VAULT_MARK = ("tidepool-vault", "http/1.1")
-BULK_MARK = ("tidepool-bulk",)
+PEER_MARK = ("tidepool-peer",)
 _NO_CHECK_TIME = 0x200000  # OpenSSL's flag, which Python does not name
 
 
@@ -38,10 +38,10 @@ def vault_context(credentials: Credentials) -> ssl.SSLContext:
     return context
 
 
-def bulk_context(credentials: Credentials) -> ssl.SSLContext:
-    """For a host's second connection to another, which carries no HTTP."""
+def peer_context(credentials: Credentials) -> ssl.SSLContext:
+    """For a host's connection to another, which carries no HTTP."""
     context = client_context(credentials)
-    context.set_alpn_protocols(BULK_MARK)
+    context.set_alpn_protocols(PEER_MARK)
     return context
 
 

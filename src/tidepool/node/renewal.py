@@ -23,8 +23,8 @@ from tidepool.net.brokers import exchange
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import (
-    bulk_context,
     client_context,
+    peer_context,
     server_context,
     vault_context,
     verify_own,
@@ -68,7 +68,7 @@ class NodeTls:
             ) from None
         self.client = client_context(self._files)
         self.client_of_vault = vault_context(self._files)
-        self.client_of_bulk = bulk_context(self._files)
+        self.client_of_peer = peer_context(self._files)
         self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
 
     async def keep_renewed(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
@@ -100,7 +100,7 @@ class NodeTls:
         """Returns the certificate. A damaged one raises, and the one in use stays."""
         if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
             verify_own(self._files)
-            for context in (self.client, self.client_of_vault, self.client_of_bulk, self.server):
+            for context in (self.client, self.client_of_vault, self.client_of_peer, self.server):
                 context.load_cert_chain(self._files.certificate, self._files.key)
             self._loaded = present
         return present

@@ -34,6 +34,7 @@ from tidepool.model.site_messages import (
     Book,
     CampusOrder,
     CampusRequest,
+    ControllerAssignment,
     Directory,
     Heard,
     JobNews,
@@ -119,6 +120,14 @@ class CampusCore:
     def roster_changed(self) -> None:
         """A controller that has just reached the leader does not know what our hosts hold for it."""
         self._resync_at = -inf
+
+    def place_controller(self, posting: ControllerAssignment) -> None:
+        """Of this campus or another."""
+        state = self.state
+        if state.reach.set_relay(posting.campus, posting.address, posting.relay_on):
+            state.dirty.update(dict.fromkeys(filter(self._transfers.of, state.jobs.values())))
+        if posting.campus == state.fleet.campus and posting.relay_on:
+            state.detector.is_off_campus = posting.relay_on != posting.campus
 
     def reserve_for_ledger(self, rates: tuple[int, int]) -> None:
         self._gauge.reserve(rates)
@@ -279,7 +288,7 @@ class CampusCore:
             if report.lost_save and host.local:
                 state.forward(host, report)
         elif isinstance(report, TransferFailed):
-            self._transfers.failed(job, host, report)
+            self._reconciler.transfer_failed(job, host, report)
         elif isinstance(report, ExportEnded):
             self._reconciler.exports.heard(job, host, report)
 
@@ -338,6 +347,7 @@ class CampusCore:
         for host in self.state.fleet.replan(links.Plans(plans)):
             self.state.host_changed(host)
         self.state.dirty.update(dict.fromkeys(self.state.jobs.values()))
+        self.state.reach.refit()
         self.state.links.refit()
         self._chores_at = -inf
 
@@ -362,7 +372,8 @@ class CampusCore:
         self._load_stale = True
         state.has_free_slot = True  # an uplink may have cleared for a waiting restore
         self._measure_links()
-        state.health.expire()
+        for memory in (state.health, state.reach, state.speeds):
+            memory.expire()
         self._reconciler.replicas.send_ahead(self._reconciler.queue.restores())
         self._reconciler.replicas.plan()
         self._exchange.make_room(self._reconciler.replicas.current)

@@ -15,8 +15,10 @@ from tidepool.model.host_messages import (
     Beat,
     FromHost,
     Hello,
+    Prepare,
     Summons,
     ToHost,
+    Transfer,
     TurnAway,
     Welcome,
     handshake_seconds,
@@ -48,6 +50,7 @@ ONLY_ORPHAN_SECONDS = 120.0  # if there was no other, someone would first have t
 STAMP_SECONDS = 60.0  # even an idle host is a witness of the ledger, at the price of a write to its disk
 ASTRAY_SECONDS = 2.0  # between reports that another controller's hosts call here
 CROWD_HOSTS = 20  # connecting between two checks; a healthy host may be waiting behind so many handshakes
+LISTING_BYTES = 1 << 30  # that a relay allows besides, for the names of a transfer's files
 CLONE = (
     "Another running agent has this host's name and key. If this machine was cloned from an image, "
     "delete its node folder and run `tidepool host join` with a new name."
@@ -68,7 +71,14 @@ class Probe(NamedTuple):
     address: Address
 
 
-Effect: TypeAlias = ToConnection | Probe | FromCampus
+class Grant(NamedTuple):
+    """Let this controller's relay join the two hosts that show that token."""
+
+    token: str
+    most_bytes: int
+
+
+Effect: TypeAlias = ToConnection | Probe | Grant | FromCampus
 MustStop: TypeAlias = Callable[[], bool]
 
 
@@ -130,6 +140,7 @@ class ControllerCore:
             self._address,
             self._stamp or self._shown,
             can_deputise=True,
+            has_relay=True,
             is_new=not self._sessions,
             saves=self.known_saves(),
             was_away=self._was_away,
@@ -269,11 +280,21 @@ class ControllerCore:
             for host, order in mail.to_hosts:
                 session = self._sessions.get(host)
                 if session and session.is_open:
+                    if isinstance(order, Transfer | Prepare):
+                        self._grant_relay(order)
                     self._effects.append(ToConnection(session.connection, order))
             if mail.to_broker and name in self._generations:
                 self._effects.append(FromCampus(name, self._generations[name], tuple(mail.to_broker)))
         effects, self._effects = self._effects, []
         return effects
+
+    def _grant_relay(self, order: Transfer | Prepare) -> None:
+        if order.rendezvous and order.rendezvous.relay == self._address:
+            if isinstance(order, Transfer):
+                size = max(order.size, order.limit)
+            else:
+                size = sum(bundle.size for bundle in order.spec.bundles())
+            self._effects.append(Grant(order.rendezvous.token, 2 * size + LISTING_BYTES))
 
     def _check(self, now: float) -> None:
         self._check_at = now + CHECK_SECONDS
@@ -321,7 +342,7 @@ class ControllerCore:
             if not self._may_serve(name):
                 farewell = self._redirect(name)
                 self._effects += [ToConnection(each, farewell) for each in self._room.clear(name)]
-        self._place_brokers()
+        self._place_servers()
         if moved:
             for connection, session in self._open.items():
                 self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
@@ -335,13 +356,15 @@ class ControllerCore:
         self._appointed[name] = message.generation, message.stamp
         if name not in self._campuses:
             self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
-            self._place_brokers()
+            self._place_servers()
         if self._shown:
             self._campuses[name].witness(self._shown)
         self._room.call(name, most_needed_first(assign))
 
-    def _place_brokers(self) -> None:
+    def _place_servers(self) -> None:
         for posting in self._roster.postings:
+            for each in self._campuses.values():
+                each.place_controller(posting)
             if campus := self._campuses.get(posting.campus):
                 campus.state.fleet.has_broker = bool(posting.brokers)
                 campus.reserve_for_ledger(posting.reserved)

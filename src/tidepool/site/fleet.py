@@ -94,6 +94,7 @@ class Host:
         self.reason = ""
         self.run = ""
         self.address: Address | None = None
+        self.own_address: Address | None = None
         self.offer: Offer | None = None
         self.streams = False  # see `Hello.streams`. Only this campus's own hosts say so.
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
@@ -129,7 +130,7 @@ class Host:
 
     @property
     def peer(self) -> Peer:
-        return Peer(self.name, self.address)
+        return Peer(self.name, self.address, self.own_address)
 
     @property
     def takes_more(self) -> bool:
@@ -201,6 +202,7 @@ class Host:
             ),
             self.cleared_for,
             bool(self.misfits),
+            own_address=self.own_address,
         )
 
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:
@@ -235,11 +237,11 @@ class Fleet:
         self.other_labs: list[Lab] = []
         self.other_campuses: dict[CampusName, Campus] = {}
         self._uplinks: dict[CampusName, Duplex] = {}
-        self.uplink = self._uplink(campus)
+        self.uplink = self.uplink_of(campus)
         self.has_broker = False
         self.platforms = PlatformCensus()  # of the hosts that are neither drained nor revoked
         self.slots_freed_at: deque[float] = deque(maxlen=20)  # on this campus
-        self._broker_link = Link(campus, self._broker_budget())
+        self._broker_link = Link(campus, self.server_budget(campus))
 
     @property
     def last_closing(self) -> float:
@@ -273,7 +275,7 @@ class Fleet:
     def replan(self, plans: Plans) -> list[Host]:
         """Returns the hosts that have been drained, or no longer are."""
         self.plans = plans
-        self._broker_link.budget = self._broker_budget()
+        self._broker_link.budget = self.server_budget(self.campus)
         for campus, uplink in self._uplinks.items():
             uplink.set_budget(plans.uplink_budget(campus))
         for lab in self.labs.values():
@@ -309,9 +311,9 @@ class Fleet:
             self.platforms.count(platform, host.lab.name, +1)
             host.counted_platform = platform
 
-    def _broker_budget(self) -> float:
-        """No plan gives a broker's link. It is taken to be as good as a desktop's, and as the uplink."""
-        return max(self.plans.campus(self.campus).host_link, self.plans.uplink_budget(self.campus))
+    def server_budget(self, campus: CampusName) -> float:
+        """No plan gives a server's link. It is taken to be as good as a desktop's, and as the uplink."""
+        return max(self.plans.campus(campus).host_link, self.plans.uplink_budget(campus))
 
     def _is_drained(self, host: Host) -> bool:
         return self.plans.campus(host.lab.campus).drains(host.info)
@@ -330,7 +332,7 @@ class Fleet:
         else:
             host.wear = None
 
-    def _uplink(self, campus: CampusName) -> Duplex:
+    def uplink_of(self, campus: CampusName) -> Duplex:
         if campus not in self._uplinks:
             self._uplinks[campus] = Duplex(campus, self.plans.uplink_budget(campus))
         return self._uplinks[campus]
@@ -338,7 +340,7 @@ class Fleet:
     def _lab(self, campus: CampusName, name: LabName) -> Lab:
         if name not in self.labs:
             link = Duplex(name, self.plans.lab_budget(campus, name))
-            self.labs[name] = lab = Lab(name, campus, link, self._uplink(campus))
+            self.labs[name] = lab = Lab(name, campus, link, self.uplink_of(campus))
             lab.power = self.plans.lab(name).power
             (self.home_labs if campus == self.campus else self.other_labs).append(lab)
             if campus != self.campus:

@@ -10,9 +10,7 @@ from tidepool.site.fleet import NO_ROOM, Host
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
-CANNOT_BE_DIALLED = (
-    "Peers cannot dial it, so it runs jobs but holds no copies. Open its port in the firewall."
-)
+CANNOT_BE_DIALLED = "Peers cannot dial it, so it runs jobs but holds no copies. Upgrade it."
 REACHES_NO_BROKER = "It cannot reach any broker. Check the route and the firewall between them."
 
 
@@ -40,6 +38,7 @@ class Membership:
         if info.run != host.run or (info.state.in_touch and not host.in_touch):
             self.forget_holdings(host)
         host.run, host.address, host.room = info.run, info.address, info.room or NO_ROOM
+        host.own_address = info.own_address
         state.fleet.take_offer(host, info.offer)
         if (host.ready_for, host.cleared_for) != (info.ready_for, info.cleared_for):
             host.ready_for, host.cleared_for = info.ready_for, info.cleared_for
@@ -57,7 +56,7 @@ class Membership:
         host.run, host.dead = hello.run, False
         state.fleet.take_offer(host, hello.offer)
         host.address = None if host in self._undialable else address
-        host.streams = hello.streams
+        host.streams, host.own_address = hello.streams, hello.own_address
         self._vitals[host] = hello.vitals
         self.heard_again(host)
 
@@ -65,6 +64,8 @@ class Membership:
         state = self._state
         if state.detector.host_spoke():
             state.dirty.update(dict.fromkeys(state.jobs.values()))
+        elif host.state is HostState.SILENT and not state.detector.is_in_grace():
+            state.speeds.came_back(host)
         self._review(host)
 
     def probed(self, host: Host, address: Address | None) -> None:
@@ -143,7 +144,9 @@ class Membership:
         elif benched := self._state.health.quarantine_reason(host):
             self._set_state(host, HostState.BENCHED, benched)
         else:
-            self._set_state(host, HostState.READY, "" if host.address else CANNOT_BE_DIALLED)
+            self._set_state(
+                host, HostState.READY, "" if host.address or host.own_address else CANNOT_BE_DIALLED
+            )
 
     def _set_state(self, host: Host, new: HostState, reason: str) -> None:
         state = self._state

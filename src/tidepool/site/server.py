@@ -39,7 +39,8 @@ from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
 from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 from tidepool.policy.tuning import Tuning
-from tidepool.site.controller import ControllerCore, MustStop, Probe, ToConnection
+from tidepool.relay.process import RelayProcess
+from tidepool.site.controller import ControllerCore, Grant, MustStop, Probe, ToConnection
 from tidepool.site.saves_file import SavesFile
 from tidepool.site.stamp_file import StampFile
 
@@ -68,7 +69,8 @@ async def run(folder: Folder) -> None:
         app = web.Application()
         app.router.add_get("/host", controller.serve_host)
         app.router.add_get("/standby", partial(controller.serve_host, idle=True))
-        async with serve(app, folder.listen, tls.server):
+        async with serve(app, folder.listen, tls.server, controller.relay.handover):
+            tasks.create_task(controller.relay.keep_running())
             await controller.act()
 
 
@@ -82,6 +84,7 @@ class Controller:
         self._stamp_file = StampFile(folder.data)
         self._saves_file = SavesFile(folder.data)
         self._core.recall(self._stamp_file.stored)
+        self.relay = RelayProcess()
         self.known = KnownBrokers(folder)
         self._suggested: tuple[Address, ...] = ()  # by a host, so only asked, and not kept
         self._dialling: set[Address] = set()
@@ -125,6 +128,8 @@ class Controller:
                             self._leader.send(effect)
                     case Probe():
                         self._tasks.create_task(self._probe(effect))
+                    case Grant():
+                        self.relay.grant(*effect)
                     case _:
                         assert_never(effect)
             if self._backlog:

@@ -18,6 +18,8 @@ from tidepool.site.fleet import Fleet, Host
 from tidepool.site.job import Job
 from tidepool.site.services.detector import FailureDetector
 from tidepool.site.services.health import Health
+from tidepool.site.services.reach import Reach
+from tidepool.site.services.speeds import Speeds
 
 STALE_DEADLINES = 1000
 
@@ -32,6 +34,8 @@ class CampusState:
         self.fleet = Fleet(campus, Plans(()))
         self.detector = FailureDetector(self.clock, self.fleet, tuning)
         self.health = Health(self.clock, self.fleet, tuning)
+        self.reach = Reach(self.clock, self.fleet, random)
+        self.speeds = Speeds(self.clock)
         self.links = LinkScheduler(tuning)
         self.jobs: dict[JobId, Job] = {}
         self.present: dict[JobId, dict[Host, None]] = {}  # the hosts that have a holding of each job

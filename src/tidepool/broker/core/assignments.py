@@ -35,6 +35,7 @@ class Controller:
     link: LinkId
     since: float
     can_deputise: bool
+    has_relay: bool
 
 
 def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Controller:
@@ -257,6 +258,7 @@ class Assignments:
                 self._outbox.send(campus, self._assign(campus))
 
     def _roster(self, reader: Controller) -> Roster:
+        relays = {name: each.home for name, each in self.connected.items() if each.has_relay}
         assignments = tuple(
             ControllerAssignment(
                 campus,
@@ -266,6 +268,7 @@ class Assignments:
                 each.deputy,
                 self._members.brokers(campus),
                 self._reserved.get(campus, (0, 0)),
+                relay_on=relays.get(each.controller),
             )
             for campus, each in sorted(self.appointments.items())
         )

@@ -10,18 +10,23 @@ uplink is booked, and an attempt that fails ends the belief that it rested on.
 from functools import partial
 from itertools import islice, product
 
-from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
+from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, Rendezvous, ShareInputs
 from tidepool.model.ids import Digest, RunId
 from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
 from tidepool.policy.bandwidth import Flow, Priority
-from tidepool.policy.links import path
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.reach import Way
 from tidepool.site.state import CampusState
 
 HOSTS_REMEMBERED = 64
 BUNDLES_REMEMBERED = 1000
+
+
+def can_share(sharer: Host, guest: Host) -> bool:
+    """With a host of 0.4.0, the guest must dial."""
+    return sharer.in_touch and bool(sharer.address or (sharer.own_address and guest.own_address))
 
 
 class Inputs:
@@ -33,6 +38,7 @@ class Inputs:
         self._fetchers: dict[Digest, Job] = {}
         self._followers: dict[Digest, dict[Job, None]] = {}
         self._sharers: dict[Job, Host | None] = {}
+        self._ways: dict[Job, tuple[Way, Rendezvous | None]] = {}  # from those
         self._lacking: dict[Job, list[Bundle]] = {}  # largest first: that one decides where all come from
 
     def prepare(self, job: Job, host: Host) -> Prepare | None:
@@ -52,7 +58,10 @@ class Inputs:
                 return None
             self._followers.get(bundle.digest, {}).pop(job, None)
             self._sharers[job] = sharer
-            links = path(sharer, host) if sharer else []
+            links, reach = [], self._state.reach
+            if sharer:
+                links = reach.links(way := reach.way(sharer, host))
+                self._ways[job] = way, reach.rendezvous(way)
             if sharer and all(self.has(sharer, each.digest) for each in lacking):
                 self._relied_on[job] = [host, sharer]
             else:
@@ -64,9 +73,10 @@ class Inputs:
         rate, sharer = self._flows[job].rate, self._sharers[job]
         if not rate:
             return None
+        rendezvous = self._ways[job][1] if sharer else None
         if sharer:
             for each in lacking:
-                self._state.order(sharer, ShareInputs(job.id, each.digest, host.name))
+                self._state.order(sharer, ShareInputs(job.id, each.digest, host.name, host.peer, rendezvous))
         nearby = (sharer.peer,) if sharer else ()
         return Prepare(
             job.id,
@@ -76,7 +86,13 @@ class Inputs:
             rate,
             from_vault=job not in self._relied_on,
             lone_rate=lone_rate,
+            rendezvous=rendezvous,
         )
+
+    def found_no_way(self, job: Job, token: str) -> None:
+        way, rendezvous = self._ways.get(job, (None, None))
+        if way and rendezvous and rendezvous.token == token and self._state.reach.failed(way):
+            self._relied_on.pop(job, None)  # the sharer may well have them
 
     def is_outdated(self, job: Job) -> bool:
         """Whether they come at a rate that new budgets have overtaken."""
@@ -85,6 +101,9 @@ class Inputs:
     def done(self, job: Job, arrived_on: Host | None) -> None:
         """The job's inputs have arrived on that host, or are no longer wanted."""
         relied_on = self._relied_on.pop(job, [])
+        way, _ = self._ways.pop(job, (None, None))
+        if way and way.relay and arrived_on and relied_on:
+            self._state.reach.worked(way)
         if arrived_on is None:
             for bundle, host in product(job.spec.bundles(), relied_on):
                 self._hosts_with(bundle.digest).pop(host, None)
@@ -135,7 +154,7 @@ class Inputs:
 
     def _peers(self, digest: Digest, host: Host) -> list[Host]:
         known = self._hosts_with(digest) if host.local else {}
-        return [peer for peer, run in known.items() if peer.run == run and peer.in_touch and peer.address]
+        return [peer for peer, run in known.items() if peer.run == run and can_share(peer, host)]
 
     def _may_use_vault(self, job: Job, digest: Digest, host: Host) -> bool:
         return not self._peers(digest, host) and self._fetchers.setdefault(digest, job) is job

@@ -3,13 +3,21 @@
 from dataclasses import dataclass
 from functools import partial
 
-from tidepool.model.host_messages import STOCKING, UNGRANTED_RATE, Abort, Prepare, ShareInputs, Stocked
+from tidepool.model.host_messages import (
+    STOCKING,
+    UNGRANTED_RATE,
+    Abort,
+    Prepare,
+    Rendezvous,
+    ShareInputs,
+    Stocked,
+)
 from tidepool.model.spec import Bundle
 from tidepool.policy.bandwidth import Flow, Priority
-from tidepool.policy.links import path
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.links.inputs import Inputs
+from tidepool.site.links.inputs import Inputs, can_share
+from tidepool.site.services.reach import Way
 from tidepool.site.state import CampusState
 
 
@@ -19,6 +27,8 @@ class _Delivery:
     holder: Host
     bundles: list[Bundle]
     flow: Flow
+    way: Way
+    rendezvous: Rendezvous | None
     give_up_at: float | None = None  # once it has been ordered
 
 
@@ -58,6 +68,17 @@ class Prefetch:
         if job and (delivery := self._deliveries.get(job)) and delivery.holder is host:
             self._end(job, delivery, answer.arrived)
 
+    def found_no_way(self, job: Job, token: str) -> None:
+        delivery = self._deliveries.get(job)
+        if (
+            delivery
+            and delivery.rendezvous
+            and delivery.rendezvous.token == token
+            and self._state.reach.failed(delivery.way)
+        ):
+            self.forget(job)
+            self._rest_until[job] = self._state.clock.now + self._state.tuning.retry_seconds
+
     def forget(self, job: Job) -> None:
         self._rest_until.pop(job, None)
         if delivery := self._deliveries.pop(job, None):
@@ -65,18 +86,20 @@ class Prefetch:
 
     def _begin(self, job: Job, runner: Host) -> None:
         saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= UNGRANTED_RATE]
-        if not (saved and large and runner.local and runner.in_touch and runner.address):
+        if not (saved and large and runner.local):
             return
         for holder in self._state.holders(job, saved.checkpoint):
             could_resume = holder is not runner and job.could_run_on(holder)
             lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
-            if holder.local and could_resume and lacking:
+            if holder.local and could_resume and lacking and can_share(runner, holder):
                 size = sum(each.size for each in lacking)
                 now, granted = self._state.clock.now, partial(self._state.mark, job)
-                flow = Flow(path(runner, holder), size, Priority.SPARE, now, granted)
+                reach = self._state.reach
+                way = reach.way(runner, holder)
+                flow = Flow(reach.links(way), size, Priority.SPARE, now, granted)
                 flow.is_fixed = True
                 self._state.links.request(flow)
-                self._deliveries[job] = _Delivery(runner, holder, lacking, flow)
+                self._deliveries[job] = _Delivery(runner, holder, lacking, flow, way, reach.rendezvous(way))
                 return
 
     def _order_if_granted(self, job: Job, delivery: _Delivery) -> None:
@@ -84,10 +107,20 @@ class Prefetch:
         if rate:
             seconds = 2 * delivery.flow.size / rate + self._state.tuning.lease_seconds
             order = Prepare(
-                job.id, job.record, job.spec, (runner.peer,), rate, from_vault=False, stock_seconds=seconds
+                job.id,
+                job.record,
+                job.spec,
+                (runner.peer,),
+                rate,
+                from_vault=False,
+                stock_seconds=seconds,
+                rendezvous=delivery.rendezvous,
             )
+            guest = delivery.holder.peer
             for bundle in job.spec.mounted:
-                state.order(runner, ShareInputs(job.id, bundle.digest, delivery.holder.name))
+                state.order(
+                    runner, ShareInputs(job.id, bundle.digest, guest.name, guest, delivery.rendezvous)
+                )
             state.order(delivery.holder, order)
             delivery.give_up_at = state.clock.now + seconds
             state.clock.reached(delivery.give_up_at)

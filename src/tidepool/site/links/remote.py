@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from tidepool.model.host_messages import ANY_RATE, Abort, Prepare, Transfer, TransferFailed, TransferFault
 from tidepool.model.ids import CampusName
 from tidepool.policy.bandwidth import Flow, Priority
-from tidepool.policy.links import Link, path
+from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.state import CampusState
 
@@ -51,7 +51,7 @@ class RemoteBookings:
                 state.links.rerank(booking.flow, priority, order.size)
         else:
             self._bookings[order.id] = booking = _Booking(order, sender, lapses_at)
-            links = _home_links(*state.named((order.source.name, order.target.name)))
+            links = self._home_links(order)
             changed = partial(self._changed, booking, host)
             booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
             flow.ceiling, flow.bypasses_vault, flow.is_small = float(_wanted(order)), True, False
@@ -109,6 +109,17 @@ class RemoteBookings:
             if transfer.id not in self._bookings:
                 self._state.order(host, transfer)
 
+    def _home_links(self, order: Transfer) -> list[Link]:
+        fleet, reach = self._state.fleet, self._state.reach
+        way = reach.as_ordered(
+            fleet.hosts[order.source.name], fleet.hosts[order.target.name], order.rendezvous
+        )
+        ours = [each for end in (way.source, way.target) if end.local for each in end.links]
+        links = {link for each in ours for link in (each.outward, each.inward)}
+        if way.relay and way.relay.campus == fleet.campus:
+            links.add(way.relay.link)
+        return [link for link in reach.links(way) if link in links]
+
     def _stop(self, key: str) -> None:
         order = self._bookings[key].order
         self.dismiss(key)
@@ -141,8 +152,3 @@ def _wanted(order: Transfer) -> int:
 def _as_booked(order: Transfer, flow: Flow) -> Transfer:
     """At the rate that both campuses have room for."""
     return replace(order, rate=min(order.rate, flow.rate))
-
-
-def _home_links(source: Host, target: Host) -> list[Link]:
-    crossed = path(source, target)
-    return (crossed[0::2] if source.local else []) + (crossed[1::2] if target.local else [])

@@ -1,7 +1,7 @@
 """Carries checkpoints between hosts, at the rates that the link scheduler gives.
 
 A job has at most one shipment to each target. That has one leg, or two if a restore fetches from two holders.
-A leg's source may itself still be receiving the checkpoint, and then it relays.
+A leg's source may itself still be receiving the checkpoint, and then the two are chained.
 """
 
 from dataclasses import dataclass, field
@@ -10,13 +10,22 @@ from itertools import count
 from math import inf
 from typing import NamedTuple
 
-from tidepool.model.host_messages import Abort, Transfer, TransferFailed, TransferFault
+from tidepool.model.host_messages import (
+    CRAWL_FACTOR,
+    CRAWL_SECONDS,
+    Abort,
+    Rendezvous,
+    Transfer,
+    TransferFailed,
+    TransferFault,
+)
 from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import Checkpoint
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import Link, path
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.reach import Way, can_connect
 from tidepool.site.state import CampusState
 
 
@@ -35,8 +44,10 @@ class Shipping(NamedTuple):
 class Leg:
     id: str
     source: Host
-    is_relay: bool
+    is_chained: bool
     most_rate: float
+    way: Way
+    rendezvous: Rendezvous | None
     flow: Flow = field(init=False)
     started_at: float = inf
     ordered_at: float = inf  # when both ends were last told
@@ -45,6 +56,8 @@ class Leg:
     is_repeated: bool = False
     asked: dict[CampusName, int] = field(default_factory=dict)  # of the other campuses that it crosses
     allowed: dict[CampusName, int] = field(default_factory=dict)  # by those that gave less
+    measured: float = inf  # its rate, while its target finds that it crawls
+    crawled_at: float = -inf
 
     def sent_by(self, now: float) -> float:
         return self.sent + self.paced[0] * (now - self.paced[1])
@@ -57,13 +70,19 @@ class Shipment:
     target: Host
     in_memory: bool
     requested_at: float
+    sources: list[Host]  # from which its legs' were chosen
     legs: list[Leg] = field(default_factory=list)
-    may_relay: bool = True  # its target may pass it on meanwhile
+    may_chain: bool = True  # its target may pass it on meanwhile
 
     @property
     def rate(self) -> int:
         """0 until it starts."""
         return sum(leg.flow.rate for leg in self.legs)
+
+    @property
+    def crawl_seconds(self) -> float:
+        """What it takes at the speed that its target measures. 0 unless it crawls."""
+        return min((leg.flow.size / leg.measured for leg in self.legs if leg.flow.rate), default=0.0)
 
     @property
     def bottleneck(self) -> Link | None:
@@ -90,12 +109,12 @@ class Transfers:
     def of(self, job: Job) -> dict[Host, Shipment]:
         return self._shipments.get(job.id) or {}
 
-    def relays(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
+    def receivers(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
         """The hosts that are receiving it, and can be sources meanwhile."""
         return [
             host
             for host, each in self.of(job).items()
-            if each.checkpoint == checkpoint and each.may_relay and each.rate
+            if each.checkpoint == checkpoint and each.may_chain and each.rate
         ]
 
     def is_far_off(self, job: Job, far: Host, size: int) -> bool:
@@ -124,7 +143,7 @@ class Transfers:
                     state.links.rerank(leg.flow, min(shipping.priority, leg.flow.priority), leg.flow.size)
             return True
         waiting = self._waiting_for(job, shipping.checkpoint, target)
-        sources = [each for each in sources if each not in waiting and (each.address or target.address)]
+        sources = [each for each in sources if each not in waiting and can_connect(each, target)]
         if not sources:
             return False
         size, since = max(shipping.size, self._needs.get(job.id, 0)), shipping.since
@@ -132,15 +151,16 @@ class Transfers:
             if not state.clock.reached(refusal.retry_at):
                 return True
             since = min(since, refusal.since)
-        shipment = Shipment(job, shipping.checkpoint, target, shipping.in_memory, state.clock.now)
-        shipment.may_relay = target.streams and state.tuning.relays
+        shipment = Shipment(job, shipping.checkpoint, target, shipping.in_memory, state.clock.now, sources)
+        shipment.may_chain = target.streams and state.tuning.relays
         self._shipments.setdefault(job.id, {})[target] = shipment
         chosen = self._choose(job, shipping, sources, target)
         for source in chosen:
-            is_relay = not source.can_send(job.id, shipping.checkpoint)
-            leg = Leg(f"{self._id_prefix}-{next(self._numbers)}", source, is_relay, shipping.most_rate)
+            is_chained = not source.can_send(job.id, shipping.checkpoint)
+            name, way = f"{self._id_prefix}-{next(self._numbers)}", state.reach.way(source, target)
+            leg = Leg(name, source, is_chained, shipping.most_rate, way, state.reach.rendezvous(way))
             granted = partial(self._granted, shipment, leg)
-            leg.flow = flow = Flow(path(source, target), size, shipping.priority, since, granted)
+            leg.flow = flow = Flow(state.reach.links(way), size, shipping.priority, since, granted)
             flow.bypasses_vault, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
             flow.is_half_done, flow.is_fresh = is_half_done, True
             state.links.request(flow)
@@ -158,10 +178,11 @@ class Transfers:
             if has(job.id, shipment.checkpoint) and target in shipments:
                 self._forgive(job)
                 self._state.health.transfer_arrived(job, target)
+                self._learn_from(shipment)
                 self._close(shipment, list(shipment.legs), has_arrived=True)
             elif not target.in_touch or job.record.has_outlived(shipment.checkpoint):
                 self.cancel(shipment)
-            elif lost := [leg for leg in shipment.legs if not leg.source.in_touch]:
+            elif lost := [leg for leg in shipment.legs if self._is_in_vain(shipment, leg)]:
                 self._close(shipment, lost)
         for shipment in shipments.values():
             for leg in shipment.legs:
@@ -189,11 +210,18 @@ class Transfers:
         if (found := next(legs, None)) is None:
             return
         shipment, leg = found
+        if failure.is_measured:
+            leg.measured, leg.crawled_at = max(1, failure.allowed), state.clock.now
+            state.speeds.crawled(leg.source, shipment.target, max(1, failure.allowed))
+            state.links.limit(leg.flow, self._ceiling(job, leg))
+            return
         if fault is TransferFault.BUSY and failure.allowed:
             leg.allowed[reporter.lab.campus] = failure.allowed
             state.links.limit(leg.flow, self._ceiling(job, leg))
             return
         self._close(shipment, [leg])
+        if fault is TransferFault.UNREACHABLE and state.reach.failed(leg.way):
+            return
         if fault is TransferFault.BUSY:
             times = self._refusals[job.id].times + 1 if job.id in self._refusals else 1
             rest = min(times * state.tuning.quick_retry_seconds, state.tuning.retry_seconds)
@@ -204,11 +232,29 @@ class Transfers:
             job.save.pause_drafts(
                 state.clock.now, tuning.transfer_backoff_seconds, tuning.longest_interval_seconds
             )
-        elif leg.is_relay and fault in _OF_ITS_FEED and (feed := self.of(job).get(leg.source)):
-            feed.may_relay = False  # the fault may be its feed's, so nobody is blamed
+        elif leg.is_chained and fault in _OF_ITS_FEED and (feed := self.of(job).get(leg.source)):
+            feed.may_chain = False  # the fault may be its feed's, so nobody is blamed
         else:
             sources = state.sources(job, shipment.checkpoint)
             state.health.transfer_failed(job, leg.source, shipment.target, fault, sources)
+
+    def _is_in_vain(self, shipment: Shipment, leg: Leg) -> bool:
+        """Its source or its relay has gone, or it crawls where another source would not."""
+        state = self._state
+        if not leg.source.in_touch or state.reach.has_lost_relay(leg.way):
+            return True
+        if leg.measured == inf or state.speeds.rate_of(leg.source, shipment.target) == inf:
+            return False
+        best = min(shipment.sources, key=lambda source: self._cost(shipment.job, source, shipment.target))
+        return state.speeds.rate_of(best, shipment.target) == inf
+
+    def _learn_from(self, arrived: Shipment) -> None:
+        state, used = self._state, [leg for leg in arrived.legs if leg.flow.rate]
+        if len(used) == 1:  # of two, either may have brought it all
+            leg, now = used[0], state.clock.now
+            state.reach.worked(leg.way)
+            if leg.crawled_at == -inf and now > leg.started_at:
+                state.speeds.arrived(leg.source, arrived.target, leg.flow.size / (now - leg.started_at))
 
     def _is_half_done(self, job: Job, shipping: Shipping) -> bool:
         shipments = self.of(job)
@@ -240,7 +286,9 @@ class Transfers:
         return [first]
 
     def _cost(self, job: Job, source: Host, target: Host) -> tuple[float, bool, float]:
-        seconds = max((link.owed_bytes + job.size) / link.budget for link in path(source, target))
+        links = self._state.reach.path(source, target)
+        seconds = max((link.owed_bytes + job.size) / link.budget for link in links)
+        seconds += job.size / self._state.speeds.rate_of(source, target)
         runs_it = job.record.runner is not None and job.record.runner.host == source.name
         health = self._state.health
         return (
@@ -250,9 +298,12 @@ class Transfers:
         )
 
     def _ceiling(self, job: Job, leg: Leg) -> float:
-        """A relay can go no faster than its feed."""
-        feed = self.of(job).get(leg.source) if leg.is_relay else None
-        return min([leg.most_rate, float(feed.rate) if feed else inf, *map(float, leg.allowed.values())])
+        """A chained leg can go no faster than its feed. One that crawls leaves its links to others."""
+        feed = self.of(job).get(leg.source) if leg.is_chained else None
+        usable = max(4 * CRAWL_FACTOR * leg.measured, self._state.tuning.least_top_rate)
+        return min(
+            [leg.most_rate, usable, float(feed.rate) if feed else inf, *map(float, leg.allowed.values())]
+        )
 
     def _granted(self, shipment: Shipment, leg: Leg) -> None:
         state, is_start = self._state, leg.started_at == inf
@@ -261,16 +312,19 @@ class Transfers:
         if is_start:
             leg.started_at = state.clock.now
         if is_start or leg.flow.rate <= state.tuning.trickle_rate:
-            state.mark(shipment.job)  # its relay can now be ordered, or it may be as good as queued again
+            state.mark(shipment.job)  # the next leg can now be ordered, or it may be as good as queued again
         self._order(shipment, leg, both_ends=is_start)
-        for _, relay in self._fed_by(shipment):
-            state.links.limit(relay.flow, self._ceiling(shipment.job, relay))
+        for _, onward in self._fed_by(shipment):
+            state.links.limit(onward.flow, self._ceiling(shipment.job, onward))
 
     def _repeat(self, shipment: Shipment, leg: Leg) -> None:
         """Another campus's booking is a lease, and orders to it are dropped while it fails over."""
         state, tuning = self._state, self._state.tuning
         if leg.flow.is_fresh and state.clock.reached(leg.started_at + 2 * tuning.brief_seconds):
             state.links.overstay(leg.flow)
+        if leg.measured < inf and state.clock.reached(leg.crawled_at + 3 * CRAWL_SECONDS):
+            leg.measured = inf
+            state.links.limit(leg.flow, self._ceiling(shipment.job, leg))
         if not leg.asked:
             seconds = tuning.repeat_transfer_seconds
         elif leg.ordered_at < leg.started_at + tuning.grace_seconds or state.detector.is_in_grace():
@@ -300,7 +354,7 @@ class Transfers:
             (each, leg)
             for each in self.of(feed.job).values()
             for leg in each.legs
-            if leg.is_relay and leg.source is feed.target and each.checkpoint == feed.checkpoint
+            if leg.is_chained and leg.source is feed.target and each.checkpoint == feed.checkpoint
         ]
 
     def _close(self, shipment: Shipment, legs: list[Leg], *, has_arrived: bool = False) -> None:
@@ -317,12 +371,12 @@ class Transfers:
                     state.order(end, Abort(job.id, leg.id))
         if not shipment.legs:
             del self._shipments[job.id][target]
-        for onward, relay in self._fed_by(shipment):
+        for onward, fed in self._fed_by(shipment):
             if shipment.legs or has_arrived:
-                relay.is_relay = not has_arrived
-                state.links.limit(relay.flow, self._ceiling(job, relay))
+                fed.is_chained = not has_arrived
+                state.links.limit(fed.flow, self._ceiling(job, fed))
             else:
-                self._close(onward, [relay])
+                self._close(onward, [fed])
 
     def _waiting_for(self, job: Job, checkpoint: Checkpoint, host: Host) -> list[Host]:
         """It, and those who are to get the checkpoint by way of it. It may since have lost its copy."""
@@ -361,6 +415,7 @@ def _as_order(shipment: Shipment, leg: Leg, wanted_rate: int, now: float) -> Tra
         int(flow.priority),
         now - flow.since,
         wanted_rate,
+        leg.rendezvous,
     )
 
 

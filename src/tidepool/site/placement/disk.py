@@ -8,6 +8,7 @@ from tidepool.model.job import Proposal
 from tidepool.model.spec import Resources
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.reach import can_connect
 from tidepool.site.state import CampusState
 
 
@@ -72,6 +73,6 @@ def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0
     """Whether the host has the job's checkpoint, or can get it and still has the disk to run the job."""
     if not holders or host in holders:
         return True
-    in_reach = host.address is not None or any(holder.address for holder in holders)
+    in_reach = any(can_connect(holder, host) for holder in holders)
     has_room = host.unbooked.free.disk + freed_disk >= disk_to_restore(job, host, holders)
     return in_reach and (has_room or host.has_base(job.id))

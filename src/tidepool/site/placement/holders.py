@@ -9,9 +9,18 @@ from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.placement.disk import disk_for
-from tidepool.site.placement.places import Place, could_hold, place_of, takes_copy, tiers_of_labs
+from tidepool.site.placement.places import (
+    Place,
+    could_hold,
+    place_of,
+    takes_copy,
+    takes_copy_slowly,
+    tiers_of_labs,
+)
 from tidepool.site.placement.scoring import LEAST_SIZE, draw, fetch_seconds, noisy, throttled
 from tidepool.site.state import CampusState
+
+RELAY_LOSS_SECONDS = 60.0  # a whole campus shares a relay's link, but two supplies of power matter more
 
 
 class HolderPlacement:
@@ -21,11 +30,17 @@ class HolderPlacement:
     def holder(
         self, job: Job, runner: Host | None, beside: Sequence[Host], better_than: Place = Place.NOWHERE
     ) -> Host | None:
-        """A host for one more copy, in a lab that has none of the others."""
-        tiers = tiers_of_labs(self._state, job, runner, {host.lab for host in beside}, better_than)
-        return self._best_holder(
-            job, runner, beside, tiers, lambda host: takes_copy(self._state, job, host, runner)
-        )
+        """A host for one more copy, in a lab that has none of the others.
+
+        A slow one improves on nothing, but goes before a lab that is closing or is the runner's.
+        """
+        state, takes = self._state, takes_copy
+        if better_than is Place.NOWHERE and state.speeds.has_doubts:
+            if quick := self.holder(job, runner, beside, Place.CLOSING):
+                return quick
+            takes = takes_copy_slowly
+        tiers = tiers_of_labs(state, job, runner, {host.lab for host in beside}, better_than)
+        return self._best_holder(job, runner, beside, tiers, lambda host: takes(state, job, host, runner))
 
     def exporter(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """As `holder`, but one that may also write the checkpoint out."""
@@ -110,7 +125,12 @@ class HolderPlacement:
                     host for host in returned if host.lab in labs and test(host)
                 ]:  # needs only a delta
                     return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
-                for lab in sorted(labs, key=lambda lab: self._loss_holding_in(job, lab, beside)):
+                for lab in sorted(
+                    labs,
+                    key=lambda lab: (
+                        self._loss_holding_in(job, lab, beside) + self._relayed(lab.hosts[0], runner, *beside)
+                    ),
+                ):
                     if drawn := draw(self._state, lab.hosts, test):
                         return min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
         return None
@@ -153,7 +173,16 @@ class HolderPlacement:
         worn = self._worn(job, host.disk.weight)
         worn += tuning.failure_loss_seconds * (host.written > tuning.daily_write_bytes)
         crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores())
-        return tuning.restore_chance * (wait + worn + crowded) + throttled(self._state, job, host)
+        return (
+            tuning.restore_chance * (wait + worn + crowded)
+            + throttled(self._state, job, host)
+            + self._relayed(host, runner)
+        )
+
+    def _relayed(self, host: Host, *peers: Host | None) -> float:
+        return RELAY_LOSS_SECONDS * sum(
+            bool(peer and self._state.reach.way(peer, host).relay) for peer in peers
+        )
 
     def _needlessly_alike(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> list[Lab]:
         """The labs on the other holders' power, if one on another supply would take the copy."""

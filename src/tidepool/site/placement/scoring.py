@@ -20,15 +20,20 @@ def fetch_seconds(state: CampusState, job: Job, host: Host) -> float:
 
 
 def throttled(state: CampusState, job: Job, host: Host) -> float:
-    """What an owner's limits would cost the job, if that is more than is worth avoiding the host for."""
-    if not host.is_limited:
+    """What an owner's limits or a slow link would cost the job, if it is worth avoiding the host for."""
+    measured = state.speeds.rate_of(host)
+    if not host.is_limited and measured == inf:
         return 0.0
-    link = host.links[0].inward.budget
+    link = min(host.links[0].inward.budget, measured)
     rate = min(link, host.wear.budget if host.wear else inf)
     inputs = job.spec.inputs.size if job.spec.inputs and not job.record.saved else 0
     seconds = max((job.pace.delta_size or job.size) / rate, inputs / link)
     tuning = state.tuning
-    return min(seconds, tuning.remote_loss_seconds) if seconds > tuning.bearable_save_seconds else 0.0
+    return (
+        min(seconds, tuning.remote_loss_seconds)
+        if seconds > tuning.bearable_save_seconds or measured < inf
+        else 0.0
+    )
 
 
 def draw(state: CampusState, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:

@@ -44,8 +44,8 @@ class Copies:
         unserved = [
             host for host in job.save.holders if host.in_touch and not host.has_copy(job.id, checkpoint)
         ]
-        # One that has the base goes first, and relays to one that has not.
-        sources += self._transfers.relays(job, checkpoint)
+        # One that has the base goes first, and passes it to one that has not.
+        sources += self._transfers.receivers(job, checkpoint)
         priority = min(priority, self._urgency(job, runner))
         for target in sorted(
             unserved, key=lambda host: (not _has_base(job, capture, host), host is not job.pace.drafts_to)
@@ -85,6 +85,11 @@ class Copies:
         shipment = self._transfers.of(job).get(target) if target else None
         return shipment is not None and self._transfers.has_set_out(shipment)
 
+    def crawls(self, job: Job) -> bool:
+        """Whether its save waits for a link that is far slower than planned."""
+        shipments, patience = self._transfers.of(job), self._state.tuning.quick_move_seconds
+        return any(shipments[host].crawl_seconds > patience for host in job.save.holders if host in shipments)
+
     def is_sending(self, job: Job) -> bool:
         return any(host in self._transfers.of(job) for host in job.save.holders)
 
@@ -121,7 +126,7 @@ class Copies:
             return
         self._holders.choose(job, runner)
         priority = self._need_of_copies(job, _counted(job, holders, runner))
-        sources = holders + self._transfers.relays(job, checkpoint)
+        sources = holders + self._transfers.receivers(job, checkpoint)
         for target in job.save.holders:
             if target.in_touch and target not in holders:
                 delta = job.pace.delta_size if target.has_base(job.id) else 0

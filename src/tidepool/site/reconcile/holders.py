@@ -10,7 +10,7 @@ from tidepool.site.placement.disk import (
     is_short_of_disk,
 )
 from tidepool.site.placement.holders import HolderPlacement, wants_spare
-from tidepool.site.placement.places import Place, place_of
+from tidepool.site.placement.places import Place, is_in_reach, place_of
 from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
@@ -35,6 +35,8 @@ class Holders:
             if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
                 kept.append(host)
         del kept[HOLDERS:]
+        if state.speeds.has_doubts:
+            self._replace_slow(job, runner, kept)
         while len(kept) < HOLDERS and (chosen := self._next_holder(job, runner, kept)):
             kept.append(chosen)
         if len(kept) < HOLDERS:
@@ -72,6 +74,13 @@ class Holders:
         free = self._placement.holder_with_slot(job, runner, kept) if wants_slot else None
         chosen = free or self._placement.holder(job, runner, kept)
         return chosen or self._placement.holder_in_the_way(job, runner, kept)
+
+    def _replace_slow(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
+        """Even in the middle of a save."""
+        for index, host in enumerate(kept):
+            if self._state.speeds.holds_up(job, host, runner) and not job.is_prepared_on(host):
+                others = kept[:index] + kept[index + 1 :]
+                kept[index] = self._placement.holder(job, runner, others, better_than=Place.CLOSING) or host
 
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
@@ -153,7 +162,9 @@ class Holders:
         if host.drained and host.name not in job.record.holders:
             return False  # it may have been called empty
         if host.in_touch:
-            serving = host.address is not None and (host.state is HostState.READY or host.has_base(job.id))
+            serving = is_in_reach(host, state.runner_of(job)) and (
+                host.state is HostState.READY or host.has_base(job.id)
+            )
             wanted = capture.proposal.checkpoint if capture else job.record.checkpoint
             return serving and (not state.health.avoids(job, host) or host.has_copy(job.id, wanted))
         if host.is_known_gone or job.save.is_rescue:

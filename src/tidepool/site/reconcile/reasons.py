@@ -44,7 +44,9 @@ def why_unsaved(
             Reason.CAPTURE_FAILED,
             f"Its latest work is at risk, as {runner.name} cannot save it. {trouble[:200]}",
         )
-    if len(unreachable := state.health.unreachable(job)) > 1:  # one may have only just gone
+    since = job.save.wanted_since  # a replica or a draft that fails holds up no save
+    is_late = since is not None and state.clock.now > since + state.tuning.retry_seconds
+    if is_late and len(unreachable := state.health.unreachable(job)) > 1:  # one may have only just gone
         return _firewalled(unreachable)
     if job.save.wanted_since and job.record.reason_code == Reason.SAVE_WAITS_FOR_LINK:
         return job.record.reason_code, job.record.reason  # each new wording would be a write to the ledger
@@ -169,10 +171,13 @@ def _copies_in_the_way(job: Job, state: CampusState) -> str:
 
 def _firewalled(unreachable: dict[Host, Host]) -> Why:
     tries = "; ".join(
-        f"{peer.name} in {peer.lab.name} cannot connect to {host.name} in {host.lab.name} at {host.address}"
+        f"{peer.name} in {peer.lab.name} cannot connect to {host.name} in {host.lab.name} "
+        f"at {host.address or host.own_address}"
         for host, peer in list(unreachable.items())[:2]
     )
-    remedy = "If a firewall stands between the labs, open the hosts' TCP ports in it."
+    remedy = (
+        "Nor does a relay join them. See that both are upgraded, and that no firewall hides a controller."
+    )
     return Reason.PEERS_UNREACHABLE, f"{_AT_RISK}: {tries}. {remedy}"
 
 

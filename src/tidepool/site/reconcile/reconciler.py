@@ -1,6 +1,6 @@
 """The one function that decides about a job. It is called whenever anything about the job changes."""
 
-from tidepool.model.host_messages import Ask
+from tidepool.model.host_messages import Ask, TransferFailed
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase, SavePhase
@@ -30,6 +30,7 @@ class Reconciler:
         self._transfers = transfers
         self._pacer = pacer
         placement, inputs = HolderPlacement(state), Inputs(state)
+        self._inputs = inputs
         self.queue = SlotQueue(state)
         self.exports = Exports(state)
         self.prefetch = Prefetch(state, inputs)
@@ -55,6 +56,12 @@ class Reconciler:
             if not job.changing:
                 self._step(job)
         return clock.deadline
+
+    def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
+        """Of a checkpoint, or of inputs, whose id is their rendezvous's token."""
+        self._transfers.failed(job, reporter, failure)
+        self._inputs.found_no_way(job, failure.id)
+        self.prefetch.found_no_way(job, failure.id)
 
     def reconsider_move(self, job: Job) -> None:
         """After an outage, through which a job that was about to leave has gone on working."""

@@ -21,6 +21,7 @@ from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.copies import Copies
 from tidepool.site.reconcile.holders import HOLDERS
 from tidepool.site.reconcile.moves import most_output
+from tidepool.site.services.detector import Verdict
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
@@ -137,10 +138,14 @@ class Saving:
         if save.rescued_since is None:
             save.rescued_since = state.clock.now if runner.in_touch else runner.since
         is_late = restore_has_begun or state.clock.reached(save.rescued_since + capture.at - save.safe_at)
-        if is_late or not self._copies.save(job, capture, runner, Priority.RESTORE):
+        can_be_saved = not is_late and self._copies.save(job, capture, runner, Priority.RESTORE)
+        if can_be_saved and self._copies.crawls(job):  # and no quicker holder was found
+            self._copies.withdraw(job)
+            save.draft, can_be_saved = None, False
+        if not can_be_saved:
             save.stop()  # a runner that returns lists it again
             return False
-        if save.is_of_draft:
+        if save.is_of_draft or state.detector.verdict(runner) is not Verdict.UNKNOWN:
             state.note(job, ledger.JobState.RESTORING, *reasons.rescuing(runner))
         return True
 

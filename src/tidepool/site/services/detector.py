@@ -32,6 +32,7 @@ class FailureDetector:
         self._fleet = fleet
         self._tuning = tuning
         self._grace_from = self._grace_until = clock.now
+        self.is_off_campus = False  # this controller
         self._restarted_at = -inf
         self._busy_until = -inf
         self._cut_off_until = -inf
@@ -81,7 +82,9 @@ class FailureDetector:
         some_remain = any(
             lab.in_touch > tuning.cut_off_share * len(lab.hosts) for lab in self._fleet.home_labs
         )
-        if self._recent_silences() >= tuning.cut_off_silences and not some_remain:
+        # Heard across its uplink, even the smallest campus is likelier to be cut off than dead.
+        is_enough = self._recent_silences() >= tuning.cut_off_silences or self.is_off_campus
+        if is_enough and not some_remain:
             self._cut_off_until = now + tuning.cut_off_seconds
             self._is_deserted = self._is_silent
         self._silences.append(now)

@@ -11,12 +11,13 @@ from math import inf
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Due
 from tidepool.model.job import SaveCost
 from tidepool.policy.cadence import is_modest, weight_of
-from tidepool.policy.links import Link, path
+from tidepool.policy.links import Link
 from tidepool.policy.reliability import Reliability
 from tidepool.policy.save_plans import Plan, Planner
 from tidepool.policy.timetable import DAY
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, Order, RunPhase
+from tidepool.site.services.reach import Reach
 from tidepool.site.state import CampusState
 
 GB = 1e9
@@ -63,7 +64,7 @@ class Pacer:
         pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
         if pace.drafts_to not in holders:
             pace.drafts_to = None
-        hops, route = _hops(job, runner), _route(job, runner)
+        hops, route = _hops(job, runner, self._state.reach), _route(job, runner, self._state.reach)
         disks = [disk for host in holders for disk in (host.disk, host.lab.disks)]
         if job.record.saved and pace.interval:
             pace.weight = pace.delta.weight(pace.interval, self._pressure(route), pace.exposure)
@@ -143,7 +144,7 @@ class Pacer:
         """Its next capture may be days away, and meanwhile holders, budgets and other jobs change."""
         if job.spec.checkpoint_every:
             self._state.clock.again_in(max(job.spec.checkpoint_every, self._state.tuning.recheck_seconds))
-        route = _route(job, runner)
+        route = _route(job, runner, self._state.reach)
         return job.pace.slowed_by not in route or self._pressure(route) < EASED * job.pace.pressure
 
     def _save_at(self, job: Job) -> float:
@@ -179,7 +180,7 @@ class Pacer:
         best, peer = Plan(inf, 0.0), None
         for host in job.save.holders:
             if host.takes_more and not host.is_limited and job.is_followed_by(host, saved):
-                pressure = self._pressure(path(runner, host))
+                pressure = self._pressure(self._state.reach.path(runner, host))
                 plan = planner.drafts_to_holder(self._taking(host), pressure, tuning.far_exposure)
                 loss = plan.loss + tuning.new_peer_loss / 2 * (host is not pace.drafts_to)
                 if loss < best.loss and self._has_memory(job, host, pace.delta.size):
@@ -241,14 +242,14 @@ class Pacer:
         return due
 
 
-def _hops(job: Job, runner: Host | None) -> list[list[Link]]:
+def _hops(job: Job, runner: Host | None, reach: Reach) -> list[list[Link]]:
     holders = sorted(job.save.holders, key=lambda host: host is not job.pace.drafts_to)
-    return [path(sender, holder) for sender, holder in pairwise([runner, *holders])] if runner else []
+    return [reach.path(sender, holder) for sender, holder in pairwise([runner, *holders])] if runner else []
 
 
-def _route(job: Job, runner: Host | None) -> list[Link]:
+def _route(job: Job, runner: Host | None, reach: Reach) -> list[Link]:
     wear = [host.wear for host in job.save.holders if host.wear]
-    return wear + [link for hop in _hops(job, runner) for link in hop]
+    return wear + [link for hop in _hops(job, runner, reach) for link in hop]
 
 
 def _expansion(job: Job) -> float:

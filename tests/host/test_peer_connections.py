@@ -1,10 +1,13 @@
-"""Two hosts' transfers over real TLS, whose frames take a connection of their own."""
+"""Two hosts' transfers over real TLS, directly and through a real relay."""
 
 import asyncio
 import gc
 import os
+import secrets
+import signal
 import time
 from contextlib import AsyncExitStack
+from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -15,15 +18,16 @@ from tests.net.test_net_channel import Pool
 from tidepool.checkpoint import exchange, transfer
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.wire.bulk import read_frames
-from tidepool.host import bulk, peers
+from tidepool.host import meetings, old_peers, peers, stream
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.fleet import Peer
-from tidepool.model.host_messages import Transfer, TransferFault
+from tidepool.model.host_messages import Rendezvous, Transfer, TransferFault
 from tidepool.net import tls
 from tidepool.net.http import client_session, serve
 from tidepool.net.identity import Identity, Role
+from tidepool.relay.process import RelayProcess
 
 SIZE = 12 * MIB
 
@@ -32,19 +36,20 @@ class Host:
     async def start(self, stack, members, name, folder):
         self.name, self.store, self.ended = name, new_store(folder / name), asyncio.Queue()
         files = members.credentials(Identity(Role.HOST, name, "north", name))
-        contexts = bulk.Contexts(tls.server_context(files), tls.bulk_context(files))
-        self.connections, self.throttle, self.tasks = bulk.Connections(contexts, None), Throttle(), []
+        contexts = meetings.Contexts(tls.server_context(files), tls.peer_context(files))
+        self.meetings, self.throttle, self.tasks = meetings.Meetings(contexts, None), Throttle(), []
         http = await stack.enter_async_context(client_session(tls.client_context(files)))
         adapter = StoreAdapter(self.store, self.spawn, lambda _: None, lambda _: True, Mishaps())
+        old, self.reports = old_peers.OldPeers(http), []
         self.peers = peers.HostPeers(
-            http, adapter, self.spawn, self.ended.put_nowait, self.throttle, self.connections
+            self.meetings, old, adapter, self.spawn, self.ended.put_nowait, self.throttle, self.reports.append
         )
         app = web.Application()
-        app.router.add_get(peers.COPY_PATH, self.peers.answer)
+        app.router.add_get(old_peers.COPY_PATH, old.answer)
         port = await stack.enter_async_context(
-            serve(app, "127.0.0.1:0", contexts.server, self.connections.sender)
+            serve(app, "127.0.0.1:0", contexts.server, self.meetings.sender)
         )
-        self.address, answering = f"127.0.0.1:{port}", self.spawn(self.connections.keep_answering(self.spawn))
+        self.address, answering = f"127.0.0.1:{port}", self.spawn(self.meetings.keep_answering(self.spawn))
         self.tasks.clear()
         stack.callback(answering.cancel)
         return self
@@ -75,8 +80,8 @@ def work(tmp_path):
 
 @pytest.fixture
 def written(monkeypatch):
-    sizes, write = [], bulk.Connection.write
-    monkeypatch.setattr(bulk.Connection, "write", lambda *given: write(*given) or sizes.append(len(given[2])))
+    sizes, write = [], stream.Stream.write
+    monkeypatch.setattr(stream.Stream, "write", lambda *given: write(*given) or sizes.append(len(given[2])))
     return sizes
 
 
@@ -85,9 +90,27 @@ def descriptors():
     return sum(os.path.realpath(each) != "/dev/null" for each in os.scandir("/proc/self/fd"))
 
 
+@pytest.fixture
+async def relay():
+    relay = RelayProcess()
+    running = asyncio.create_task(relay.keep_running())
+    async with serve(web.Application(), "127.0.0.1:0", None, relay.handover) as port:
+        relay.address = f"127.0.0.1:{port}"
+        yield relay
+    running.cancel()
+    await asyncio.wait([running])
+
+
+def rendezvous(relay=None, granted=2 * SIZE):
+    token = secrets.token_hex(16)
+    if relay and granted:
+        relay.grant(token, granted)
+    return Rendezvous(token, relay and relay.address)
+
+
 def begin(source, target, checkpoint, target_dials=False, **changes):
     ends = Peer(source.name, source.address), Peer(target.name, None if target_dials else target.address)
-    order = replace(Transfer(JOB, "t", checkpoint, *ends, SIZE, 10**10), **changes)
+    order = replace(Transfer(JOB, "t", checkpoint, *ends, SIZE, 10**10, rendezvous=rendezvous()), **changes)
     source.peers.begin(order, sending=True)
     target.peers.begin(order, sending=False)
 
@@ -103,15 +126,10 @@ async def test_a_large_transfer_arrives_exactly_whichever_end_dials(
     assert describe(restored(b.store, checkpoint, tmp_path)) == describe(work)
 
 
-async def test_a_host_that_does_not_know_of_it_gets_its_frames_by_the_websocket(
-    hosts, work, written, monkeypatch
-):
+@pytest.mark.parametrize("target_dials", [False, True])
+async def test_an_order_of_0_4_0_is_carried_out_by_a_websocket(hosts, work, written, target_dials):
     a, b, _ = hosts
-    answer = web.WebSocketResponse.__init__
-    monkeypatch.setattr(
-        web.WebSocketResponse, "__init__", lambda self, protocols, **rest: answer(self, **rest)
-    )
-    begin(a, b, checkpoint := lend(a.store, work, 1).checkpoint)
+    begin(a, b, checkpoint := lend(a.store, work, 1).checkpoint, target_dials, rendezvous=None)
     assert (await a.fault(), await b.fault(), written) == (None, None, [])
     assert b.store.versions(JOB) == (checkpoint,)
 
@@ -145,7 +163,7 @@ async def test_it_goes_on_at_a_trickle_and_does_not_fall_silent(hosts, work, mon
 async def test_both_ends_name_a_fault_that_one_meets_midway(hosts, work, tmp_path):
     a, b, _ = hosts
     checkpoint = save(a.store, work, 1)
-    begin(a, b, checkpoint, size=peers.BULK_FROM_BYTES, limit=2 * SIZE)
+    begin(a, b, checkpoint, size=4 * MIB, limit=2 * SIZE)
     ends = [await each.ended.get() for each in (a, b)]
     assert all(each.fault is TransferFault.BROKEN and each.needs for each in ends)
     flip(tmp_path / "a/jobs" / JOB / "pages", SIZE - MIB // 2)
@@ -173,19 +191,79 @@ async def test_cancelling_either_end_ends_both_and_leaves_nothing_open(hosts, wo
             await asyncio.sleep(0.01)
 
 
-async def test_only_the_host_that_the_order_names_is_let_in_and_only_that_host_is_dialled(hosts):
+async def meet(place, *ends):
+    """Each end is a host, and the name and address of the one that it is to meet. The first leads."""
+    found = await asyncio.gather(
+        *(host.meetings.meet(Peer(*peer), place, leads=not at) for at, (host, *peer) in enumerate(ends)),
+        return_exceptions=True,
+    )
+    for line in found:
+        if not isinstance(line, OSError):
+            line.reset()
+    return [type(each) if isinstance(each, OSError) else None for each in found]
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setattr(meetings, "REACH_SECONDS", 0.5)
+    monkeypatch.setattr(meetings, "ORDER_WAIT_SECONDS", 0.2)
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+async def test_each_end_accepts_only_the_host_that_its_order_names(hosts, relay, is_relayed, request):
+    (a, b, c), relay = hosts, relay if is_relayed else None
+    assert await meet(rendezvous(relay), (a, "b", b.address), (b, "a", None)) == [None, None]
+    request.getfixturevalue("impatient")
+    assert (await meet(rendezvous(relay), (c, "b", b.address), (b, "a", None)))[1]
+    assert all(await meet(rendezvous(relay), (a, "b", c.address), (c, "a", None)))
+
+
+async def test_another_host_at_the_same_private_address_is_no_answer(hosts, impatient):
     a, b, c = hosts
-    with b.connections.expecting("a", "7 t") as caller:
-        for dialler, name in ((c, "7 t"), (a, "7 other")):
-            async with dialler.connections.dial(b.address, "b", name) as connection:
-                with pytest.raises(ConnectionError):
-                    await connection.complete(connection.tls.read)
-        with pytest.raises(OSError, match="Hostname mismatch"):
-            async with a.connections.dial(b.address, "c", "7 t"):
-                pass
-        assert not caller.done()
-        async with a.connections.dial(b.address, "b", "7 t"):
-            await asyncio.wait_for(caller, 10)
+    found = await meet(rendezvous(), (a, "b", c.address), (b, "a", c.address))
+    assert found == [meetings.Unreachable] * 2
+
+
+async def test_a_relay_carries_a_transfer_exactly_and_only_as_far_as_it_was_granted(
+    hosts, relay, work, tmp_path, request
+):
+    a, b, _ = hosts
+    checkpoint = lend(a.store, work, 1).checkpoint
+    begin(a, b, checkpoint, rendezvous=rendezvous(relay, granted=MIB))
+    assert (await a.fault(), await b.fault()) == (TransferFault.BROKEN,) * 2
+    begin(a, b, checkpoint, rendezvous=(used := rendezvous(relay)))
+    assert (await a.fault(), await b.fault()) == (None, None)
+    assert describe(restored(b.store, checkpoint, tmp_path)) == describe(work)
+    request.getfixturevalue("impatient")
+    for place in (used, rendezvous(relay, granted=0)):
+        assert all(await meet(place, (a, "b", None), (b, "a", None)))
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
+async def test_a_relay_that_dies_or_hangs_is_replaced(hosts, relay, work, written, fate):
+    a, b, _ = hosts
+    checkpoint = lend(a.store, work, 1).checkpoint
+    begin(a, b, checkpoint, rendezvous=rendezvous(relay), rate=MIB // 4)
+    while not written:
+        await asyncio.sleep(0.01)
+    children = Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
+    (pid,) = (each for each in children if b"tidepool.relay" in Path(f"/proc/{each}/cmdline").read_bytes())
+    os.kill(int(pid), fate)
+    assert (await a.fault(), await b.fault()) == (TransferFault.BROKEN,) * 2
+    begin(a, b, checkpoint, rendezvous=rendezvous(relay))
+    assert (await a.fault(), await b.fault()) == (None, None)
+
+
+@pytest.mark.parametrize("is_the_wire", [False, True])
+async def test_a_target_reports_a_slow_wire_and_not_a_slow_source(hosts, work, monkeypatch, is_the_wire):
+    a, b, _ = hosts
+    step = "_put" if is_the_wire else "write"
+    usual, seconds = getattr(stream.Stream, step), 0.04 if is_the_wire else 0.4
+    monkeypatch.setattr(stream.Stream, step, lambda *given: time.sleep(seconds) or usual(*given))
+    begin(a, b, lend(a.store, work, 1).checkpoint)
+    assert (await a.fault(), await b.fault()) == (None, None)
+    assert bool(b.reports) == is_the_wire
+    assert all(each.is_measured and each.allowed < 10 * MIB for each in b.reports)
 
 
 @pytest.mark.parametrize("head", [(2**31, 0), (1, 2**31), (3, 0)])

@@ -1,4 +1,4 @@
-"""A websocket between two hosts, as the pipe of one transfer: paced, and quick to notice a lost peer."""
+"""Transfers to and from hosts of 0.4.0, which go by a websocket. It can go once no pool has such hosts."""
 
 import asyncio
 import struct
@@ -10,9 +10,16 @@ from typing import TypeAlias
 import aiohttp
 from aiohttp import web
 
+from tidepool.checkpoint.transfer import MAX_MESSAGE_BYTES
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.meetings import MEET_SECONDS, ORDER_WAIT_SECONDS, Unreachable
+from tidepool.model.formats import Format
+from tidepool.model.host_messages import Transfer
+from tidepool.net.http import require_member
+from tidepool.net.identity import Role, tls_name
 from tidepool.net.pacer import Pacer
 
+COPY_PATH = f"/v{Format.WIRE.version}/copy"
 STALL_SECONDS = 10.0
 _KEEP_ALIVE_SECONDS = STALL_SECONDS / 4  # a peer that is syncing a large copy has nothing else to say
 _QUEUED_MESSAGES = 2
@@ -110,3 +117,57 @@ async def open_pipe(
         raise
     finally:
         await pipe.close()
+
+
+class OldPeers:
+    def __init__(self, http: aiohttp.ClientSession) -> None:
+        self._http = http
+        self._expected: dict[tuple[str, ...], tuple[asyncio.Future[Socket], asyncio.Task[None]]] = {}
+        self._ordered = asyncio.Event()
+
+    async def connect(self, order: Transfer, sending: bool, user: asyncio.Task[None]) -> Socket:
+        """The source dials, unless only the source can be dialled. The socket lasts as long as `user`."""
+        peer = order.target if sending else order.source
+        if (order.target.address is not None or order.source.address is None) != sending:
+            key, caller = (peer.name, order.job, order.id), asyncio.Future[Socket]()
+            self._expected[key] = caller, user
+            self._ordered.set()
+            self._ordered.clear()
+            try:
+                return await asyncio.wait_for(caller, STALL_SECONDS)
+            finally:
+                self._expected.pop(key, None)
+        if peer.address is None:
+            raise Unreachable("neither host can be dialled")
+        try:
+            async with asyncio.timeout(MEET_SECONDS):
+                return await self._http.ws_connect(
+                    f"https://{peer.address}{COPY_PATH}",
+                    params={"job": order.job, "id": order.id},
+                    server_hostname=tls_name(Role.HOST, peer.name),
+                    max_msg_size=MAX_MESSAGE_BYTES + 1,
+                )
+        except aiohttp.WSServerHandshakeError as error:
+            raise ConnectionError(str(error)) from error
+        except (OSError, aiohttp.ClientError) as error:
+            raise Unreachable(str(error)) from error
+
+    async def answer(self, request: web.Request) -> web.StreamResponse:
+        peer = require_member(request, Role.HOST)
+        key = (peer.name, request.query.get("job", ""), request.query.get("id", ""))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ORDER_WAIT_SECONDS):
+                while key not in self._expected:
+                    await self._ordered.wait()
+        if key not in self._expected:
+            raise web.HTTPForbidden(text="This host has no order for that transfer with you.")
+        caller, user = self._expected.pop(key)
+        socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False)
+        try:
+            await socket.prepare(request)
+        except ConnectionError:
+            raise web.HTTPGone from None
+        if not caller.done():
+            caller.set_result(socket)
+            await asyncio.wait([user])
+        return socket

@@ -1,0 +1,1 @@
+"""Joins two hosts that cannot dial each other. See journal/relays.md."""

@@ -1,0 +1,161 @@
+"""Which hosts can connect to each other, and through which relay the others go. See journal/relays.md.
+
+It is learnt from transfers. One that finds no way counts only against its two hosts, since either may have
+died. If a relay then joins them, both were alive, and that is taken to hold for their labs and campuses too,
+unless hosts of those places have connected directly.
+"""
+
+from collections.abc import Hashable
+from math import inf
+from random import Random
+from typing import NamedTuple, TypeAlias
+
+from blake3 import blake3
+
+from tidepool.model.host_messages import Rendezvous
+from tidepool.model.ids import Address, CampusName, LabName
+from tidepool.policy.links import Link, path
+from tidepool.site.clock import Clock
+from tidepool.site.fleet import Fleet, Host, Lab
+
+MEMORY_SECONDS = 1800.0  # then the direct way is tried again, which costs a transfer two seconds
+RELAY_MEMORY_SECONDS = 30.0
+
+_Pair: TypeAlias = frozenset[Hashable]
+
+
+class Relay(NamedTuple):
+    address: Address
+    campus: CampusName  # on which it stands
+    link: Link
+
+
+class Way(NamedTuple):
+    source: Host
+    target: Host
+    relay: Relay | None
+
+
+class Reach:
+    def __init__(self, clock: Clock, fleet: Fleet, random: Random) -> None:
+        self._clock = clock
+        self._fleet = fleet
+        self._tokens = blake3(repr(random.getstate()).encode())  # which uses up no draw
+        self._relays: dict[CampusName, Relay] = {}  # of the controller that serves each campus
+        self._failed_at: dict[_Pair, dict[Relay | None, float]] = {}  # by hosts
+        self._direct_at: dict[_Pair, float] = {}  # by places
+        self._blocked_at: dict[_Pair, float] = {}
+        self._relayed_at: dict[tuple[Lab, Lab], float] = {}
+
+    def set_relay(self, served: CampusName, address: Address, stands_on: CampusName | None) -> bool:
+        """`stands_on` is None if that controller has no relay, or has not said yet. True if this is news."""
+        known = self._relays.get(served)
+        if known and known.address == address:
+            return False
+        self._relays.pop(served, None)
+        if stands_on:
+            same = (each for each in self._relays.values() if each.address == address)
+            link = Link(f"the relay on {stands_on}", self._fleet.server_budget(stands_on))
+            self._relays[served] = next(same, Relay(address, stands_on, link))
+        return known is not None
+
+    def refit(self) -> None:
+        for relay in self._relays.values():
+            relay.link.budget = self._fleet.server_budget(relay.campus)
+
+    def way(self, source: Host, target: Host) -> Way:
+        """The likeliest that has not failed, or else the one that failed longest ago."""
+        if not (self._failed_at or self._blocked_at) or not (relays := self._relays_for(source, target)):
+            return Way(source, target, None)
+        failures = self._failed_at.get(frozenset((source, target)), {})
+        choices = [*relays, None] if self._is_blocked(source, target) else [None, *relays]
+        return Way(source, target, min(choices, key=lambda each: failures.get(each, -inf)))
+
+    def as_ordered(self, source: Host, target: Host, rendezvous: Rendezvous | None) -> Way:
+        named = (each for each in self._relays.values() if rendezvous and each.address == rendezvous.relay)
+        return Way(source, target, next(named, None))
+
+    def links(self, way: Way) -> list[Link]:
+        source, target, relay = way
+        if relay is None:
+            return path(source, target)
+        (own, lab, out), (its_own, its_lab, into) = source.links, target.links
+        middle = self._fleet.uplink_of(relay.campus)
+        there = [] if out is middle else [out.outward, middle.inward]
+        onward = [] if into is middle else [middle.outward, into.inward]
+        return [own.outward, its_own.inward, lab.outward, its_lab.inward, *there, relay.link, *onward]
+
+    def path(self, source: Host, target: Host) -> list[Link]:
+        return self.links(self.way(source, target))
+
+    def rendezvous(self, way: Way) -> Rendezvous | None:
+        """A new one. None if either host is of 0.4.0."""
+        if not (way.source.own_address and way.target.own_address):
+            return None
+        self._tokens.update(b".")
+        return Rendezvous(self._tokens.hexdigest(16), way.relay.address if way.relay else None)
+
+    def has_lost_relay(self, way: Way) -> bool:
+        return way.relay is not None and way.relay not in self._relays_for(way.source, way.target)
+
+    def failed(self, way: Way) -> bool:
+        """Nothing answered. True if there is another way to try."""
+        failures = self._failed_at.setdefault(frozenset((way.source, way.target)), {})
+        failures[way.relay] = self._clock.now
+        return any(each not in failures for each in (None, *self._relays_for(way.source, way.target)))
+
+    def worked(self, way: Way) -> None:
+        source, target, relay = way
+        now, failures = self._clock.now, self._failed_at.get(frozenset((source, target)), {})
+        failures.pop(relay, None)
+        if relay is None:
+            self._direct_at.update(dict.fromkeys(_places(source, target), now))
+            return
+        self._relayed_at[source.lab, target.lab] = now
+        if None in failures:
+            self._blocked_at.update(dict.fromkeys(_places(source, target), failures[None]))
+
+    def relayed(self) -> tuple[tuple[LabName, LabName], ...]:
+        """The pairs of labs between which a relay has lately carried something."""
+        return tuple(sorted({(min(a.name, b.name), max(a.name, b.name)) for a, b in self._relayed_at}))
+
+    def expire(self) -> None:
+        now = self._clock.now
+        self._direct_at, self._blocked_at = (
+            {pair: at for pair, at in known.items() if now < at + MEMORY_SECONDS}
+            for known in (self._direct_at, self._blocked_at)
+        )
+        self._relayed_at = {pair: at for pair, at in self._relayed_at.items() if now < at + MEMORY_SECONDS}
+        for pair, failures in list(self._failed_at.items()):
+            for relay, at in list(failures.items()):
+                if now >= at + (RELAY_MEMORY_SECONDS if relay else MEMORY_SECONDS):
+                    del failures[relay]
+            if not failures:
+                del self._failed_at[pair]
+
+    def _relays_for(self, source: Host, target: Host) -> list[Relay]:
+        """Only a controller that passes the order to one of the two can grant it. Our own comes first."""
+        if not (source.own_address and target.own_address):
+            return []
+        ends = (source, target) if source.local else (target, source)
+        return list(dict.fromkeys(filter(None, (self._relays.get(end.lab.campus) for end in ends))))
+
+    def _is_blocked(self, source: Host, target: Host) -> bool:
+        for pair in _places(source, target):
+            if pair in self._direct_at or pair in self._blocked_at:
+                return pair not in self._direct_at
+        return False
+
+
+def can_connect(one: Host, other: Host) -> bool:
+    """A host of 0.4.0 uses no relay, and dials only an address that a controller could dial."""
+    return bool((one.own_address and other.own_address) or one.address or other.address)
+
+
+def _places(one: Host, other: Host) -> list[_Pair]:
+    """The nearer first. The hosts of a place that their controller cannot dial count as a place apart."""
+    pairs: list[_Pair] = [frozenset((host.lab, host.address is None) for host in (one, other))]
+    is_closed = one.address is None and other.address is None and one.lab is not other.lab
+    if is_closed or one.lab.campus != other.lab.campus:
+        pairs.append(frozenset((host.lab.campus, host.address is None) for host in (one, other)))
+    return pairs
