@@ -20,7 +20,7 @@ FOLDERS = ("host", "memory")
 
 @dataclass(frozen=True)
 class Extract:
-    """A carried file, as part of an open one. Its maker closes the descriptor, after the capture."""
+    """A carried file, as part of an open one. The capture may move its position, and does not close it."""
 
     descriptor: int
     size: int

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import stat
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping
@@ -10,6 +11,7 @@ from functools import partial
 
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
+from tidepool.checkpoint.capture.scan import data_blocks
 from tidepool.checkpoint.carried import FOLDERS, Extract
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.restore.pinned import PinnedFiles
@@ -29,6 +31,7 @@ class CarriedScan:
             extract = extracts[name]
             blocks = self._add(name, extract.size, *_blocks_of(extract))
             if self._formers:
+                former = former if former >= 0 else self._formers.of_like_size(extract.size)
                 blocks.rows["former"] = self._formers.rows(np.array([former]), blocks.rows["position"])
             self._tasks += self._readers.read(blocks, Files(file=extract.descriptor, start=extract.start))
         self._wait()
@@ -115,8 +118,12 @@ def _some_rows(pinned: PinnedFiles, rows: Array, span: slice) -> Array:
 def _blocks_of(extract: Extract) -> tuple[Array, Array]:
     """The position of each block that is to be read, and a bit for each of its pages that is."""
     if extract.pages is None:
-        _require_few(count := -(-extract.size // BLOCK))
-        return np.arange(count), np.full(count, 0xFFFF, np.uint16)
+        if os.fstat(extract.descriptor).st_blocks * 512 * 2 < extract.size and not extract.start:
+            positions = data_blocks(os.dup(extract.descriptor), extract.size)
+        else:
+            _require_few(count := -(-extract.size // BLOCK))
+            positions = np.arange(count)
+        return positions, np.full(len(positions), 0xFFFF, np.uint16)
     positions, places = np.divmod(extract.pages, BLOCK_PAGES)
     firsts = np.flatnonzero(np.diff(positions, prepend=-1))
     return positions[firsts], np.bitwise_or.reduceat(1 << places, firsts).astype(np.uint16)

@@ -164,6 +164,18 @@ static size_t run_length(const uint32_t *slots, size_t count) {
     return run;
 }
 
+/* Of some pages of a file, by their numbers. Returns 0 or an errno. */
+int fingerprint_in(const Key *key, int file, const int64_t *pages, size_t count, Print *prints) {
+    char buffer[BLOCK] __attribute__((aligned(64)));
+    for (size_t i = 0, run; i < count; i += run) {
+        for (run = 1; run < PAGES && i + run < count && pages[i + run] == pages[i] + (int64_t)run;) run++;
+        int error = move(0, file, buffer, run * PAGE, pages[i] * PAGE);
+        if (error) return error;
+        fingerprint(key, buffer, run, prints + i);
+    }
+    return 0;
+}
+
 /* It writes past the caches, which spares reading what is overwritten. */
 static void stream(char *to, const char *from, size_t size) {
 #ifdef __x86_64__

@@ -65,6 +65,7 @@ class Task(Structure):
 def calls() -> ctypes.CDLL:
     loaded = ctypes.CDLL(str(library()), use_errno=True)
     loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.fingerprint_in.argtypes = c_void_p, c_int, c_void_p, c_size_t, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.read_slots.argtypes = c_int, c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_int
@@ -101,4 +102,10 @@ class Key:
         """Two words for each page."""
         prints = np.empty((pages.nbytes // PAGE, 2), np.uint64)
         calls().fingerprint(address(self.bytes), address(pages), len(prints), address(prints))
+        return prints
+
+    def fingerprints_in(self, file: int, pages: Array) -> Array:
+        """Likewise, for the pages of a file that have those numbers."""
+        pages, prints = np.ascontiguousarray(pages, np.int64), np.empty((len(pages), 2), np.uint64)
+        check(calls().fingerprint_in(address(self.bytes), file, address(pages), len(pages), address(prints)))
         return prints

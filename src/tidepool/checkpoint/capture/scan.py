@@ -229,7 +229,7 @@ class Scan:
         is_sparse = (sizes > BLOCK) & (2 * found["allocated"] < sizes)
         for at in np.flatnonzero(is_sparse | (sizes >= mappings.MIN_BYTES)).tolist():
             size, open_it = int(sizes[at]), partial(self._force_open, batch.folders[at], batch.names[at])
-            positions = self._positions(open_it(), size) if is_sparse[at] else None
+            positions = data_blocks(open_it(), size) if is_sparse[at] else None
             self._count_up(blocks=int(counts[at]) if positions is None else len(positions))
             positions = np.arange(counts[at]) if positions is None else positions
             mapping = self._mapped.of(_identity(found[at]), size, open_it) if self._mapped else None
@@ -246,26 +246,27 @@ class Scan:
             self._true_modes[status.st_dev, status.st_ino] = status.st_mode
             return open_file(folder, name, force=True)
 
-    def _positions(self, file: int, size: int) -> Array:
-        """The blocks that are not wholly in a hole. It closes the file."""
-        try:
-            extents, blocks = [], 0
-            for extent in _data_extents(file, size):
-                extents.append((extent.start - blocks, len(extent)))
-                blocks += len(extent)
-                require_few(blocks=blocks)
-        finally:
-            os.close(file)
-        offsets, lengths = np.array(extents, np.int64).reshape(-1, 2).T
-        positions: Array = np.repeat(offsets, lengths) + np.arange(blocks)
-        return positions
-
     def _count_up(self, blocks: int = 0, name_bytes: int = 0) -> None:
         with self._lock:
             self._block_count += blocks
             self._name_bytes += name_bytes
         require_few(blocks=self._block_count // 2)  # up to half of them may turn out to be holes
         require_fits(self._name_bytes)
+
+
+def data_blocks(file: int, size: int) -> Array:
+    """The blocks that are not wholly in a hole. It closes the file."""
+    try:
+        extents, blocks = [], 0
+        for extent in _data_extents(file, size):
+            extents.append((extent.start - blocks, len(extent)))
+            blocks += len(extent)
+            require_few(blocks=blocks)
+    finally:
+        os.close(file)
+    offsets, lengths = np.array(extents, np.int64).reshape(-1, 2).T
+    positions: Array = np.repeat(offsets, lengths) + np.arange(blocks)
+    return positions
 
 
 def _close_all(descriptors: list[int]) -> None:

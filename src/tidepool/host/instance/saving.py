@@ -66,6 +66,13 @@ def lay_over(capture: Capture, folder: Path, memory: int = UNLIMITED.memory) -> 
         remove_tree(folder)
 
 
+def _carry(capture: Capture, frozen: Frozen) -> None:
+    try:
+        capture.carry(frozen.carried)
+    except OSError as error:  # as for a guard page, which is no fault of the host
+        raise Declined(f"Some of its memory cannot be read ({error.strerror or error}).") from None
+
+
 class SaveAttempt(ExitStack):
     """One `Capture` order: `take` or `take_frozen`, `upload`, `finish`. Leaving the block frees the rest."""
 
@@ -100,10 +107,10 @@ class SaveAttempt(ExitStack):
                 self._platform = positions.platform
             try:
                 await self.take(positions)
-            except TooLarge as error:
+            except (TooLarge, Declined) as error:
                 if not self._platform:
                     raise
-                self._decline(error.message)  # it never asked to be saved, so it may run on
+                self._decline(str(error))  # it never asked to be saved, so it may run on
             except OSError:
                 if await sandbox.stayed_frozen():
                     raise
@@ -123,7 +130,7 @@ class SaveAttempt(ExitStack):
             taken = self._tracker.capture(self._order.base, limits)
             self.callback(taken.close)
             if isinstance(positions, Frozen):
-                taken.carry(positions.carried)
+                _carry(taken, positions)
             return taken
 
         try:

@@ -1,0 +1,16 @@
+/* Leaves the content of memory to the agent, which listens in the images' folder. pages_code.h has the code, and
+ * host/runtime/snapshot/memory/wire.py the other end. */
+#pragma once
+#include <stdbool.h>
+#include <stdint.h>
+
+enum { PAGES_PROCESS, PAGES_COMMON, PAGES_SHARED, PAGES_SEGMENT, PAGES_DELETED };
+enum { PAGES_PROBED_AT_ONCE = 1 << 16 };
+
+struct pages_probe { unsigned long start, length; unsigned char resident[PAGES_PROBED_AT_ONCE]; };
+
+extern bool pages_by_agent(void);
+extern int pages_give_file(int kind, uint64_t id, uint64_t device, int file);
+extern int pages_give_detached_segments(void);
+extern int pages_fill_object(int kind, uint64_t id, void *memory, uint64_t size);
+extern int pages_fill_deleted(uint64_t inode, uint64_t device, int file);

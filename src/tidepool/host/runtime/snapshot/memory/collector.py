@@ -1,0 +1,176 @@
+"""Hears from a dump where the job's memory is, and turns that into files for the capture to read."""
+
+from __future__ import annotations
+
+import os
+import socket
+import stat
+import struct
+import threading
+from bisect import bisect_left
+from collections import defaultdict
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from tidepool.checkpoint.carried import Extract
+from tidepool.checkpoint.disk.pages import write_all
+from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
+from tidepool.host.runtime.interface import Declined
+from tidepool.host.runtime.snapshot.memory import index
+from tidepool.host.runtime.snapshot.memory.index import HUGE_PAGES, WINDOW_PAGES, file_name, spans_of
+from tidepool.host.runtime.snapshot.memory.residence import Space
+from tidepool.host.runtime.snapshot.memory.sharing import Share, find_shares
+from tidepool.host.runtime.snapshot.memory.wire import Flag, Kind, Request, Server
+
+_VIEW = struct.Struct("2Q")
+
+
+class _View(NamedTuple):
+    """Part of a shared object, as one process maps it. In pages."""
+
+    space: Space
+    start: int
+    offset: int  # in the object
+    resident: bytes  # as `mincore` says
+
+
+class Collector(Server):
+    """Make it before the dump, and close it once the job goes on. Everything blocks."""
+
+    def __init__(self, image: Path) -> None:
+        self._open, self._turn = ExitStack(), threading.Lock()
+        self._is_closed = False
+        self._spaces: dict[int, tuple[str, Space]] = {}
+        self._views: dict[str, list[_View]] = defaultdict(list)
+        self._extracts: dict[str, Extract] = {}
+        self._index = index.Index({}, {})
+        super().__init__(image)
+
+    def finish(self) -> dict[str, Extract]:
+        """Once the dump is complete, and while the job is held. Raises `Declined` or `OSError`."""
+        with self._turn:
+            self.stop()
+            if self.error or self._is_closed:
+                raise OSError(f"its memory was not handed over ({self.error})")
+            self._add_processes({name: space for name, space in self._spaces.values() if len(space.mappings)})
+            for name, views in self._views.items():
+                self._add_views(name, views)
+            if len(content := msgspec.msgpack.encode(self._index)) > index.MAX_BYTES:
+                raise Declined("The memory of its processes is in too many pieces.")
+            self._open.callback(os.close, file := os.memfd_create("index"))
+            write_all(file, memoryview(content), 0)
+            return self._extracts | {index.NAME: Extract(file, len(content))}
+
+    def close(self) -> None:
+        with self._turn:
+            self._is_closed = True
+            self.stop()
+            self._open.close()
+            self._spaces, self._extracts, self._index = {}, {}, index.Index({}, {})
+
+    def _serve(self, request: Request, line: socket.socket) -> None:
+        files = [self._keep(file) for file in request.files]
+        if request.kind is Kind.PROCESS:
+            table, (memory, pagemap, smaps) = np.frombuffer(request.rest, np.int64).reshape(-1, 3), files
+            self._spaces[request.pid] = (
+                request.name,
+                Space(memory, pagemap, smaps, table[:, :2] // PAGE, table[:, 2]),
+            )
+        elif request.pid:
+            (start, offset), space = _VIEW.unpack_from(request.rest), self._spaces[request.pid][1]
+            resident = request.rest[_VIEW.size :]
+            if request.is_on_disk:  # so a page may exist and not be resident
+                resident = _readable(space.memory, start, len(resident))
+            self._views[request.name].append(_View(space, start // PAGE, offset // PAGE, resident))
+        else:
+            size = os.fstat(files[0]).st_size
+            self._add_object(request.name, size, [Extract(files[0], size)])
+        line.sendall(b"y")
+
+    def _keep(self, file: int) -> int:
+        if not stat.S_ISREG(os.fstat(file).st_mode):
+            raise ValueError("something other than a file was handed over")
+        self._open.callback(os.close, kept := os.dup(file))
+        return kept
+
+    def _add_processes(self, spaces: dict[str, Space]) -> None:
+        found, candidates = {}, {}
+        for name, space in spaces.items():
+            pages, has_others = found[name] = space.find_pages()
+            candidates[name] = space.memory, pages[has_others & _having(Flag.PLAIN, space, pages)]
+        shares = find_shares(candidates)
+        for name, (pages, has_others) in found.items():
+            self._add_process(name, spaces[name], pages, pages[~has_others], shares.get(name))
+
+    def _add_process(self, name: str, space: Space, pages: Array, sole: Array, share: Share | None) -> None:
+        share, own = share or Share(pages[:0], pages[:0]), pages
+        if len(share.inherited):
+            own = pages[(find(share.inherited, pages) < 0) | (find(share.lent, pages) >= 0)]
+        windows = []
+        for start, stop in equal_runs(own // WINDOW_PAGES):
+            windows.append(window := int(own[start]) // WINDOW_PAGES)
+            first = window * WINDOW_PAGES
+            self._extracts[file_name(name, window)] = Extract(
+                space.memory, WINDOW_PAGES * PAGE, first * PAGE, own[start:stop] - first
+            )
+        firsts = np.flatnonzero(sole[: 1 - HUGE_PAGES] & HUGE_PAGES - 1 == 0)
+        is_full = sole[firsts + HUGE_PAGES - 1] - sole[firsts] == HUGE_PAGES - 1
+        self._index.processes[name] = index.Process(
+            windows=windows,
+            mappings=index.encode(space.mappings[_counts(space, pages) > 0]),
+            inheriting=index.encode(space.mappings[_counts(space, share.inherited) > 0]),
+            inherited=index.encode(spans_of(share.inherited)),
+            lent=index.encode(spans_of(share.lent)),
+            over_files=index.encode(spans_of(pages[_having(Flag.OF_FILE, space, pages)])),
+            huge=index.encode(spans_of(sole[firsts[is_full]] // HUGE_PAGES) * HUGE_PAGES),
+        )
+
+    def _add_views(self, name: str, views: list[_View]) -> None:
+        """Each page is read through the first mapping that has it."""
+        is_left = np.ones(max(view.offset + len(view.resident) for view in views), bool)
+        parts: dict[tuple[int, int], list[Array]] = defaultdict(list)
+        for space, start, offset, resident in views:
+            left, exists = (
+                is_left[offset : offset + len(resident)],
+                np.frombuffer(resident, np.uint8) & 1 != 0,
+            )
+            if (left & ~exists).any() and space.has_swapped(start):  # which `mincore` takes for holes
+                exists[:] = True
+            if len(pages := np.flatnonzero(left & exists)):
+                parts[space.memory, (start - offset) * PAGE].append(pages + offset)
+            left[:] = False
+        size = len(is_left) * PAGE
+        extracts = [
+            Extract(memory, size, start, np.concatenate(pages)) for (memory, start), pages in parts.items()
+        ]
+        self._add_object(name, size, extracts)
+
+    def _add_object(self, name: str, size: int, parts: list[Extract]) -> None:
+        if name in self._index.objects:
+            raise Declined("Two of its shared objects have one number.")
+        self._index.objects[name] = index.Object(size, len(parts))
+        self._extracts |= {file_name(name, number): part for number, part in enumerate(parts)}
+
+
+def _readable(memory: int, start: int, count: int) -> bytes:
+    """A flag for each page of a mapping, which may reach past its file's end."""
+
+    def is_past_the_end(page: int) -> bool:
+        try:
+            return not os.pread(memory, 1, start + page * PAGE)
+        except OSError:
+            return True
+
+    return (b"\1" * bisect_left(range(count), True, key=is_past_the_end)).ljust(count, b"\0")
+
+
+def _counts(space: Space, pages: Array) -> Array:
+    """How many of its pages each mapping has."""
+    return np.diff(np.searchsorted(pages, space.mappings))[:, 0]
+
+
+def _having(flag: Flag, space: Space, pages: Array) -> Array:
+    return np.repeat(space.flags & flag != 0, _counts(space, pages))

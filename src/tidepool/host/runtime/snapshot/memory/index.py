@@ -1,0 +1,104 @@
+"""The carried file that says where the others' pages belong. A restore gets it from another host."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import Annotated, TypeAlias
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tidepool.checkpoint.carried import Carried, malformed
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.entries import MAX_FILE_BYTES
+
+NAME = "memory/index"
+MAX_BYTES = 128 * 2**20
+WINDOW_PAGES = MAX_FILE_BYTES // PAGE  # an address space is longer than a file may be
+HUGE_PAGES = 512
+_TOP_PAGE = 2**57 // PAGE
+_MOST = 2**17
+
+Runs: TypeAlias = bytes  # pairs of little-endian int64: the first page of each, and the one after its last
+Spans: TypeAlias = Array  # the same, as rows
+
+
+class Process(Struct, array_like=True):
+    """Only what the pages' own file cannot say. It leaves out those that are all zeros."""
+
+    windows: Annotated[list[int], Meta(max_length=_TOP_PAGE // WINDOW_PAGES)]  # that it has files for
+    mappings: Runs  # that have any content
+    inheriting: Runs  # those of them that have common pages
+    inherited: Runs  # the common pages that it has
+    lent: Runs  # those of them that are in its file
+    over_files: Runs  # pages that hide those of a mapped file
+    huge: Runs  # whole huge pages' worth of its own
+
+
+class Object(Struct, array_like=True):
+    size: Annotated[int, Meta(ge=0, le=MAX_FILE_BYTES)]
+    parts: Annotated[int, Meta(ge=0, le=_MOST)]  # files, each with some of its pages
+
+
+class Index(Struct, array_like=True):
+    processes: Annotated[dict[str, Process], Meta(max_length=_MOST)]
+    objects: Annotated[dict[str, Object], Meta(max_length=_MOST)]
+
+
+def file_name(name: str, part: int) -> str:
+    """A process has a part for each window of its addresses that is in use."""
+    return f"memory/{name}.{part}"
+
+
+def read(carried: Carried) -> Index:
+    if (size := carried.sizes.get(NAME, 0)) > MAX_BYTES:
+        raise malformed("the index of its memory is too long")
+    content = bytearray(size)
+    for offset, run in carried.runs(NAME):
+        content[offset : offset + len(run)] = run
+    try:
+        return msgspec.msgpack.decode(content, type=Index)
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        raise malformed("the index of its memory cannot be read") from None
+
+
+def encode(spans: Spans) -> Runs:
+    return spans.astype("<i8").tobytes()
+
+
+def decode(runs: Runs) -> Spans:
+    spans = np.frombuffer(runs[: len(runs) // 16 * 16], "<i8").reshape(-1, 2)
+    edges = np.concatenate([[0], spans.reshape(-1), [_TOP_PAGE]])
+    if len(runs) % 16 or (edges[1:] < edges[:-1]).any() or (spans[:, 0] == spans[:, 1]).any():
+        raise malformed("a list of pages is out of order")
+    return spans
+
+
+def spans_of(pages: Array) -> Spans:
+    """Of page numbers that are in order."""
+    breaks = np.flatnonzero(np.diff(pages) != 1)
+    return np.stack(
+        [np.append(pages[:1], pages[breaks + 1]), np.append(pages[breaks], pages[-1:]) + 1], axis=1
+    )
+
+
+def pages_of(spans: Spans) -> Array:
+    lengths = spans[:, 1] - spans[:, 0]
+    pages: Array = np.repeat(spans[:, 1] - np.cumsum(lengths), lengths) + np.arange(lengths.sum())
+    return pages
+
+
+def union(all_spans: Iterable[Spans], without: Spans | None = None) -> Spans:
+    total = np.zeros((0, 2), np.int64)
+    for spans in all_spans:
+        edges = np.unique(np.concatenate([total, spans, total if without is None else without]))
+        is_in = _covers(total, edges) | _covers(spans, edges)
+        if without is not None:
+            is_in &= ~_covers(without, edges)
+        total = edges[np.diff(is_in, prepend=False)].reshape(-1, 2)
+    return total
+
+
+def _covers(spans: Spans, pages: Array) -> Array:
+    covered: Array = np.searchsorted(spans.reshape(-1), pages, side="right") % 2 == 1
+    return covered
