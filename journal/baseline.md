@@ -23,3 +23,8 @@ ran 30 jobs with 32 to 64 MB of state, through steady churn, a lab's power-off a
 The jobs last minutes, so 3 s of detection and a 40 s pause weigh far more here than on a job of hours. The first run of this drill,
 at `f9c367a` with seed 1 on a saturated machine, lost 6.9% and took an uplink to 110% of its budget.
 [simulator-against-real-runs.md](simulator-against-real-runs.md) has repeated runs on a quiet machine.
+
+## For 0.5.0
+
+Work towards 0.5.0 is measured against `e6ae0a1`, which is 0.4.0. It protects only programs that save themselves, so a comparison
+gives it a program that offers safe points, where the later version gets the same program unchanged.
