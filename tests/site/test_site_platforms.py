@@ -136,3 +136,18 @@ def test_one_that_fails_everywhere_holds_the_job_with_its_checkpoint():
     pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
     pool.finish(job)
     assert all(run.origin for run in pool.starts(job)[1:])
+
+
+def test_a_drain_names_the_jobs_that_would_lose_their_last_suitable_hosts():
+    pool = Pool(labs(PLATFORM, NEWER, OTHER, OTHER))
+    job = saved_in(pool, "north-a")
+    pool.call(lambda core: core.control.hold("ada", job))
+    assert not drain(pool, "north-a").stranded
+    assert [view.labs for view in pool.leader.drainer.platforms()] == [("north-b",)]
+    drain(pool, "north-b1")
+    pool.until(lambda: not any(view.jobs or view.copies for view in pool.leader.drainer.views()))
+    for view in pool.leader.drainer.views():
+        assert [each.jobs for each in view.stranded] == [(job,)] and not view.is_empty
+    assert not drain(pool, "north-c").stranded
+    pool.call(lambda core: core.control.cancel("ada", job))
+    assert not any(view.stranded for view in pool.leader.drainer.views())

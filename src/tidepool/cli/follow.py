@@ -13,6 +13,7 @@ from tidepool.cli.text import note, print_json
 from tidepool.client import Client, JobState, JobView, Stream, TidepoolError
 from tidepool.client.ahead import ahead
 from tidepool.model.job import end_of_loss
+from tidepool.model.reasons import Reason
 from tidepool.model.routes import OutputPart
 
 EXIT_TIMED_OUT = 124
@@ -99,7 +100,9 @@ def _jobs_of(client: Client, view: JobView, state: JobState | None, *, to_come: 
 
 
 def _trouble(view: JobView) -> str:
-    """Why waiting may not be enough. It is empty if nothing is held or stranded."""
+    """Why waiting may not be enough. It is empty if nothing is held, stranded or unprotected."""
+    if view.reason_code == Reason.SNAPSHOT_DECLINED:
+        return f"{view.id}: {view.reason.rstrip('.')}. Still waiting."
     counts = view.counts or {view.state: 1}
     stuck = [state for state in STUCK if counts.get(state)]
     if not stuck:

@@ -4,6 +4,7 @@ from collections import Counter
 
 import click
 import msgspec
+from msgspec import structs
 
 from tidepool.cli.describe import tally
 from tidepool.cli.options import connect, json_option
@@ -24,7 +25,7 @@ def hosts(campus: str | None, lab: str | None, as_json: bool) -> None:
     client = connect()
     found = [host for host in client.hosts(campus=campus) if lab in (None, host.lab)]
     if as_json:
-        print_json(found)
+        print_json([structs.asdict(host) | _platform_of(host) for host in found])
         return
     headings = ("HOST", "CAMPUS", "LAB", "STATE", "BUSY", "CORES", "MEMORY", "DISK", "KIND", "NOTE")
     plans = [each.plan for each in client.pool().campuses]
@@ -75,6 +76,11 @@ def users(as_json: bool) -> None:
     click.echo(table(("USER", "ROLE", "TOKENS", "SHARES", "STORAGE", "JOBS"), rows))
 
 
+def _platform_of(host: HostInfo) -> dict[str, str | None]:
+    platform = host.offer.platform if host.offer else None
+    return {"os": platform.os if platform else None, "cpu_class": platform.cpu.name if platform else None}
+
+
 def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
     place, offer = (host.name, host.campus, host.lab, host.state), host.offer
     remark = host.reason or (UNDIALLABLE if host.state.in_touch and host.address is None else None)
@@ -93,7 +99,14 @@ def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
     vms = {"vm:kvm" if flavour.uses_kvm else "vm:emulated" for flavour in offer.flavours}
     busy = f"{offer.slots - host.room.slots}/{offer.slots}" if host.room and host.state.in_touch else None
     sizes = offer.total.cores, format_size(offer.total.memory), format_size(offer.total.disk)
-    return *place, busy, *sizes, ",".join((offer.architecture, *offer.labels, *sorted(vms))), remark
+    snapshots = [f"{own.os}/{own.cpu.name}"] if (own := offer.snapshot_platform) else []
+    return (
+        *place,
+        busy,
+        *sizes,
+        ",".join((offer.architecture, *offer.labels, *sorted(vms), *snapshots)),
+        remark,
+    )
 
 
 def _campus_row(campus: CampusView) -> tuple[object, ...]:

@@ -95,8 +95,11 @@ def drain(names: tuple[str, ...], wait: bool, timeout: float | None, as_json: bo
     if as_json:
         print_json(views())
         return
-    rows = [(v.name, v.campus, "empty" if v.is_empty else "draining", v.jobs, v.copies) for v in views()]
+    found = views()
+    rows = [(v.name, v.campus, "empty" if v.is_empty else "draining", v.jobs, v.copies) for v in found]
     click.echo(table(("NAME", "CAMPUS", "STATE", "JOBS", "COPIES"), rows) if rows else "Nothing is drained.")
+    for stranded in dict.fromkeys(each for view in found for each in view.stranded):
+        click.echo(f"Only drained hosts can resume {stranded}. Keep some of those as they are for now.")
 
 
 @click.command()
@@ -179,7 +182,8 @@ def _wait_for(troubles: Callable[[], Iterable[str]], timeout: float | None) -> N
 
 
 def _left_on(view: DrainView) -> str:
-    return f"{view.name} runs {counted(view.jobs, 'job')} and holds {counted(view.copies, 'checkpoint')}"
+    left = f"{view.name} runs {counted(view.jobs, 'job')} and holds {counted(view.copies, 'checkpoint')}"
+    return left + "".join(f", and only drained hosts can resume {each}" for each in view.stranded)
 
 
 def _lagging(brokers: Iterable[BrokerHealth | None]) -> set[str]:

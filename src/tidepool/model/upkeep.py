@@ -3,10 +3,27 @@
 from msgspec import Struct
 
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import CampusName, HostName, LabName, UserName
+from tidepool.model.ids import CampusName, HostName, JobId, LabName, UserName
 
 HEALTH_PATH = "/v1/broker"  # which each broker answers for itself
 MONTH_PATTERN = r"^[0-9]{4}-(0[1-9]|1[0-2])$"
+
+
+class PlatformView(Struct, frozen=True):
+    """The unfinished jobs whose snapshots are bound to one platform."""
+
+    needs: str  # an OS release and a CPU class, in words
+    count: int
+    jobs: tuple[JobId, ...]  # the first few
+    labs: tuple[LabName, ...]  # that have a host which could resume them, and is not drained
+
+    def __str__(self) -> str:
+        more = f" and {self.count - len(self.jobs):,} more" * (self.count > len(self.jobs))
+        return f"{'jobs' if self.count > 1 else 'job'} {', '.join(self.jobs)}{more} ({self.needs})"
+
+
+class Platforms(Struct, frozen=True):
+    platforms: tuple[PlatformView, ...]
 
 
 class DrainView(Struct, frozen=True):
@@ -15,10 +32,11 @@ class DrainView(Struct, frozen=True):
     drained: bool
     jobs: int  # that still run there
     copies: int  # of saved checkpoints, on which the pool still counts
+    stranded: tuple[PlatformView, ...] = ()  # that could resume there, and on no host that is not drained
 
     @property
     def is_empty(self) -> bool:
-        return not self.jobs and not self.copies
+        return not (self.jobs or self.copies or self.stranded)
 
 
 def no_such_place(name: str) -> TidepoolError:

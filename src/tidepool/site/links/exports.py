@@ -8,7 +8,6 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Export, ExportEnded
 from tidepool.model.job import Checkpoint, WantedExport
 from tidepool.model.site_messages import Exported, Invite
-from tidepool.model.spec import RESUME
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -97,7 +96,9 @@ class Exports:
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
         lent = (host for host in self._state.holders(job, checkpoint) if host.state.is_lent)
-        able = [host for host in lent if host.offer and RESUME in host.offer.features]
+        # A host of 0.4.0 can hold a snapshot, but would export it as if it were files.
+        needed = ("checkpoint",) if job.record.saved and job.record.saved.platform else ()
+        able = [host for host in lent if host.offer and host.offer.has(needed)]
         return [host for host in able if job.may_export(host)] or [h for h in able if h.cut_off_since == inf]
 
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:
