@@ -33,7 +33,7 @@ class Job:
     """A job through its sandboxes. A checkpoint is the `Launch` of a copy, and can be restored many times."""
 
     def __init__(self, folder):
-        self._folders = (folder / str(number) for number in count())
+        self.folders = (folder / str(number) for number in count())
         self.sandbox = self.launch = None
         self.saves, self.declines = 0, []
 
@@ -46,7 +46,7 @@ class Job:
         return self.launch.stdout.read_text(errors="replace")
 
     async def begin(self, spec, inputs, **launch):
-        folder = next(self._folders)
+        folder = next(self.folders)
         paths = (folder / name for name in ("state", "scratch", "stdout", "stderr"))
         self.launch = Launch("j1.4", 4, 1, 0, spec, spec.needs, *paths, **launch)
         self.work.mkdir(parents=True)
@@ -118,7 +118,7 @@ class Job:
             return None
 
     def _copy(self, launch):
-        (to := next(self._folders)).mkdir()
+        (to := next(self.folders)).mkdir()
         subprocess.run(["cp", "-a", launch.directory, launch.stdout, launch.stderr, to], check=True)
         return replace(
             launch, directory=to / "state", scratch=to / "scratch", stdout=to / "stdout", stderr=to / "stderr"
@@ -131,10 +131,11 @@ async def start(tmp_path):
     os.chmod(tmp_path, 0o700)
     jobs = []
 
-    async def start(command=None, python=None, inputs=None, launch=None, **options):
+    async def start(command=None, python=None, inputs=None, launch=None, folders=None, **options):
         command = command or ("python3", "-c", PRELUDE + python)
         words = ("bash", "-c", command) if isinstance(command, str) else tuple(command)
         jobs.append(job := Job(tmp_path / f"job{len(jobs)}"))
+        job.folders = folders or job.folders
         launch = {"gives_way": False} | (launch or {})  # or other tests would starve it
         await job.begin(JobSpec(words, checkpoint="snapshot", **options), inputs or {}, **launch)
         return job

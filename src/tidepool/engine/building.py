@@ -15,6 +15,7 @@ MAKE = (
     *("PKG_CONFIG=false", "FEATURE_TEST_LIBBSD_DEV=no", "FEATURE_TEST_X86_COMPAT=no"),
     *("USERCFLAGS=-I/usr/include/libnl3", "criu"),
 )
+ADDRESS = "-Wl,-Ttext-segment=0x6f000000"  # by which a restored job's filter lets CRIU's calls pass
 
 
 @cache
@@ -70,6 +71,6 @@ def _compile() -> Path:
     for file, text in files.items():
         if not (path := tree / file).exists() or path.read_text() != text:
             path.write_text(text)
-    env = {"PATH": os.environ.get("PATH", os.defpath), "WRAPFLAGS": "-static -s"}
+    env = {"PATH": os.environ.get("PATH", os.defpath), "WRAPFLAGS": f"-static -s {ADDRESS}"}
     source.run("make", f"-j{min(os.cpu_count() or 1, 12)}", *MAKE, folder=tree, env=env)
     return tree / "criu" / "criu"

@@ -32,6 +32,7 @@ STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS = 0.5, 2.0  # of the run, if nothing 
 FIRST_VICTIM = 1000  # the highest oom_score_adj
 SEGMENTS = "/proc/sysvipc/shm"
 PR_SET_DUMPABLE = 4
+THIS_THREADS = 0x20000000  # or a wait would hear of what another thread traces
 MOST_DESCRIPTORS = os.sysconf("SC_OPEN_MAX")
 KEYCTL_JOIN_SESSION_KEYRING = 1
 IOPRIO_WHO_PROCESS = 1
@@ -138,7 +139,7 @@ def start(become: "Callable[[], object]", oom_score: int) -> int:
 
 def reap(job: int) -> int | None:
     """The job's exit code, once it has ended. Orphans end here too."""
-    while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+    while (ended := os.waitpid(-1, os.WNOHANG | THIS_THREADS))[0]:
         if ended[0] == job:
             return os.waitstatus_to_exitcode(ended[1])
     return None

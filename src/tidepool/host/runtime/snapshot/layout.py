@@ -6,6 +6,8 @@ FOLDERS = {"work": WORK, **SCRATCH_FOLDERS}  # of the state, as seen inside
 IMAGE = "image"  # of the state too: CRIU's files and our records. It is empty while there are no processes.
 RECORDS, HOST_NAME = "records.json", "host-name"  # in that
 REAPER, REAPER_PID = "/run/tidepool-files/reaper", 299  # lower pids are ours, and higher ones the job's
+IDENTITIES = "identities"  # in the image. Each snapshot changes the last one's in place.
+SHIM, IDENTITY_FOLDER = "/run/tidepool-files/shim", "/run/tidepool-identity"
 
 # Process 1 opens these mounts and then detaches them, so that the job has no path to them.
 HIDDEN = "/run/tidepool-host"

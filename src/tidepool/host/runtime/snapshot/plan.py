@@ -56,14 +56,16 @@ def saved_host_name(directory: Path) -> str:
     return name.decode()
 
 
-def clear_image(directory: Path) -> None:
+def clear_image(directory: Path, keeping: str = "") -> None:
     for path in (directory / layout.IMAGE).iterdir():
-        path.unlink(missing_ok=True)
+        if path.name != keeping:
+            path.unlink(missing_ok=True)
 
 
 def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
     options = [word for name in _CAPABILITIES for word in ("--cap-add", f"CAP_{name}")]
     options += ["--tmpfs", layout.HIDDEN_SCRATCH, "--tmpfs", "/dev", "--dir", "/dev/pts"]
+    options += ["--dir", layout.IDENTITY_FOLDER]
     for name in _DEVICES:
         options += ["--dev-bind", f"/dev/{name}", f"/dev/{name}"]
     for name, target in _LINKS.items():
@@ -76,7 +78,7 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
         options,
         writable={at: launch.directory / name for name, at in places.items()},
         read_only={layout.HIDDEN_ENGINE: building.program()},
-        programs={layout.REAPER: building.program("reaper").read_bytes()},
+        programs={at: building.program(Path(at).name).read_bytes() for at in (layout.REAPER, layout.SHIM)},
         init=INIT,
         order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid),
     )

@@ -148,7 +148,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         super()._clear_away()
 
     def _begin_image(self) -> None:
-        plan.clear_image(self._launch.directory)
+        plan.clear_image(self._launch.directory, keeping=layout.IDENTITIES)
 
     async def _ask(self, request: str) -> tuple[str, str]:
         """A job that CRIU has been killed in may have its code or registers, so that is the job's end."""

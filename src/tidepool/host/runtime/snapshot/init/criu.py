@@ -3,6 +3,7 @@
 import _socket
 import os
 
+from tidepool.host.runtime.init.supervision import signal
 from tidepool.host.runtime.snapshot import layout
 from tidepool.host.runtime.snapshot.init.job import Job, read
 from tidepool.host.runtime.snapshot.init.privileges import hide
@@ -29,6 +30,7 @@ class Criu:
     def __init__(self) -> None:
         self._mounts = [hide(at) for at in (layout.HIDDEN_IMAGE, layout.HIDDEN_ENGINE, layout.HIDDEN_SCRATCH)]
         self.image, self._program, self._scratch = (f"/proc/self/fd/{each}" for each in self._mounts)
+        self.under_filter: Callable[[Callable[[], int]], int] = lambda start: start()  # the job's
 
     def run(
         self, words: "list[str]", passed: "list[int]", stages: "dict[str, Callable[[Job], None]]"
@@ -60,15 +62,25 @@ class Criu:
             raise error or Failed(self._complaint() or f"exit code {code}")
 
     def _start(self, words: "list[str]", passed: "list[int]", channel: int) -> int:
-        log = (os.POSIX_SPAWN_OPEN, 2, f"{self._scratch}/log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
-        copies = [(channel, 0), (2, 1), *((each, each) for each in (*self._mounts, *passed))]
-        return os.posix_spawn(
-            self._program,
-            ["criu", *words, *_OPTIONS, "--images-dir", self.image, "--work-dir", self._scratch],
-            {"TIDEPOOL_HOOKS": "1", "XDG_RUNTIME_DIR": self._scratch, "PATH": "/nowhere"},
-            file_actions=[log, *((os.POSIX_SPAWN_DUP2, *each) for each in copies)],
-            setsigmask=[],
-        )
+        """`posix_spawn` would keep Python's lock while its child waits for the filter's listener."""
+
+        def fork() -> int:
+            if pid := os.fork():
+                return pid
+            try:
+                for copy, descriptor in enumerate((channel, log.fileno(), log.fileno())):
+                    os.dup2(descriptor, copy)
+                for descriptor in (*self._mounts, *passed):
+                    os.set_inheritable(descriptor, True)
+                signal.pthread_sigmask(signal.SIG_SETMASK, [])
+                os.execve(self._program, command, environment)
+            finally:
+                os._exit(127)
+
+        command = ["criu", *words, *_OPTIONS, "--images-dir", self.image, "--work-dir", self._scratch]
+        environment = {"TIDEPOOL_HOOKS": "1", "XDG_RUNTIME_DIR": self._scratch, "PATH": "/nowhere"}
+        with open(f"{self._scratch}/log", "wb") as log:
+            return self.under_filter(fork)
 
     def _complaint(self) -> str:
         errors = [line.partition("Error (")[2] for line in read(f"{self._scratch}/log").split("\n")]

@@ -13,6 +13,8 @@ from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init import supervision as init
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
+from tidepool.host.runtime.snapshot.identity import traps
+from tidepool.host.runtime.snapshot.identity.part import Identity
 from tidepool.host.runtime.snapshot.init import criu, privileges, refusals
 from tidepool.host.runtime.snapshot.init.job import Job, write
 from tidepool.host.runtime.snapshot.init.part import Decline
@@ -89,7 +91,7 @@ def main(
 ) -> None:
     """With no `first_pid`, it restores the image."""
     privileges.finish_sandbox()
-    parts = all_parts(oom_score, nice)
+    parts = [*all_parts(oom_score, nice), identity := Identity()]
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
     is_witnessed = init.confine_and_wait(max_processes, memory)
@@ -99,22 +101,18 @@ def main(
             part.begin(environment)
         if not first_pid:
             snapshots.open()
+            identity.mount_table()
         privileges.keep_only(privileges.FOR_ENGINE)
-        seccomp.listen(
-            [
-                exits,
-                allocations := Allocations(disk, init.end, int),
-                init.IDLE_DISK,
-                seccomp.Fixed(refusals.RULES),
-            ]
-        )
-        allocations.make_one()
+        allocations = Allocations(disk, init.end, int)
+        watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK, seccomp.Fixed(refusals.RULES)]
         if first_pid:
+            seccomp.listen(watchers)
+            allocations.make_one()
             snapshots.command = first_pid
             start(command, environment, first_pid, oom_score, nice)
         else:
             init.withdraw()
-            snapshots.restore()
+            snapshots.restore(traps.listen(identity.shim, watchers))
     except criu.Crashed as error:
         init.end(f"cannot_restore the engine ended with {error}")
     except Exception as error:

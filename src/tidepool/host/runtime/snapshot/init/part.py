@@ -30,6 +30,9 @@ class Part:
         The command gets `environment`, if it is to be started and not restored.
         """
 
+    def anticipate(self, image: str) -> None:
+        """A snapshot is about to be taken, and the job still runs."""
+
     def check(self, job: Job) -> None:
         """Raises `Decline`. The job is frozen, and CRIU has yet to dump it."""
 

@@ -44,6 +44,8 @@ class Snapshots:
             hold(job)
 
         try:
+            for part in self._parts:
+                part.anticipate(self._criu.image)
             words = ["dump", "--tree", str(REAPER_PID), "--leave-running"]
             self._criu.run(words, [], {"frozen": check, "post-dump": save})
         except Failed:
@@ -59,7 +61,8 @@ class Snapshots:
         self.command = int(self._records["command"])
         privileges.set_clocks(self._records["clocks"])
 
-    def restore(self) -> None:
+    def restore(self, under_filter: "Callable[[Callable[[], int]], int]") -> None:
+        self._criu.under_filter = under_filter
         records, self._records = self._records, {}
 
         def restoring(job: Job) -> None:

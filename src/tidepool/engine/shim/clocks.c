@@ -1,0 +1,119 @@
+/* CPU time. The kernel counts a restored process's from nothing, so what it had spent before is added. */
+#include <linux/resource.h>
+#include <linux/time.h>
+#include <linux/times.h>
+
+long start_of(long id);
+
+struct task *find_task(long id) {
+    for (long i = 0; i < TABLE->task_count; i++)
+        if (ROW(task, tasks, i)->id == id) return ROW(task, tasks, i);
+    return NULL;
+}
+
+/* Its id may have gone to another since, though not within a few ticks. */
+static int still_exists(const struct task *task) {
+    if (SYS(kill, task->id, 0) == -ESRCH) return 0;
+    int64_t *checked = &STATE->checked[task->id & (COUNT(STATE->checked) - 1)];
+    int64_t now = SYS(times, 0) >> 3 << 24 | task->id;
+    if (*checked == now) return 1;
+    long start = start_of(task->id);
+    if (start >= 0 && start != task->start) return 0;
+    *checked = now;
+    return 1;
+}
+
+static struct task *restored(long id) {
+    struct task *task = find_task(id);
+    return task && still_exists(task) ? task : NULL;
+}
+
+/* A child's time passes to its parent when that reaps it. */
+struct spent spent_by_children(const struct task *task) {
+    struct spent sum = task->children;
+    for (long i = 0; i < TABLE->task_count; i++) {
+        struct task *other = ROW(task, tasks, i), *step = other;
+        for (long depth = 0; step && step->parent && depth < TABLE->task_count && !still_exists(step); depth++) {
+            if (step->parent == task->id) {
+                sum.user += other->process.user + other->children.user;
+                sum.system += other->process.system + other->children.system;
+                break;
+            }
+            step = find_task(step->parent);
+        }
+    }
+    return sum;
+}
+
+static void add_time(struct __kernel_old_timeval *time, int64_t nanoseconds) {
+    int64_t sum = time->tv_sec * 1000000 + time->tv_usec + nanoseconds / 1000;
+    time->tv_sec = sum / 1000000, time->tv_usec = sum % 1000000;
+}
+
+static void add_usage(struct rusage *usage, struct spent spent) {
+    add_time(&usage->ru_utime, spent.user), add_time(&usage->ru_stime, spent.system);
+}
+
+static void correct_clock(int clock, struct __kernel_timespec *time) {
+    int is_thread = clock < 0 ? clock & 4 : clock == CLOCK_THREAD_CPUTIME_ID, id = clock < 0 ? ~(clock >> 3) : 0;
+    if (clock < 0 && (clock & 7) == 3) return; /* a device's */
+    struct task *task = restored(id ? id : is_thread ? SYS(gettid, 0) : SYS(getpid, 0));
+    if (!task) return;
+    struct spent *spent = is_thread ? &task->thread : &task->process;
+    int64_t sum = time->tv_sec * BILLION + time->tv_nsec + (clock < 0 && (clock & 3) == 1 ? spent->user : spent->total);
+    time->tv_sec = sum / BILLION, time->tv_nsec = sum % BILLION;
+}
+
+static void correct_usage(int who, struct rusage *usage) {
+    struct task *task = restored(who == RUSAGE_THREAD ? SYS(gettid, 0) : SYS(getpid, 0));
+    if (task) add_usage(usage, who == RUSAGE_THREAD ? task->thread : who == RUSAGE_SELF ? task->process : spent_by_children(task));
+}
+
+static void correct_times(struct tms *times) {
+    struct task *task = restored(SYS(getpid, 0));
+    if (!task) return;
+    struct spent children = spent_by_children(task);
+    times->tms_utime += task->process.user / TICK, times->tms_stime += task->process.system / TICK;
+    times->tms_cutime += children.user / TICK, times->tms_cstime += children.system / TICK;
+}
+
+/* A wait cannot be made again, so it notes first which children are still those that were restored. */
+static long wait_call(const struct call *call) {
+    int *information = (int *)call->c;
+    uint64_t gone[16] = {0};
+    long restores = TABLE->restores;
+    for (long i = 0; i < TABLE->task_count && i < 64 * COUNT(gone); i++)
+        if (ROW(task, tasks, i)->parent && !still_exists(ROW(task, tasks, i))) gone[i / 64] |= 1UL << i % 64;
+    long result = as_asked(call);
+    if (result < 0) return result;
+    struct rusage *usage = (void *)(call->number == __NR_wait4 ? call->d : call->e);
+    struct task *task = find_task(call->number == __NR_wait4 ? result : information ? information[4] : 0);
+    if (!task || !task->parent) return result;
+    uint64_t index = task - ROW(task, tasks, 0);
+    if (restores == TABLE->restores && index < 64 * COUNT(gone) && gone[index / 64] >> index % 64 & 1) return result;
+    add_usage(usage, task->process), add_usage(usage, spent_by_children(task));
+    return result;
+}
+
+long clock_call(const struct call *call) {
+    if (call->number == __NR_wait4 || call->number == __NR_waitid) return wait_call(call);
+    long result = 0;
+    UNTIL_UNDISTURBED {
+        if ((result = as_asked(call)) < 0) break;
+        if (call->number == __NR_clock_gettime) correct_clock(call->a, (void *)call->b);
+        if (call->number == __NR_getrusage) correct_usage(call->a, (void *)call->b);
+        if (call->number == __NR_times && call->a) correct_times((void *)call->a);
+        if (call->number == __NR_times) result += TABLE->ticks;
+        BARRIER();
+    }
+    return result;
+}
+
+/* For process 1. */
+EXPORT int64_t shown_cpu_time(long process) {
+    struct __kernel_timespec time = {0};
+    clock_call(&(struct call){__NR_clock_gettime, ~process * 8 | 2, (long)&time});
+    return time.tv_sec * BILLION + time.tv_nsec;
+}
+
+EXPORT int64_t shown_ticks(void) { return clock_call(&(struct call){__NR_times}); }

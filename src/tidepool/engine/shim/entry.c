@@ -1,0 +1,86 @@
+/* The ways into the shim, and which calls it makes. */
+
+/* Each is entered in place of a `syscall`, with the address after it in rcx, and keeps what that would keep. */
+__asm__(".text\n"
+        ".macro way_in name, function\n"
+        ".globl \\name\n"
+        "\\name: lea \\function(%rip), %r11\n jmp 1f\n"
+        ".endm\n"
+        "way_in from_site, on_site\n .hidden from_site\n"
+        "way_in from_trap, on_trap\n"
+        "way_in from_restore, on_restore\n"
+        "1: lea -128(%rsp), %rsp\n pushf\n cld\n push %rbx\n"
+        "push %rcx\n push %r9\n push %r8\n push %r10\n push %rdx\n push %rsi\n push %rdi\n push %rax\n"
+        "mov %rsp, %rdi\n mov %rsp, %rbx\n and $-16, %rsp\n call *%r11\n mov %rbx, %rsp\n"
+        "pop %rdi\n pop %rdi\n pop %rsi\n pop %rdx\n pop %r10\n pop %r8\n pop %r9\n pop %rcx\n"
+        "pop %rbx\n popf\n lea 128(%rsp), %rsp\n jmp *%rcx\n");
+
+/* It must hold for all that the filter in traps.py hands over. */
+static int is_ours(const struct call *call) {
+    const long not_plain_reading = O_ACCMODE | O_CREAT | O_DIRECTORY | O_PATH;
+    switch ((int)call->number) {
+    case __NR_stat: case __NR_fstat: case __NR_lstat: case __NR_newfstatat: case __NR_statx:
+    case __NR_getdents: case __NR_getdents64: case __NR_getrusage: case __NR_times: case __NR_rt_sigaction:
+        return 1;
+    case __NR_clock_gettime: return (int)call->a < 0 || (int)call->a == 2 || (int)call->a == 3;
+    case __NR_wait4: return call->d != 0;
+    case __NR_waitid: return call->e != 0;
+    case __NR_open: return !(call->b & not_plain_reading);
+    case __NR_openat: return !(call->c & not_plain_reading);
+    case __NR_lseek: return !call->b && !(int)call->c;
+    case __NR_pread64: return !call->d;
+    }
+    return 0;
+}
+
+static __attribute__((noinline)) long make(struct call *call) {
+    switch (call->number = (int)call->number) {
+    case __NR_stat: case __NR_fstat: case __NR_lstat: case __NR_newfstatat: return stat_call(call);
+    case __NR_statx: return shown_statx(call->a, (char *)call->b, call->c, call->d, (void *)call->e);
+    case __NR_getdents: return list_folder_in_old_format(call->a, (char *)call->b, (unsigned)call->c);
+    case __NR_getdents64: return list_folder(call->a, (char *)call->b, (unsigned)call->c);
+    case __NR_rt_sigaction: return sigaction_call(call);
+    case __NR_open: case __NR_openat: return open_call(call);
+    case __NR_lseek: case __NR_pread64: return correct_if_stat_file((int)call->a), as_asked(call);
+    }
+    return clock_call(call);
+}
+
+static __attribute__((noinline)) long settle_and_make(struct call *call) {
+    if (!STATE->has_table && map_table(TABLE_PATH)) return -ENOMEM;
+    STATE->has_table = 1;
+    rewrite_site(call);
+    return make(call);
+}
+
+long on_stack(struct call *call, long (*work)(struct call *), char *top);
+__asm__(".text\n on_stack: push %rbx\n mov %rsp, %rbx\n mov %rdx, %rsp\n call *%rsi\n mov %rbx, %rsp\n pop %rbx\n ret\n");
+
+/* Go leaves a few hundred bytes of stack, and so takes its signal for preemption on another. Other programs keep their
+ * own stack here, since their handlers and garbage collectors expect it. */
+static long with_room(struct call *call, long (*work)(struct call *)) {
+    const long size = 256 << 10;
+    if (!STATE->has_small_stacks) return work(call);
+    char **kept = &STATE->stacks[mix((long)call >> 11) % COUNT(STATE->stacks)];
+    char *stack = __atomic_exchange_n(kept, NULL, __ATOMIC_ACQ_REL);
+    if (!stack && !(stack = allocate(size))) return -ENOMEM;
+    long result = on_stack(call, work, stack + size);
+    if ((stack = __atomic_exchange_n(kept, stack, __ATOMIC_ACQ_REL))) SYS(munmap, stack, size);
+    return result;
+}
+
+long on_site(struct call *call) {
+    if (is_ours(call)) return with_room(call, make);
+    call->next -= 2; /* the program's own instruction makes it, where unwinders and cancellation expect it */
+    return call->number;
+}
+
+long on_trap(struct call *call) { return with_room(call, settle_and_make); }
+
+/* The engine calls this in each process that it restores, before any of the job's code runs. */
+long on_restore(struct call *call) {
+    long error = map_table(TABLE_PATH);
+    STATE->has_table = !error;
+    wrap_handlers();
+    return error;
+}

@@ -1,0 +1,103 @@
+/* What the shim's parts share. A snapshot holds its own copy of the code, so addresses and layouts must never change. */
+#include <asm/stat.h>
+#include <asm/unistd.h>
+#include <linux/errno.h>
+#include <linux/fcntl.h>
+#include <linux/mman.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#pragma GCC visibility push(hidden)
+#define EXPORT __attribute__((visibility("protected")))
+
+/* Ordinary memory to every sanitizer, and below where the kernel puts programs. Also in layout.py. */
+#define CODE 0x552000000000
+#define STATE ((struct state *)(CODE + 0xf000))
+#define TABLE ((volatile struct table *)(CODE + 0x10000))
+#define TABLE_PATH "/run/tidepool-identity/table"
+#define PAGE 4096L
+#define BILLION 1000000000L
+#define TICK (BILLION / 100)
+#define HANDLERS 128
+#define COUNT(array) (long)(sizeof(array) / sizeof *(array))
+
+/* These five are also in layout.py. */
+struct identity { int64_t device, inode, changed, born, size, blocks; uint32_t links, block_size; };
+struct entry {
+    int64_t device, inode, changed, born; /* as this host has them */
+    struct identity shown;
+    int64_t position, listed_inode, end; /* `end` and `first` to `is_whole` are of a folder's own listing */
+    uint32_t name, first, count;
+    uint8_t descends, is_whole, type, name_length;
+};
+struct mount { int64_t id, device, shown_id, shown_device, inode_offset; };
+struct spent { int64_t total, user, system; }; /* nanoseconds to add */
+struct task { int64_t id, parent, start, shown_start; struct spent process, thread, children; };
+struct table { int64_t restores, size, ticks, mounts, mount_count, tasks, task_count, entries, slots, slot_count; };
+
+/* Each process's own. */
+struct state {
+    long handlers[HANDLERS];
+    struct additions *additions[16];
+    int64_t checked[256];
+    uint8_t *stubs[16];
+    char *stacks[64];
+    int has_table, has_small_stacks, is_rewriting;
+};
+
+_Static_assert(sizeof(struct state) <= PAGE, "the table follows it");
+
+struct call { long number, a, b, c, d, e, f; uint8_t *next; };
+
+static inline long sys6(long number, long a, long b, long c, long d, long e, long f) {
+    register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
+    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+                     : "rcx", "r11", "memory");
+    return number;
+}
+#define SYS_(n, a, b, c, d, e, f, ...) sys6(n, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
+#define SYS(name, ...) SYS_(__NR_##name, __VA_ARGS__, 0, 0, 0, 0, 0, 0)
+
+static inline long as_asked(const struct call *c) { return sys6(c->number, c->a, c->b, c->c, c->d, c->e, c->f); }
+static inline void *allocate(long size) {
+    long at = SYS(mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    return at < 0 ? NULL : (void *)at;
+}
+
+/* A restore can replace the table between any two instructions. Work that it overtakes is done again, and until
+ * then reads nonsense safely: every offset is wrapped, and a table is never smaller than the one before. */
+#define UNTIL_UNDISTURBED for (long seen_ = -1; seen_ != TABLE->restores && (seen_ = TABLE->restores, 1);)
+static inline void *in_table(uint64_t offset) { return (char *)TABLE + (offset & (TABLE->size - 1)); }
+#define ROW(kind, start, index) ((struct kind *)in_table(TABLE->start + (index) * sizeof(struct kind)))
+#define BARRIER() __asm__ volatile("" ::: "memory")
+
+static inline uint64_t mix(uint64_t x) {
+    x = (x ^ x >> 32) * 0x9e3779b97f4a7c15;
+    x = (x ^ x >> 29) * 0xbf58476d1ce4e5b9;
+    return x ^ x >> 32;
+}
+
+struct dirent { int64_t inode, next; uint16_t length; uint8_t type; char name[]; };
+extern char from_site[], thunks[];
+
+void *memcpy(void *to, const void *from, size_t size) {
+    for (size_t i = 0; i < size; i++) ((volatile char *)to)[i] = ((const char *)from)[i];
+    return to;
+}
+
+void *memset(void *to, int byte, size_t size) {
+    while (size) ((volatile char *)to)[--size] = byte;
+    return to;
+}
+
+size_t strlen(const char *text) {
+    size_t size = 0;
+    while (((const volatile char *)text)[size]) size++;
+    return size;
+}
+
+static int is_same(const void *a, const void *b, size_t size) {
+    for (size_t i = 0; i < size; i++)
+        if (((const char *)a)[i] != ((const char *)b)[i]) return 0;
+    return 1;
+}

@@ -1,0 +1,100 @@
+/* Makes a place that was trapped once jump straight to the shim. This only saves time: a place that is left as it is
+ * gets the same answers, through process 1.
+ *
+ * One `mov` before the `syscall` is replaced, and nothing else, so every jump's target and every stopped thread's
+ * address is still the start of an instruction. */
+#include <linux/futex.h>
+
+#define STUB 64
+#define REACH 0x70000000L
+
+static int moves_register(const uint8_t *at) { return (at[0] & 0xfa) == 0x48 && at[1] == 0x89 && at[2] >= 0xc0; }
+
+static int only_moves(const uint8_t *at, const uint8_t *end) {
+    while (at < end && (moves_register(at) || (*at & 0xf8) == 0xb8)) at += moves_register(at) ? 3 : 5;
+    return at == end;
+}
+
+/* A `mov` with room for a jump: of the call's number, or of the last argument in the C library's `syscall`. */
+static uint8_t *long_move(uint8_t *site, long number, long most) {
+    if (most >= 5 && is_same(site - 5, "\x4c\x8b\x4c\x24\x08", 5)) return site - 5;
+    for (uint8_t *at = site - 5; at > site - most; at--)
+        if (*at == 0xb8 && at[-1] != 0x41 && is_same(at + 1, &number, 4) && only_moves(at, site)) return at;
+    return NULL;
+}
+
+/* Five bytes that nothing uses, within a short jump: Go's padding after a function, or the operand of a long `nop`. */
+static uint8_t *padding(uint8_t *site) {
+    for (uint8_t *at = site - 120; at < site + 120; at++) {
+        if (((long)at ^ (long)site) >= PAGE || ((long)(at + 7) ^ (long)site) >= PAGE) continue;
+        if (is_same(at, "\xc3\xcc\xcc\xcc\xcc\xcc\xcc\xcc", 8) || is_same(at, "\x0f\x1f\x84\0\0\0\0\0", 8)) return at + 3;
+    }
+    return NULL;
+}
+
+static int is_near(const uint8_t *a, const uint8_t *b) { return a - b < REACH && b - a < REACH; }
+
+static uint8_t *page_near(uint8_t *site) {
+    const long access = PROT_READ | PROT_WRITE | PROT_EXEC;
+    /* Where the kernel would put it is near libraries. Otherwise below the program, out of the heap's way. */
+    for (long distance = 0; distance < REACH && distance < (long)site; distance = distance ? 2 * distance : 1 << 20) {
+        long page = SYS(mmap, distance ? ((long)site - distance) & -PAGE : 0, PAGE, access, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+        if (page < 0) break;
+        if (is_near((uint8_t *)page, site)) return (uint8_t *)page;
+        SYS(munmap, page, PAGE);
+    }
+    return NULL;
+}
+
+static uint8_t *new_stub(uint8_t *site) {
+    for (uint8_t **next = STATE->stubs; next < STATE->stubs + COUNT(STATE->stubs); next++) {
+        if (!((long)*next % PAGE) && !(*next = page_near(site))) break;
+        if (is_near(*next, site)) return (*next += STUB) - STUB;
+    }
+    return NULL;
+}
+
+static uint8_t *emit(uint8_t *to, const char *operation, long operand, long size) {
+    memcpy(to, operation, strlen(operation));
+    return (uint8_t *)memcpy(to + strlen(operation), &operand, size) + size;
+}
+
+/* Another thread that gets there meanwhile spins on the first two bytes. */
+static void put_jump(uint8_t *at, uint8_t *target) {
+    uint64_t jump = 0xe9 | (uint64_t)(target - (at + 5)) << 8;
+    __atomic_exchange_n((uint16_t *)at, 0xfeeb, __ATOMIC_SEQ_CST);
+    memcpy(at + 2, (char *)&jump + 2, 3);
+    __atomic_exchange_n((uint16_t *)at, (uint16_t)jump, __ATOMIC_SEQ_CST);
+}
+
+static int is_writable(uint8_t *at) {
+    long word = (long)at & ~3;
+    return SYS(futex, word, FUTEX_WAKE_OP_PRIVATE, 0, 0, word, FUTEX_OP(FUTEX_OP_ADD, 0, 0, 0)) != -EFAULT;
+}
+
+static void divert(uint8_t *move, uint8_t *by, uint8_t *site) {
+    long first = (long)move & -PAGE, size = (long)(by ? by : move) + 5 - first;
+    uint8_t *stub, *end;
+    if (is_writable(move) || !(stub = new_stub(site))) return; /* code that a program writes, it may also move */
+    end = (uint8_t *)memcpy(stub, move, site - move) + (site - move);
+    end = emit(end, "\x48\xb9", (long)site + 2, 8);  /* mov to rcx */
+    end = emit(end, "\x49\xbb", (long)from_site, 8); /* mov to r11 */
+    emit(end, "\x41\xff\xe3", 0, 0);                 /* jmp to r11 */
+    if (SYS(mprotect, first, size, PROT_READ | PROT_WRITE | PROT_EXEC)) return;
+    put_jump(by ? by : move, stub);
+    if (by) __atomic_exchange_n((uint16_t *)move, 0xeb | (by - (move + 2)) << 8, __ATOMIC_SEQ_CST);
+    SYS(mprotect, first, size, PROT_READ | PROT_EXEC);
+}
+
+void rewrite_site(const struct call *call) {
+    uint8_t *site = call->next - 2, *move, *by = NULL;
+    uint64_t all = -1, mask;
+    SYS(rt_sigprocmask, 2, &all, &mask, 8);
+    if (!__atomic_exchange_n(&STATE->is_rewriting, 1, __ATOMIC_ACQUIRE)) {
+        long most = SYS(rt_sigaction, 0, site - 24, 0, 8) == -EFAULT ? 0 : 24; /* that can be read before it */
+        if ((move = long_move(site, call->number, most)) || (most && moves_register(move = site - 3) && (by = padding(site))))
+            divert(move, by, site);
+        __atomic_store_n(&STATE->is_rewriting, 0, __ATOMIC_RELEASE);
+    }
+    SYS(rt_sigprocmask, 2, &mask, 0, 8);
+}

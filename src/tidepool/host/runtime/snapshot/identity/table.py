@@ -1,0 +1,149 @@
+"""Pairs a snapshot's records with this host's files, into the table that the shim reads."""
+
+import mmap
+import os
+from itertools import pairwise
+
+from tidepool.host.runtime.snapshot.identity import walking
+from tidepool.host.runtime.snapshot.identity.layout import (
+    END,
+    ENTRY,
+    FOLDER,
+    IDENTITY,
+    LOOSE,
+    MOUNT,
+    PAGE,
+    RECORD,
+    TABLE,
+    TASK,
+    Record,
+)
+from tidepool.host.runtime.snapshot.identity.saving import device_and_mount
+from tidepool.host.runtime.snapshot.identity.shim import Shim
+
+_NO_LISTING = (END, 0, 0, 0, 0)
+_REGULAR = 8
+Listing = tuple[int, int, int, int, int]  # as in an entry
+
+
+def size_for(folders: dict[int, dict[int, Record]], others: int) -> int:
+    """A power of two that is enough. Processes map the table before it is made."""
+    entries = sum(map(len, folders.values())) + others
+    names = sum(record[9] for records in folders.values() for record in records.values())
+    return 1 << (entries * (ENTRY.size + 1) + names + 12 * _slot_count(entries) + 4 * PAGE).bit_length()
+
+
+def _slot_count(entries: int) -> int:
+    return 1 << (entries * 3 // 2 + 1).bit_length()
+
+
+def make_empty(file: int, size: int) -> None:
+    """With that, the shim shows everything as it is."""
+    os.ftruncate(file, size + PAGE)
+    os.pwrite(file, TABLE.pack(0, size, *[0] * 6, TABLE.size, 1), 0)
+
+
+class Table:
+    def __init__(self, shim: Shim, folders: dict[int, dict[int, Record]]) -> None:
+        self.reserved: set[tuple[int, int]] = set()  # of host files in use that have changed, or are not here
+        self._shim, self._folders = shim, folders
+        self._entries, self._names = bytearray(), bytearray(1)
+        self._listings: dict[bytes, Listing] = {}
+
+    def add(self, tops: set[bytes], files: set[bytes]) -> None:
+        """Inner folders come first, so that each entry of a folder has its listing."""
+        paths = [path for path in tops if self._shim.key(0, path) in self._folders]
+        found = {}
+        for path in paths:
+            try:
+                content, names = found[path] = walking.listing(self._shim, path, names_all=True)
+            except OSError:
+                if walking.is_under(path, walking.WRITABLE):
+                    raise
+                continue
+            kinds = content[RECORD.size - 4 :: RECORD.size]
+            inner = (
+                os.path.join(path, name) for name, kind in zip(names, kinds, strict=True) if kind == FOLDER
+            )
+            paths += [each for each in inner if each not in tops and self._shim.key(0, each) in self._folders]
+        for path in sorted(found, reverse=True):
+            self._listings[path] = self._add_listing(path, *found.pop(path))
+        loose = self._folders.get(LOOSE, {})
+        for path in sorted(files, key=walking.is_live):
+            if saved := loose.get(self._shim.key(LOOSE, path)):
+                self._add_loose(path, saved)
+
+    def write(self, file: int, size: int, restores: int, ticks: int, mounts: bytes, tasks: bytes) -> None:
+        for device, inode in self.reserved:
+            self._entries += ENTRY.pack(b"", IDENTITY.pack(device, inode, *[0] * 6), *[0] * 10)
+        count = len(self._entries) // ENTRY.size
+        with mmap.mmap(file, size) as table:
+            starts = [TABLE.size]
+            for part in (self._names, mounts, tasks, self._entries, bytes(12 * _slot_count(count))):
+                table[starts[-1] : starts[-1] + len(part)] = part
+                starts.append(starts[-1] + len(part) + -len(part) % 8)
+            rows = (starts[1], len(mounts) // MOUNT.size, starts[2], len(tasks) // TASK.size)
+            TABLE.pack_into(table, 0, restores, size, ticks, *rows, starts[3], starts[4], _slot_count(count))
+            self._shim.fill_indexes(table, count)
+
+    def _add_listing(self, path: bytes, content: bytes, names: list[bytes]) -> Listing:
+        places = {key: at for at, key in enumerate(memoryview(content).cast("Q")[:: RECORD.size // 8])}
+        saved = _in_order(self._folders.pop(self._shim.key(0, path)))
+        is_own = walking.is_under(path, walking.WRITABLE)
+        first, positions = len(self._entries) // ENTRY.size, []
+        for record in saved:
+            if (at := places.get(record[0])) is None:
+                continue
+            real, name = RECORD.unpack_from(content, at * RECORD.size), names[at]
+            if is_own or _is_unchanged(record, real):
+                self._add_entry(os.path.join(path, name) if real[8] == FOLDER else b"", record, real, name)
+                if not record[10]:
+                    positions.append(record[2])
+        descends = 2 * sum(a > b for a, b in pairwise(positions[2:])) > len(positions) - 3
+        return saved[-1][3], first, len(positions), descends, len(positions) == len(names)
+
+    def _add_loose(self, path: bytes, saved: Record) -> None:
+        real = RECORD.unpack(self._shim.describe(path)) if os.path.exists(path) else None
+        if real and (walking.is_live(path) or _is_unchanged(saved, real)):
+            self._add_entry(path, saved, real, b"")
+        else:
+            self.reserved.add(IDENTITY.unpack(saved[6])[:2])
+
+    def _add_entry(self, path: bytes, saved: Record, real: Record, name: bytes) -> None:
+        end, *listing = self._listings.get(path, _NO_LISTING)
+        at = TABLE.size + len(self._names)
+        self._entries += ENTRY.pack(
+            real[6], saved[6], saved[2], saved[4], end, at, *listing, real[8], len(name)
+        )
+        self._names += name + b"\0"
+
+
+def _is_unchanged(saved: Record, real: Record) -> bool:
+    """Otherwise it is a new file, as after an update. Packages give a file one mtime on every host."""
+    sizes = {IDENTITY.unpack(record[6])[4] for record in (saved, real)}
+    return saved[8] == real[8] and (real[8] != _REGULAR or (saved[5] == real[5] and len(sizes) == 1))
+
+
+def _in_order(records: dict[int, Record]) -> list[Record]:
+    by_position = {record[2]: record for record in records.values()}
+    ordered, position = [], 0
+    while record := by_position.pop(position, None):
+        ordered.append(record)
+        position = record[3]
+    if len(ordered) == len(records):
+        return ordered
+    return sorted(records.values(), key=lambda record: (record[10], record[2], record[3]))
+
+
+def mounts(shim: Shim, saved: dict[str, list[int]]) -> bytes:
+    """Where two devices here stand for one of the first host's, their new files' numbers are kept apart."""
+    real = {name: device_and_mount(record) for name, record in walking.devices(shim).items()}
+    rows: list[bytes] = []
+    behind: dict[int, list[int]] = {}
+    for name in sorted(real, key=lambda name: (name not in saved, name != "/usr")):
+        (device, mount), (shown_device, shown_mount) = real[name], saved.get(name, real[name])
+        if device not in (devices := behind.setdefault(shown_device, [])):
+            devices.append(device)
+        row = MOUNT.pack(mount, device, shown_mount, shown_device, devices.index(device) << 48)
+        rows.insert(0 if os.fsencode(name) in walking.WRITABLE else len(rows), row)  # the shim's first guess
+    return b"".join(rows)

@@ -1,0 +1,178 @@
+"""Catches a restored job's calls that would show the new host, and sends each caller into the shim.
+
+The filter passes such a call only from the shim, so no program can get round it, however it was linked.
+"""
+
+import _thread
+import ctypes
+import errno
+import mmap
+import os
+import struct
+import time
+
+from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
+from tidepool.host.runtime.snapshot.identity.shim import Shim
+from tidepool.host.runtime.snapshot.identity.tracing import ORIG_RAX, RAX, RCX, RIP, Held, status_of
+from tidepool.host.runtime.snapshot.identity.worker import Worker
+
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+_IS_WAITING, _WAKE_ON_ONE_CPU = 0x40082102, 0x40082104
+_SIGCHLD, _NOT_FOR_STOPS = 17, 1
+_ADDRESS = 8  # of the caller, for a filter to load
+_JUMP = 0x05
+_MMAP, _SIGACTION = 9, 13
+_RESTART, _ALWAYS_RESTART = -512, -513  # results that the kernel acts on if the thread is about to stop
+_FIXED_NOREPLACE = 0x100000
+_NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH
+# These three are also in engine/edits/identity.toml.
+_ENGINE = 0x6F00_0000  # where it is linked
+_ENGINE_COOKIE = 0x7D1E_C00C_1E5A_FE55  # the sixth argument of the code that it runs in the job's processes
+_RESTORED = 0x7D1E  # a signal's number, by which it tells that a process's memory is back
+
+
+def _argument(index: int) -> bytes:
+    return step(LOAD, ARGUMENTS + 8 * index)
+
+
+def _passes_if(index: int, value: int, equals: bool = True) -> bytes:
+    low = step(IF_EQUAL, value % 2**32, 0, 3 if equals else 2)
+    high = step(IF_EQUAL, value >> 32, not equals, equals)
+    return _argument(index) + low + step(LOAD, ARGUMENTS + 8 * index + 4) + high + ALLOW
+
+
+def _passes_from(start: int, size: int) -> bytes:
+    high = step(LOAD, _ADDRESS + 4) + step(IF_EQUAL, start >> 32, 0, 4)
+    low = step(LOAD, _ADDRESS) + step(seccomp.AND, -size % 2**32) + step(IF_EQUAL, start % 2**32, 0, 1)
+    return high + low + ALLOW
+
+
+def _rules() -> dict[int, bytes]:
+    """`is_ours` in engine/shim/entry.c says the same."""
+    is_cpu_clock = step(IF_ANY_BIT, 1 << 31, 3) + step(IF_EQUAL, 2, 2) + step(IF_EQUAL, 3, 1)
+    only_reads = step(IF_ANY_BIT, _NOT_PLAIN_READING, 0, 1) + ALLOW
+    exceptions = {
+        **dict.fromkeys((4, 5, 6, 262, 332), b""),  # the stat calls
+        **dict.fromkeys((78, 217), b""),  # getdents
+        **dict.fromkeys((98, 100, _SIGACTION), b""),  # getrusage, times
+        228: _argument(0) + is_cpu_clock + ALLOW,  # clock_gettime
+        61: _passes_if(3, 0),  # wait4, if it asks for the usage
+        247: _passes_if(4, 0),  # waitid
+        2: _argument(1) + only_reads,  # open, which may be of /proc/PID/stat
+        257: _argument(2) + only_reads,  # openat
+        8: _passes_if(1, 0, equals=False) + _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW,  # lseek to the start
+        17: _passes_if(3, 0, equals=False),  # pread from there
+    }
+    callers = _passes_from(CODE, CODE_SIZE) + _passes_from(_ENGINE, 1 << 22) + _passes_if(5, _ENGINE_COOKIE)
+    rules: dict[int, bytes] = {}
+    following = 0  # each jumps to the last one's end, or the filter would be too long for its other jumps
+    for number, exception in exceptions.items():
+        rules[number] = exception + (step(_JUMP, following) if rules else callers + NOTIFY)
+        following += len(exception) // 8 + 1 + (len(rules) > 1)
+    return dict(reversed(rules.items()))
+
+
+def listen(shim: Shim, watchers: "list[seccomp.Watcher]") -> "Callable[[Callable[[], int]], int]":
+    """Returns what starts a process under the filter. The rest of process 1 stays free of it.
+
+    No signal calls a handover off for good here, since the shim has every call restarted.
+    """
+
+    def serve() -> None:
+        for notification in filter(None, seccomp.notifications(listener)):
+            if notification[3] in rules.get(notification[2], ()):
+                traps.answer(listener, notification)
+            else:
+                seccomp.show(watchers, notification)
+                seccomp.respond(listener, notification[0])
+
+    traps, rules, filtered = Traps(shim), {seccomp.NATIVE: _rules()}, Worker()
+    listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
+    seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6
+    seccomp.libc.syscall(_SIGACTION, _SIGCHLD, struct.pack("4Q", 0, _NOT_FOR_STOPS, 0, 0), None, 8)
+    _thread.start_new_thread(serve, ())
+    return lambda start: filtered.begin(start)()
+
+
+class Traps:
+    def __init__(self, shim: Shim) -> None:
+        self._code = shim.code()
+        self._ways_in = {name: shim.address_in_job(name) for name in ("from_trap", "from_restore")}
+
+    def answer(self, listener: int, notification: "seccomp.Notification") -> None:
+        call, thread, _, number, arguments = notification
+        is_restored = number == _SIGACTION and arguments[0] == _RESTORED
+        while True:
+            try:
+                held = Held(thread)
+            except PermissionError:
+                if _answer_under_tracer(listener, call, thread):
+                    return
+            except ProcessLookupError:
+                return
+            else:
+                break
+        try:
+            held.ask_to_stop()
+            seccomp.respond(listener, call, _ALWAYS_RESTART)
+            self._divert(held, number, self._ways_in["from_restore" if is_restored else "from_trap"])
+        except OSError:
+            pass  # it was killed
+        finally:
+            held.release()
+
+    def _divert(self, held: Held, number: int, way_in: int) -> None:
+        registers = held.registers_once_stopped()
+        if registers[ORIG_RAX] != number or registers[RAX] not in (_RESTART, _ALWAYS_RESTART):
+            return  # before Linux 5.19 a signal can take it away meanwhile. It will be back.
+        if self._give_shim(held, registers[RIP] - 2):
+            registers[RAX], registers[RCX], registers[RIP] = number, registers[RIP], way_in
+        else:
+            registers[RAX] = -errno.ENOMEM
+        registers[ORIG_RAX] = -1
+        held.set_registers(registers)
+
+    def _give_shim(self, held: Held, instruction: int) -> bool:
+        if _transfer(seccomp.libc.process_vm_readv, held.thread, b"\0"):
+            return True
+        access = mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _FIXED_NOREPLACE
+        at = held.call(instruction, _MMAP, CODE, CODE_SIZE, access, flags, -1, 0)
+        return at == CODE and _transfer(seccomp.libc.process_vm_writev, held.thread, self._code)
+
+
+def _transfer(call: "ctypes._NamedFuncPointer", thread: int, content: bytes) -> bool:
+    buffer = ctypes.create_string_buffer(content)
+    here, there = (struct.pack("2Q", at, len(content)) for at in (ctypes.addressof(buffer), CODE))
+    return bool(call(thread, here, 1, there, 1, 0) == len(content))
+
+
+def _has_gone(listener: int, call: int) -> bool:
+    return bool(seccomp.libc.ioctl(listener, ctypes.c_ulong(_IS_WAITING), struct.pack("Q", call)))
+
+
+def _answer_under_tracer(listener: int, call: int, thread: int) -> bool:
+    """False if it is worth trying again to hold the thread."""
+    try:
+        if not (tracer := int(status_of(thread)["TracerPid"])):
+            return _has_gone(listener, call)
+        facts = status_of(tracer)
+    except OSError:
+        return _has_gone(listener, call)
+    if not int(facts["CapPrm"], 16):
+        seccomp.respond(
+            listener, call
+        )  # the job's own debugger, under which a program sees the host as it is
+    elif facts["State"].startswith("S"):
+        seccomp.respond(
+            listener, call, _ALWAYS_RESTART
+        )  # the engine, which sleeps only once it has asked for a stop
+    else:
+        time.sleep(0.0001)
+        return False
+    return True
