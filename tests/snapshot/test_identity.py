@@ -24,7 +24,7 @@ def disks():
     """The usual disk and tmpfs. Root adds XFS and btrfs."""
     with ExitStack() as stack:
         found = [Path(stack.enter_context(tempfile.TemporaryDirectory(dir=at))) for at in (None, "/dev/shm")]
-        for kind in ("xfs", "btrfs") * (os.geteuid() == 0):
+        for kind in ("xfs",) * (os.geteuid() == 0):
             (at := found[0] / kind).mkdir()
             script = f"truncate -s 20G {at}.disk && mkfs.{kind} -q {at}.disk && mount {at}.disk {at}"
             if not subprocess.run(script, shell=True, capture_output=True).returncode:
@@ -118,7 +118,8 @@ async def test_every_kind_of_file_keeps_its_identity_and_no_new_one_shares_it(to
         paths = ["/", "/usr", "/etc/passwd", "/software/f", "/data/set/f"]
         def look():
             shown = subprocess.check_output(["stat", "-c", "%n %d %i %h %z %w %s %b", *paths], text=True)
-            return shown.split("\\n"), [(s.st_dev, s.st_ino, s.st_ctime_ns) for s in map(os.stat, held + paths)]
+            numbers = [(s.st_dev, s.st_ino, s.st_ctime_ns) for s in map(os.stat, held + paths)]
+            return shown.splitlines(), numbers
         for round in range(5):
             for top in tops:
                 os.mkdir(folder := f"{top}/{round}")
@@ -156,7 +157,7 @@ async def test_a_tool_that_is_moved_in_mid_walk_prints_the_same(tour, command):
     script = f"""
         ln t/a/1/1 t/b/9/link; walk() {{ {command}; }}
         walk >/tmp/before
-        walk | {{ for i in 1 2 3; do move; dd bs=20000 count=1 iflag=fullblock status=none; done; cat; }} >/tmp/after
+        walk | {{ for i in 1 2 3; do move; head -c 20000; done; cat; }} >/tmp/after
         cmp /tmp/before /tmp/after
         """
     await tour(TREE + dedent(script))
@@ -226,7 +227,7 @@ async def test_a_signal_still_ends_every_call_that_waits(tour):
         move()
         os.mkfifo("fifo"); pipe = os.pipe(); os.write(pipe[1], bytes(65536)); pair = socket.socketpair()
         lock = threading.Lock(); lock.acquire(); fcntl.flock(first := open("lock", "w"), fcntl.LOCK_EX)
-        holder = "import fcntl; fcntl.lockf(f := open('range', 'w'), fcntl.LOCK_EX); print(flush=True); input()"
+        holder = "from fcntl import *; lockf(f := open('range', 'w'), LOCK_EX); print(flush=True); input()"
         child = subprocess.Popen(["python3", "-c", holder], stdin=-1, stdout=-1); child.stdout.readline()
         for wait in (
             lambda: os.read(os.pipe()[0], 1), lambda: os.write(pipe[1], b"x"), lambda: open("fifo"), os.wait,

@@ -2,7 +2,9 @@
 #include <linux/stat.h>
 
 static int is_folder(long mode) { return (mode & 0170000) == 0040000; }
-static int64_t nanoseconds(struct statx_timestamp time) { return time.tv_sec * BILLION + time.tv_nsec; }
+static int64_t nanoseconds(struct statx_timestamp time) { /* negative outside 1970 to 2242 */
+    return time.tv_sec >> 33 ? -1 : time.tv_sec * BILLION + time.tv_nsec;
+}
 static struct statx_timestamp timestamp(int64_t time) {
     return (struct statx_timestamp){.tv_sec = time / BILLION, .tv_nsec = time % BILLION};
 }
@@ -23,6 +25,8 @@ long stat_call(const struct call *call) {
             status->st_dev = shown->device, status->st_ino = shown->inode, status->st_blksize = shown->block_size;
             if ((int64_t)(status->st_ctime * BILLION + status->st_ctime_nsec) == entry->changed) {
                 status->st_ctime = shown->changed / BILLION, status->st_ctime_nsec = shown->changed % BILLION;
+                if (shown->modified >= 0)
+                    status->st_mtime = shown->modified / BILLION, status->st_mtime_nsec = shown->modified % BILLION;
                 status->st_blocks = shown->blocks;
                 if (is_folder(status->st_mode)) status->st_size = shown->size, status->st_nlink = shown->links;
             }
@@ -61,6 +65,7 @@ long shown_statx(long folder, const char *path, long flags, long mask, struct st
                 status->stx_btime = timestamp(shown->born);
             if (nanoseconds(status->stx_ctime) == entry->changed) {
                 status->stx_ctime = timestamp(shown->changed), status->stx_blocks = shown->blocks;
+                if (shown->modified >= 0) status->stx_mtime = timestamp(shown->modified);
                 if (is_folder(status->stx_mode)) status->stx_size = shown->size, status->stx_nlink = shown->links;
             }
         } else if ((mount = find_mount(device, folder, path, flags))) {
@@ -76,7 +81,7 @@ long shown_statx(long folder, const char *path, long flags, long mask, struct st
 /* The rest is for process 1, which records for a snapshot what the job would see. Also in layout.py. */
 struct record {
     uint64_t key, folder;
-    int64_t position, next, listed_inode, modified;
+    int64_t position, next, listed_inode;
     struct identity identity;
     uint32_t mount;
     uint8_t type, name_length, is_later, unused;
@@ -87,8 +92,9 @@ EXPORT long describe(long folder, const char *path, long flags, struct record *r
     long error = shown_statx(folder, path, flags, STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID, &status);
     if (error) return error;
     record->identity = (struct identity){device_of(&status), status.stx_ino, nanoseconds(status.stx_ctime),
-        nanoseconds(status.stx_btime), status.stx_size, status.stx_blocks, status.stx_nlink, status.stx_blksize};
-    record->modified = nanoseconds(status.stx_mtime), record->mount = status.stx_mnt_id;
+        nanoseconds(status.stx_btime), status.stx_size, nanoseconds(status.stx_mtime), status.stx_blocks,
+        status.stx_nlink, status.stx_blksize};
+    record->mount = status.stx_mnt_id;
     record->type = status.stx_mode >> 12;
     return 0;
 }

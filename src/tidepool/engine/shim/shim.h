@@ -22,7 +22,7 @@
 #define COUNT(array) (long)(sizeof(array) / sizeof *(array))
 
 /* These five are also in layout.py. */
-struct identity { int64_t device, inode, changed, born, size, blocks; uint32_t links, block_size; };
+struct identity { int64_t device, inode, changed, born, size, modified, blocks; uint32_t links, block_size; };
 struct entry {
     int64_t device, inode, changed, born; /* as this host has them */
     struct identity shown;

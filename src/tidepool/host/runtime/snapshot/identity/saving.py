@@ -4,7 +4,7 @@ import os
 import stat
 
 from tidepool.host.runtime.snapshot.identity import walking
-from tidepool.host.runtime.snapshot.identity.layout import IDENTITY, LOOSE, RECORD
+from tidepool.host.runtime.snapshot.identity.layout import IDENTITY, ITS_IDENTITY, LOOSE, MOUNT_ID, RECORD
 from tidepool.host.runtime.snapshot.identity.records import Records
 from tidepool.host.runtime.snapshot.identity.shim import Shim
 from tidepool.host.runtime.snapshot.init.job import Job
@@ -58,7 +58,7 @@ def _once_shown(shim: Shim, path: bytes, inode: int) -> tuple[int, int]:
 
 
 def device_and_mount(record: bytes) -> tuple[int, int]:
-    identity, mount = RECORD.unpack(record)[6:8]
+    identity, mount = RECORD.unpack(record)[ITS_IDENTITY : MOUNT_ID + 1]
     return IDENTITY.unpack(identity)[0], mount
 
 

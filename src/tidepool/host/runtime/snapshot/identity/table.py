@@ -10,12 +10,22 @@ from tidepool.host.runtime.snapshot.identity.layout import (
     ENTRY,
     FOLDER,
     IDENTITY,
+    IS_LATER,
+    ITS_IDENTITY,
+    KEY,
+    LISTED_INODE,
     LOOSE,
+    MODIFIED,
     MOUNT,
+    NAME_LENGTH,
+    NEXT,
     PAGE,
+    POSITION,
     RECORD,
+    SIZE,
     TABLE,
     TASK,
+    TYPE,
     Record,
 )
 from tidepool.host.runtime.snapshot.identity.saving import device_and_mount
@@ -29,7 +39,7 @@ Listing = tuple[int, int, int, int, int]  # as in an entry
 def size_for(folders: dict[int, dict[int, Record]], others: int) -> int:
     """A power of two that is enough. Processes map the table before it is made."""
     entries = sum(map(len, folders.values())) + others
-    names = sum(record[9] for records in folders.values() for record in records.values())
+    names = sum(record[NAME_LENGTH] for records in folders.values() for record in records.values())
     return 1 << (entries * (ENTRY.size + 1) + names + 12 * _slot_count(entries) + 4 * PAGE).bit_length()
 
 
@@ -75,7 +85,7 @@ class Table:
 
     def write(self, file: int, size: int, restores: int, ticks: int, mounts: bytes, tasks: bytes) -> None:
         for device, inode in self.reserved:
-            self._entries += ENTRY.pack(b"", IDENTITY.pack(device, inode, *[0] * 6), *[0] * 10)
+            self._entries += ENTRY.pack(b"", IDENTITY.pack(device, inode, *[0] * 7), *[0] * 10)
         count = len(self._entries) // ENTRY.size
         with mmap.mmap(file, size) as table:
             starts = [TABLE.size]
@@ -89,50 +99,54 @@ class Table:
     def _add_listing(self, path: bytes, content: bytes, names: list[bytes]) -> Listing:
         places = {key: at for at, key in enumerate(memoryview(content).cast("Q")[:: RECORD.size // 8])}
         saved = _in_order(self._folders.pop(self._shim.key(0, path)))
-        is_own = walking.is_under(path, walking.WRITABLE)
+        is_hosts = walking.is_under(path, walking.HOSTS)
         first, positions = len(self._entries) // ENTRY.size, []
         for record in saved:
-            if (at := places.get(record[0])) is None:
+            if (at := places.get(record[KEY])) is None:
                 continue
             real, name = RECORD.unpack_from(content, at * RECORD.size), names[at]
-            if is_own or _is_unchanged(record, real):
-                self._add_entry(os.path.join(path, name) if real[8] == FOLDER else b"", record, real, name)
-                if not record[10]:
-                    positions.append(record[2])
+            if shown := _for_hosts_file(record, real) if is_hosts else record[ITS_IDENTITY]:
+                inner = self._listings.get(os.path.join(path, name)) if real[TYPE] == FOLDER else None
+                self._add_entry(record, real, shown, name, inner)
+                if not record[IS_LATER]:
+                    positions.append(record[POSITION])
         descends = 2 * sum(a > b for a, b in pairwise(positions[2:])) > len(positions) - 3
-        return saved[-1][3], first, len(positions), descends, len(positions) == len(names)
+        return saved[-1][NEXT], first, len(positions), descends, len(positions) == len(names)
 
     def _add_loose(self, path: bytes, saved: Record) -> None:
         real = RECORD.unpack(self._shim.describe(path)) if os.path.exists(path) else None
-        if real and (walking.is_live(path) or _is_unchanged(saved, real)):
-            self._add_entry(path, saved, real, b"")
+        is_hosts = walking.is_under(path, walking.HOSTS)
+        if real and (shown := _for_hosts_file(saved, real) if is_hosts else saved[ITS_IDENTITY]):
+            self._add_entry(saved, real, shown, b"", self._listings.get(path))
         else:
-            self.reserved.add(IDENTITY.unpack(saved[6])[:2])
+            self.reserved.add(IDENTITY.unpack(saved[ITS_IDENTITY])[:2])
 
-    def _add_entry(self, path: bytes, saved: Record, real: Record, name: bytes) -> None:
-        end, *listing = self._listings.get(path, _NO_LISTING)
-        at = TABLE.size + len(self._names)
-        self._entries += ENTRY.pack(
-            real[6], saved[6], saved[2], saved[4], end, at, *listing, real[8], len(name)
-        )
+    def _add_entry(self, saved: Record, real: Record, shown: bytes, name: bytes, own: Listing | None) -> None:
+        end, *listing = own or _NO_LISTING
+        place = (saved[POSITION], saved[LISTED_INODE], end, TABLE.size + len(self._names))
+        self._entries += ENTRY.pack(real[ITS_IDENTITY], shown, *place, *listing, real[TYPE], len(name))
         self._names += name + b"\0"
 
 
-def _is_unchanged(saved: Record, real: Record) -> bool:
-    """Otherwise it is a new file, as after an update. Packages give a file one mtime on every host."""
-    sizes = {IDENTITY.unpack(record[6])[4] for record in (saved, real)}
-    return saved[8] == real[8] and (real[8] != _REGULAR or (saved[5] == real[5] and len(sizes) == 1))
+def _for_hosts_file(saved: Record, real: Record) -> bytes:
+    """Its identity, or nothing for a new file, as after an update. A package has one mtime everywhere."""
+    old, new = (list(IDENTITY.unpack(record[ITS_IDENTITY])) for record in (saved, real))
+    differs = (old[SIZE], old[MODIFIED]) != (new[SIZE], new[MODIFIED])
+    if saved[TYPE] != real[TYPE] or (real[TYPE] == _REGULAR and differs):
+        return b""
+    old[MODIFIED] = new[MODIFIED]  # a folder may have other names here, and caches go by that
+    return IDENTITY.pack(*old)
 
 
 def _in_order(records: dict[int, Record]) -> list[Record]:
-    by_position = {record[2]: record for record in records.values()}
+    by_position = {record[POSITION]: record for record in records.values()}
     ordered, position = [], 0
     while record := by_position.pop(position, None):
         ordered.append(record)
-        position = record[3]
+        position = record[NEXT]
     if len(ordered) == len(records):
         return ordered
-    return sorted(records.values(), key=lambda record: (record[10], record[2], record[3]))
+    return sorted(records.values(), key=lambda record: (record[IS_LATER], record[POSITION], record[NEXT]))
 
 
 def mounts(shim: Shim, saved: dict[str, list[int]]) -> bytes:

@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from collections.abc import Iterator
 
 WRITABLE = [os.fsencode(path) for path in FOLDERS.values()]
+HOSTS = [os.fsencode(path) for path in SOFTWARE]
 MOST_READ_ONLY = 500_000  # names in one mount. A larger one is treated as the host's software is.
 _LIVE = [b"/proc", b"/dev/pts", b"/dev/mqueue"]
 
@@ -33,7 +34,7 @@ def mount_points() -> list[bytes]:
 
 def read_only_trees(mounts: list[bytes]) -> list[bytes]:
     """The job's software and data, and the sandbox's own few files. The host's is too large to walk."""
-    others = [*WRITABLE, *_LIVE, *map(os.fsencode, SOFTWARE)]
+    others = [*WRITABLE, *_LIVE, *HOSTS]
     return [path for path in mounts if not is_under(path, others) and os.path.isdir(path)]
 
 
