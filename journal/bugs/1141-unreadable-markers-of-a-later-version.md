@@ -1,6 +1,6 @@
 # 1141: a read error gave a later release's folder our format version
 
-State: partly fixed.
+State: fixed.
 
 **Found by** reading the code for others like 1060, and shown by a test. It needs a downgrade, and no later release exists yet.
 
@@ -11,7 +11,8 @@ An error in `format.again` was enough where the versions differ by one bit.
 
 **Cost.** If the error never passes, each start reports damage until `format.again` is deleted. The log says so.
 
-**Still open.** For that one run the folder is opened as ours, as it is when both markers are garbled. Refusing it was weighed, and not built: a read error that lasts would then stop a node (1028),
-and a cold start must need no help when one disk is unreadable.
+**For that one run** the folder was still opened as ours. Simply refusing it would let a lasting read error stop a node (1028), and a cold start must need no help when one disk is unreadable.
+So `format.again` has a second name, a hard link such as `format.is-2`, which can be seen without reading the file. Every release replaces the marker when it writes it, which breaks the link, so no later release need know of this.
+A folder with unreadable markers opens if the link holds and names a version that we know. Otherwise it is refused, untouched.
 
-**Tests.** Three in `tests/host/test_unreadable_files.py`. The expected failure is `test_a_later_versions_folder_is_refused_while_its_markers_cannot_be_read`.
+**Tests.** The last two in `tests/host/test_unreadable_files.py`.

@@ -1,6 +1,6 @@
 # 850: `brokers --wait` never returned while uploads kept a link busy
 
-State: fixed, unless uploads outrun the link.
+State: fixed.
 
 **Found by** `drills.procedures cold-start`, with an upload a second on 16 Mbit uplinks. It gave up after 240 s.
 
@@ -12,11 +12,14 @@ State: fixed, unless uploads outrun the link.
 
 **A design that was dropped.** Ignoring later writes only in pools of three would have left the move of a lone broker starving, and a third broker that has joined has no vote at first.
 
-**Limits.** With uploads at three times the link's rate the wait took 200 s, because older files share the link with newer ones. Brokers from before 0.4.0 ignore `age`, so an upgrade from them needs a lull in uploads.
+**When uploads outrun the link.** At three times the link's rate the wait took 200 s, or gave up. A round of catching up that failed on any file made the peer lag as of every moment, and under such a load each round did.
+Each owed namespace now has the date of the earliest write that the peer may lack, and the answer is computed from those dates. A debt is struck off as soon as its last blob arrives, and not at the end of its round.
 
-**Still open.** A round of catching up that fails on any file makes the peer lag as of every moment, and under such a load each round does. An expected failure in `tests/vault/test_vault_levels.py` shows that much.
-Finishing older debts before taking up newer ones was weighed: one namespace that can never be sent would then hold up all later ones. It needs a date on each debt, and a mistake there would let a last copy be wiped.
+The oldest debt is sent first. That had been rejected, because one that can never be sent would hold up all later ones. So a debt that fails takes the time of its failure as its place in the queue, and keeps its date.
+That alone still cost a later write one round, as an existing test showed, so it also goes last in the very next round.
+
+A wrong date would let a last copy be wiped, so whatever is not known counts as infinitely old: all that is owed to a peer that has restarted, and what a full comparison leaves unsent.
 
 **Cost.** None measured.
 
-**Tests.** `test_a_later_write_counts_only_if_one_disk_has_it` in `tests/vault/test_vault_levels.py`, and `tests/cli/test_waiting_for_brokers.py`.
+**Tests.** `test_a_later_write_counts_only_if_one_disk_has_it` and the last two in `tests/vault/test_vault_levels.py`, and `tests/cli/test_waiting_for_brokers.py`.

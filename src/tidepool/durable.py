@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 
 TEMPORARY_PREFIX = ".writing-"  # what a crash leaves behind; safe to delete at start-up
@@ -73,9 +74,16 @@ def open_versioned_directory(
         make_directory(path)
         mark_version(path, kind)
         return
+    if _may_hide_a_later_version(path, kind) and not any(_is_named(path, each) for each in kind.readable):
+        raise TidepoolError(
+            Code.UNFIT_MACHINE,
+            f"The disk cannot read the format markers in {path}, so a later Tidepool may have used that "
+            f"folder. Nothing was changed. Try again, or if none has, delete {_FORMAT_AGAIN} there.",
+        )
     if version is None or (again and not _TWICE.fullmatch(again)):
         on_damage(f"the {kind.label}'s format marker")
     elif again:
+        _name_version(path, kind)
         return
     if path.stat().st_uid != os.geteuid():  # or its owner could no longer read the marker
         return
@@ -89,6 +97,7 @@ def open_versioned_directory(
         return
     with suppress(OSError):  # the folder may be read-only, or its disk full
         _write_version(path, version or kind.version)
+        _name_version(path, kind)
 
 
 def read_version(path: Path, kind: Format) -> int | None:
@@ -115,6 +124,24 @@ def mark_version(path: Path, kind: Format) -> None:
     """Call it before writing what an older version of the format lacks."""
     if not _may_hide_a_later_version(path, kind):
         _write_version(path, kind.version)
+        _name_version(path, kind)
+
+
+def _name_version(path: Path, kind: Format) -> None:
+    """Gives `format.again` a second name with its version in it, which outlasts a read error.
+
+    Any release that writes the marker replaces the file, and so breaks the link.
+    """
+    sound = _TWICE.fullmatch(_content(path / _FORMAT_AGAIN))
+    if sound and not _is_named(path, version := sound[1].decode().strip()):
+        with suppress(OSError):  # the disk may be full or read-only, or have no links
+            for each in kind.readable:
+                (path / f"format.is-{each}").unlink(missing_ok=True)
+            os.link(path / _FORMAT_AGAIN, path / f"format.is-{version}")
+
+
+def _is_named(path: Path, version: str) -> bool:
+    return (link := path / f"format.is-{version}").exists() and link.samefile(path / _FORMAT_AGAIN)
 
 
 def _may_hide_a_later_version(path: Path, kind: Format) -> bool:

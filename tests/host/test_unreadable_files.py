@@ -133,18 +133,15 @@ def of_a_later_version(path):
 
 
 @pytest.mark.parametrize("names", [["format.again"], ["format", "format.again"]])
-def test_a_later_versions_marker_outlives_a_read_error(tmp_path, names):
+@pytest.mark.parametrize("was_ours", [False, True])
+def test_a_later_versions_folder_is_refused_during_a_read_error_and_after_it(tmp_path, names, was_ours):
+    if was_ours:
+        CopyStore(tmp_path, 2**30)
+        (tmp_path / "format.again").unlink()  # as every release replaces it
     of_a_later_version(tmp_path)
-    with unreadable(*(tmp_path / name for name in names)):
+    with unreadable(*(tmp_path / name for name in names)), pytest.raises(TidepoolError, match="cannot read"):
         CopyStore(tmp_path, 2**30)
     with pytest.raises(TidepoolError, match="version 3"):
-        CopyStore(tmp_path, 2**30)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/1141")
-def test_a_later_versions_folder_is_refused_while_its_markers_cannot_be_read(tmp_path):
-    of_a_later_version(tmp_path)
-    with unreadable(tmp_path / "format", tmp_path / "format.again"), pytest.raises(TidepoolError):
         CopyStore(tmp_path, 2**30)
 
 

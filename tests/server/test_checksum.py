@@ -83,16 +83,12 @@ def test_no_flipped_bit_in_a_checked_file_changes_it(tmp_path):
             continue
 
 
-@pytest.mark.parametrize("rotten", [None, "records", "spare"])
-def test_a_file_that_holds_its_own_spare_is_upgraded_and_is_not_called_damaged(tmp_path, rotten):
+def test_a_file_with_a_table_too_many_is_rebuilt_from_its_records(tmp_path):
     fill(path := tmp_path / "ledger", RECORDS)
     with closing(sqlite3.connect(path)) as database, database:
         database.execute("CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID")
         database.execute("INSERT INTO spare SELECT * FROM records")
-        if rotten:
-            database.execute(f"UPDATE {rotten} SET value = x'00' WHERE key = ?", (KEY,))
-    assert spare.mend(path, position(RECORDS)) == bool(rotten)
-    assert (tmp_path / "ledger.damaged").exists() == bool(rotten)
+    assert spare.mend(path, position(RECORDS))
     assert spare.sound_records(path) == RECORDS
     fill(path, later := sorted(with_checksum([*RECORDS, ("job/9", b"later")])))
     fill(tmp_path / "ledger.spare", later)

@@ -6,7 +6,6 @@ import secrets
 import shutil
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
 from tidepool.broker.backup.take import _read_ledger
@@ -14,7 +13,7 @@ from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.interface import TermLost, read_all
-from tidepool.broker.peers import BrokerPeers, Report, Roster
+from tidepool.broker.peers import BrokerPeers, Roster
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
@@ -121,15 +120,13 @@ async def test_a_new_leader_too_keeps_a_file_that_a_backup_may_be_about_to_read(
     assert not world.term.has_let_go(f"1-{'0' * 64}", sequence=2)
 
 
-@pytest.mark.parametrize("third", ["is new", "runs 0.3.0", "is silent"])
+@pytest.mark.parametrize("third", ["answers", "is silent"])
 def test_files_are_made_only_while_every_broker_can_read_them(tmp_path, third):
     peers = BrokerPeers(SimpleNamespace(path=tmp_path, address="a:1", brokers=(), name="a"), None)
     peers.roster = Roster(1, {name: f"{name}:1" for name in "abc"}, replicated=True)
     new = peers._report()
-    old = {key: value for key, value in msgspec.to_builtins(new).items() if key != "reads_cold_files"}
-    of_third = {"is new": new, "runs 0.3.0": msgspec.convert(old, Report)}.get(third)
-    peers.reports = {"b:1": new} | ({"c:1": of_third} if of_third else {})
-    assert VaultStore(None, peers).is_ready() == (third == "is new")
+    peers.reports = {"b:1": new} | ({"c:1": new} if third == "answers" else {})
+    assert VaultStore(None, peers).is_ready() == (third == "answers")
 
 
 async def test_no_file_is_made_until_the_brokers_are_ready(small_files):

@@ -5,12 +5,10 @@ import random
 
 import msgspec
 import pytest
-from aiohttp import web
 
 from tests.vault.test_vault_service import refused
-from tidepool.broker.vault import peer_routes
 from tidepool.broker.vault.namespace import Namespace, Write
-from tidepool.broker.vault.questions import Routine, WriteForJob
+from tidepool.broker.vault.questions import WriteForJob
 from tidepool.broker.vault.service import Vault
 from tidepool.client.downloads import fetch_results
 from tidepool.files import blobs
@@ -21,17 +19,6 @@ from tidepool.model.job import Head, Stream
 from tidepool.net import ping
 
 JOBS = 9
-
-
-def as_0_3_0(vaults, monkeypatch):
-    """Every broker refuses what that release does not know."""
-
-    def refuse(request):
-        if request.path == "/vault/peer/blobs" or "/small-results/" in request.path:
-            raise web.HTTPNotFound
-
-    vaults.on_request = refuse
-    monkeypatch.setattr(peer_routes, "Question", Routine)
 
 
 async def save_all(vault, jobs, epochs=None):
@@ -59,10 +46,7 @@ async def test_saves_that_come_together_share_a_question_and_a_message_to_each_b
         assert three.blobs(name).keys() == {receipt.after.digest for receipt in receipts}
 
 
-@pytest.mark.parametrize("others_are_old", [False, True])
-async def test_a_stale_instance_in_a_crowd_is_refused_alone(three, monkeypatch, others_are_old):
-    if others_are_old:
-        as_0_3_0(three, monkeypatch)
+async def test_a_stale_instance_in_a_crowd_is_refused_alone(three):
     jobs = [three.run_job() for _ in range(JOBS)]
     stale, *receipts = await save_all(three.running["b2"], jobs, [2] + [1] * (JOBS - 1))
     await three.settle()
@@ -90,13 +74,10 @@ async def test_a_write_that_waits_for_its_batch_fails_plainly_when_the_broker_st
         await writing
 
 
-@pytest.mark.parametrize(("brokers_are_old", "requests"), [(False, 1), (True, 4)])
-async def test_small_results_take_one_request(three, tmp_path, monkeypatch, brokers_are_old, requests):
-    if brokers_are_old:
-        as_0_3_0(three, monkeypatch)
+async def test_small_results_take_one_request(three, tmp_path):
     job, packed = three.run_job(), results(tmp_path)
     three.end(job, results=await three.host(via=["b2"]).upload_results(job, 1, packed))
-    assert three.puts == requests
+    assert three.puts == 1
     await three.settle()
     await three.stop("b2", wipe=True)
     await three.as_user(fetch_results, job, packed.bundle, tmp_path / "out")

@@ -184,7 +184,6 @@ async def test_an_offer_waits_again_for_a_broker_that_once_failed_to_store(two, 
     assert set(two.blobs("b2")) == set(two.blobs("b1"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 850: a later write holds up the wait")
 async def test_a_later_write_that_cannot_be_caught_up_does_not_count(two):
     await two.start("b3")
     await two.catch_up()
@@ -192,5 +191,36 @@ async def test_a_later_write_that_cannot_be_caught_up_does_not_count(two):
     long_ago = time.monotonic() - 60
     await two.print(two.host(via=["b1"]), two.run_job(), b"later")
     await two.settle()
-    await two.catch_up_once("b1")
-    assert await lagging(two, "b1", since=long_ago) == []
+    for _ in range(2):
+        await two.catch_up_once("b1")
+        assert await lagging(two, "b1", since=long_ago) == []
+        assert await lagging(two, "b1", since=time.monotonic()) == ["b2"]
+
+
+async def test_older_debts_are_paid_first_and_count_until_then(two, monkeypatch):
+    await two.start("b3")
+    await two.catch_up()
+    hold_back_copies(two.running["b2"], "It is not keeping up.").set()
+    host, jobs = two.host(via=["b1"]), [two.run_job() for _ in range(4)]
+    for job in jobs:
+        await two.print(host, job, job.encode())
+        await two.settle()
+        if job == jobs[0]:
+            asked_at = time.monotonic()
+    assert await lagging(two, "b1", since=asked_at) == ["b2"]
+    del two.running["b2"].replicas.copier.store
+    push, is_stuck = catch_up._push_some, asyncio.Event()
+
+    async def stall_the_later_ones(replicas, peer, some):
+        if some.namespace.name != jobs[0]:
+            is_stuck.set()
+            await asyncio.Event().wait()
+        await push(replicas, peer, some)
+
+    monkeypatch.setattr(catch_up, "_push_some", stall_the_later_ones)
+    monkeypatch.setattr(catch_up, "PUSHES_AT_ONCE", 1)
+    catching_up = asyncio.create_task(two.catch_up_once("b1"))
+    await is_stuck.wait()
+    assert await lagging(two, "b1", since=asked_at) == []
+    assert await lagging(two, "b1", since=time.monotonic()) == ["b2"]
+    catching_up.cancel()

@@ -25,7 +25,7 @@ class VaultStore:
         return self._peers.roster.replicated
 
     def is_ready(self) -> bool:
-        return self._peers.all_read_cold_files()
+        return self._peers.all_answer()
 
 
 class CoreLeader:

@@ -83,9 +83,9 @@ class Report(Struct, frozen=True):
     is_copy: bool = False  # it has found another process at its own address
     damage: int = 0  # times that it has found its ledger's files damaged, since it started
     damaged_at: float = 0.0  # the last of them
-    reads_cold_files: bool = False
+    reads_cold_files: bool = True  # 0.4.0 looks for this
     disk_trouble: str = ""  # what keeps its vault from storing files
-    hands_over: bool = False  # it lets a broker with an older etcd found a generation from its disk
+    hands_over: bool = True  # 0.4.0 looks for this
     restored_at: float = 0.0  # of its `PoolKeys`
     filled: tuple[str, ...] = ()  # runs of the vaults that its own has filled
     last_led: tuple[int, Stamp] | None = None  # the generation, and its last write there
@@ -202,9 +202,8 @@ class BrokerPeers:
         ]
         return (*copies, *damage)
 
-    def all_read_cold_files(self) -> bool:
-        others = set(self.brokers().values()) - {self._folder.address}
-        return all(each in self.reports and self.reports[each].reads_cold_files for each in others)
+    def all_answer(self) -> bool:
+        return set(self.brokers().values()) <= {self._folder.address, *self.reports}
 
     def yet_to_fill(self) -> list[str]:
         """The brokers that may have files which this one's disk has lacked since it started."""
@@ -390,9 +389,7 @@ class BrokerPeers:
             is_copy=bool(self._has_rival),
             damage=len(self.damage),
             damaged_at=self.damaged_at,
-            reads_cold_files=True,
             disk_trouble=self.disk_trouble,
-            hands_over=True,
             restored_at=self._restored_at,
             filled=self.filled,
             last_led=self.last_led,

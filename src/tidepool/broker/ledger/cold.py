@@ -55,7 +55,7 @@ class Store(Protocol):
         """If not, the term keeps no copy of what it has written, and makes no files."""
 
     def is_ready(self) -> bool:
-        """Whether every broker is there, and knows of cold files."""
+        """Whether every broker is there."""
 
 
 class Leader(Protocol):

@@ -26,14 +26,12 @@ from tidepool.durable import sync_directory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 
-_INNER_SPARE = "CREATE TABLE spare (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
 _UNREADABLE = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)  # how btrfs and ZFS report rot
 
 
 class _Copy(NamedTuple):
     records: list[Record] | None  # None if they cannot be read
     is_well_formed: bool = True
-    has_inner_spare: bool = False  # the first builds of 0.4.0 kept it in a table
     obstacle: Exception | None = None  # to reading it, which counts as damage only if the other is sound
 
     def verified(self) -> list[Record] | None:
@@ -86,8 +84,6 @@ def mend(path: Path, acknowledged: int = 0) -> bool:
     if copies[0] == copies[1] and copies[0].is_well_formed and copies[0].verified() is not None:
         return was_damaged
     best = _best(path, copies)
-    if copies[0].has_inner_spare:
-        acknowledged = 0  # the second file is only now being made
     for file, copy in zip(files, copies, strict=True):
         if not copy.is_well_formed or (copy.records != best and copy.verified() is None):
             unlink(draft := _beside(file, "draft"))
@@ -98,9 +94,6 @@ def mend(path: Path, acknowledged: int = 0) -> bool:
         elif copy.records != best:  # as after a crash between the two commits
             fill(file, best)
             was_damaged |= position(copy.records or ()) < acknowledged <= position(best)
-    if copies[0].has_inner_spare:
-        with closing(sqlite3.connect(path, isolation_level=None)) as database:
-            database.execute("DROP TABLE IF EXISTS spare")
     return was_damaged
 
 
@@ -156,17 +149,13 @@ def _read_or_fail(path: Path) -> _Copy:
                 Format.LEDGER.require(version or Format.LEDGER.version)
             except TidepoolError as error:
                 return _Copy(None, is_well_formed=False, obstacle=error)
-            is_well_formed = (
-                bool(version) and names - {"spare"} == {"records", "term"} and _is_in_order(database)
-            )
+            is_well_formed = bool(version) and names == {"records", "term"} and _is_in_order(database)
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             _raise_if_the_disk_failed(error)
-            names, is_well_formed = {"spare"}, False
+            is_well_formed = False
             database.execute("PRAGMA writable_schema = ON")  # so that one bad table hides no other
         records = _table(database, "records")
-        if "spare" in names and (inner := _table(database, "spare")) != records:
-            records, is_well_formed = _Copy(records).verified() or _Copy(inner).verified(), False
-        return _Copy(records, is_well_formed and records is not None, "spare" in names)
+        return _Copy(records, is_well_formed and records is not None)
 
 
 def _table(database: sqlite3.Connection, name: str) -> list[Record] | None:
@@ -180,7 +169,7 @@ def _table(database: sqlite3.Connection, name: str) -> list[Record] | None:
 def _is_in_order(database: sqlite3.Connection) -> bool:
     definitions = [sql for (sql,) in database.execute("SELECT sql FROM sqlite_master")]
     return (
-        all(f"{sql};" in SCHEMA + _INNER_SPARE for sql in definitions)
+        all(f"{sql};" in SCHEMA for sql in definitions)
         and database.execute("SELECT count(*) FROM term").fetchone() == (1,)
         and database.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",)
     )

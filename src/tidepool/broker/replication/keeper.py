@@ -160,11 +160,11 @@ class Keeper:
         own, needed = (".".join(map(str, each)) for each in series)
         self._peers.say(f"This broker has etcd {own}, and waits for a ledger that does not need {needed}.")
         reports = self._peers.reports
-        if all(each in reports and reports[each].hands_over for each in view.disk.seats if each != self._me):
+        if all(each in reports for each in view.disk.seats if each != self._me):
             if self._me not in view.disk.seats:
                 await cluster.take_seat(self._me, self._folder.name)
             self._stand(Standing(too_old_for=view.disk.generation))
-        else:  # that cold start would wait for an absent broker, or choose the same founder
+        else:  # that cold start would wait for an absent broker
             self._stand(Standing())
         await asyncio.sleep(WAIT_SECONDS)
 

@@ -2,7 +2,8 @@
 
 Each broker pushes. It compares all its namespaces with a peer that is new or has restarted, since that peer's
 disk may be old or empty, and again now and then. In between it compares only those where a write was missed.
-A namespace is owed until the peer has all of it, and one that failed goes last, so it holds up no other.
+A namespace is owed until the peer has all of it. The oldest debt goes first, but one that fails goes to the
+back of the queue, so it holds up no other.
 """
 
 import asyncio
@@ -10,11 +11,11 @@ import logging
 import random
 import secrets
 import time
-from collections import deque
-from collections.abc import Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 from typing import NamedTuple, TypeAlias
 
@@ -35,6 +36,7 @@ PUSHES_AT_ONCE = 4
 BLOBS_A_PUSH = 128  # small ones, of one namespace
 
 _Owed: TypeAlias = dict[Namespace, float]  # with when sending each last failed
+_Dates: TypeAlias = dict[Namespace, float]  # with when the earliest write that the peer may lack began
 _NEVER = _ALWAYS = -inf
 
 log = logging.getLogger(__name__)
@@ -49,16 +51,22 @@ class _Push(NamedTuple):
 class _Standing:
     compared_run: str = ""  # the run of that broker with which everything was last compared
     compare_at: float = 0.0
-    missed: set[Namespace] = field(default_factory=set)
+    missed: _Dates = field(default_factory=dict)  # since the last round began
     owed: _Owed = field(default_factory=dict)
+    owed_since: _Dates = field(default_factory=dict)  # those of `owed` that are not just being checked again
     unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
-    lacks_since: float = _ALWAYS  # it has every write that began before then, or that is on its way
-    missed_since: float = inf  # when the earliest write that is in `missed` began
+    may_lack_anything: bool = True
+    pushed_at: float = inf  # when the round before this one began
     filled_run: str = ""  # its latest run that has been sent all that this can read and that can open
 
-    @property
-    def level(self) -> bool:
-        return self.lacks_since == inf
+    def is_level(self, as_of: float = inf) -> bool:
+        """Whether it has every write that began by then, or that is on its way."""
+        dates = chain(self.missed.values(), self.owed_since.values())
+        return not self.may_lack_anything and all(date > as_of for date in dates)
+
+    def strike_off(self, namespace: Namespace) -> None:
+        del self.owed[namespace]
+        self.owed_since.pop(namespace, None)
 
 
 class CatchUp:
@@ -72,16 +80,14 @@ class CatchUp:
         if name == self._me:
             self.run_id = secrets.token_hex(8)
         elif standing := self._standings.get(name):
-            standing.lacks_since = min(standing.lacks_since, began)
-            standing.missed_since = min(standing.missed_since, began)
-            standing.missed.add(namespace)
+            standing.missed[namespace] = min(standing.missed.get(namespace, inf), began)
             if len(standing.missed) > MAX_NOTED_NAMESPACES:
                 self._standings[name] = _Standing()
 
     def is_level(self, name: str, as_of: float = inf) -> bool:
         """Writes that began after `as_of` do not count."""
         standing = self._standings.get(name)
-        return standing is not None and (standing.level or standing.lacks_since > as_of)
+        return standing is not None and standing.is_level(as_of)
 
     def filled_runs(self) -> tuple[str, ...]:
         return tuple(each.filled_run for each in self._standings.values() if each.filled_run)
@@ -110,36 +116,44 @@ class CatchUp:
     async def level(self, replicas: Replicas, peer: Peer) -> None:
         """One round with that peer."""
         standing = self._standings.setdefault(peer.name, _Standing())
+        was_level = standing.is_level()
         try:
             await _round(replicas, peer, standing)
         except TidepoolError as error:
-            if standing.level:
+            if was_level:
                 log.warning("The vault of %s may fall behind: %s", peer.name, error)
-            standing.lacks_since = _ALWAYS
-            return
-        if not standing.level and not standing.missed:
+        if standing.is_level() and not was_level:
             log.info("The vault of %s has all that this one has.", peer.name)
-        standing.lacks_since = standing.missed_since
 
 
 async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
     """Raises unless the peer now has everything but what it has missed meanwhile."""
-    run = await peer.post("run", None, str)
-    while standing.missed:
-        standing.owed.setdefault(standing.missed.pop(), _NEVER)
-    standing.missed_since, began, is_filling = inf, time.monotonic(), run != standing.filled_run
-    if run != standing.compared_run or began >= standing.compare_at:
-        if run != standing.compared_run:
-            standing.lacks_since = _ALWAYS
-        standing.owed, standing.unlisted = await replicas.off_loop(_everything, replicas.disk, standing.owed)
-        standing.compared_run = run
-        try:
-            await _push(replicas, peer, standing.owed, is_filling)
-        finally:
+    try:
+        run = await peer.post("run", None, str)
+        for namespace, date in standing.missed.items():
+            standing.owed.setdefault(namespace, _NEVER)
+            standing.owed_since[namespace] = min(standing.owed_since.get(namespace, inf), date)
+        standing.missed, began, is_new = {}, time.monotonic(), run != standing.compared_run
+        standing.may_lack_anything |= is_new
+        if compares_all := is_new or began >= standing.compare_at:
+            standing.owed, standing.unlisted = await replicas.off_loop(
+                _everything, replicas.disk, standing.owed
+            )
+    except TidepoolError:
+        standing.may_lack_anything = True
+        raise
+    if is_new:
+        standing.owed_since = dict.fromkeys(standing.owed, _ALWAYS)
+    standing.compared_run, standing.may_lack_anything = run, bool(standing.unlisted)
+    try:
+        if standing.owed:
+            await _push(replicas, peer, standing, is_filling=run != standing.filled_run)
+    finally:
+        standing.pushed_at = began
+        if compares_all:
+            standing.owed_since = dict.fromkeys(standing.owed, _ALWAYS)  # what is left may be of any age
             now = time.monotonic()
             standing.compare_at = now + BETWEEN_FULL_COMPARISONS.after(now - began)
-    elif standing.owed:
-        await _push(replicas, peer, standing.owed, is_filling)
     standing.filled_run = run
     if hidden := next(iter(standing.unlisted or standing.owed), None):
         raise TidepoolError(Code.UNAVAILABLE, f"Part of one of the two vaults cannot be read: {hidden}")
@@ -153,12 +167,19 @@ def _everything(disk: Disk, owed: _Owed) -> tuple[_Owed, list[OSError]]:
     return dict.fromkeys(namespaces, _NEVER) | owed, unlisted
 
 
-def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, dict[Namespace, bool]]]:
+def _listings(disk: Disk, standing: _Standing) -> Iterator[tuple[Listing, dict[Namespace, bool]]]:
     """Each comes with the namespaces that are listed in full by its end, and whether they have remnants."""
     listing: Listing = []
     count, listed = 0, dict[Namespace, bool]()
-    # No broker can lead without the ledger's files, and the rest may take hours.
-    for namespace in sorted(owed, key=lambda each: (owed[each], each.section is not Section.LEDGER)):
+
+    def place(each: Namespace) -> tuple[float, bool]:
+        if standing.owed[each] >= standing.pushed_at:  # it ended the last round, and may end this one
+            return inf, True
+        if each.section is Section.LEDGER:  # no broker can lead without these, and the rest may take hours
+            return standing.owed[each], False
+        return max(standing.owed[each], standing.owed_since.get(each, _ALWAYS)), True
+
+    for namespace in sorted(standing.owed, key=place):
         digests, is_all = disk.in_sight(namespace)
         for start in range(0, len(digests), DIGESTS_IN_A_LISTING):
             if count >= DIGESTS_IN_A_LISTING:
@@ -171,9 +192,17 @@ def _listings(disk: Disk, owed: _Owed) -> Iterator[tuple[Listing, dict[Namespace
     yield listing, listed
 
 
-async def _push(replicas: Replicas, peer: Peer, owed: _Owed, is_filling: bool) -> None:
+async def _push(replicas: Replicas, peer: Peer, standing: _Standing, is_filling: bool) -> None:
     """Strikes off each namespace that the peer has whole."""
-    listings, passed_over = _listings(replicas.disk, owed), set[Namespace]()
+    listings, passed_over = _listings(replicas.disk, standing), set[Namespace]()
+    unsent: dict[Namespace, int] = {}  # pushes, of the namespaces that have been listed in full
+
+    def on_sent(namespace: Namespace) -> None:
+        if namespace in unsent:
+            unsent[namespace] -= 1
+            if not unsent[namespace]:
+                standing.strike_off(namespace)
+
     while step := await replicas.off_loop(lambda: next(listings, None)):
         listing, listed = step
         lacking = await peer.post("compare", listing, list[list[Digest]]) if listing else []
@@ -184,19 +213,19 @@ async def _push(replicas: Replicas, peer: Peer, owed: _Owed, is_filling: bool) -
             for start in range(0, len(digests), size)
         )
         wanted.extend(_Push(namespace, []) for namespace, has_remnants in listed.items() if has_remnants)
-        try:
-            while wanted:
-                try:
-                    await _send(replicas, peer, wanted, owed)
-                except TidepoolError:
-                    # Its vote waits for the fill, and must not wait for what it can never store.
-                    if not (is_filling and await _cannot_open(peer, wanted[0].namespace)):
-                        raise
-                    passed_over.add(wanted[0].namespace)
-                    wanted = deque(push for push in wanted if push.namespace not in passed_over)
-        finally:
-            for namespace in listed.keys() - passed_over - {push.namespace for push in wanted}:
-                del owed[namespace]
+        counts = Counter(push.namespace for push in wanted)
+        unsent = {namespace: counts[namespace] for namespace in listed.keys() - passed_over}
+        for namespace in unsent.keys() - counts.keys():
+            standing.strike_off(namespace)
+        while wanted:
+            try:
+                await _send(replicas, peer, wanted, standing.owed, on_sent)
+            except TidepoolError:
+                # Its vote waits for the fill, and must not wait for what it can never store.
+                if not (is_filling and await _cannot_open(peer, wanted[0].namespace)):
+                    raise
+                passed_over.add(wanted[0].namespace)
+                wanted = deque(push for push in wanted if push.namespace not in passed_over)
 
 
 async def _cannot_open(peer: Peer, namespace: Namespace) -> bool:
@@ -205,7 +234,9 @@ async def _cannot_open(peer: Peer, namespace: Namespace) -> bool:
     return False
 
 
-async def _send(replicas: Replicas, peer: Peer, wanted: deque[_Push], owed: _Owed) -> None:
+async def _send(
+    replicas: Replicas, peer: Peer, wanted: deque[_Push], owed: _Owed, on_sent: Callable[[Namespace], None]
+) -> None:
     """Leaves in `wanted` what did not arrive. A failure ends the round, as the peer may be full or gone."""
     while wanted:
         batch = list(islice(wanted, PUSHES_AT_ONCE))
@@ -216,6 +247,7 @@ async def _send(replicas: Replicas, peer: Peer, wanted: deque[_Push], owed: _Owe
                 owed[push.namespace] = time.monotonic()
             else:
                 wanted.remove(push)
+                on_sent(push.namespace)
         for failure in filter(None, failures):
             raise failure
 
@@ -240,12 +272,8 @@ async def _push_remnants(replicas: Replicas, peer: Peer, namespace: Namespace) -
             await peer.put(namespace, digest, piece)
         else:
             headers.append(piece)
-    try:
-        for start in range(0, len(headers), DIGESTS_IN_A_LISTING):
-            await peer.post("links", (namespace, headers[start : start + DIGESTS_IN_A_LISTING]), object)
-    except TidepoolError as error:
-        if error.code is not Code.NOT_FOUND:  # or it runs 0.3.0
-            raise
+    for start in range(0, len(headers), DIGESTS_IN_A_LISTING):
+        await peer.post("links", (namespace, headers[start : start + DIGESTS_IN_A_LISTING]), object)
 
 
 async def _push_one(replicas: Replicas, peer: Peer, namespace: Namespace, digest: Digest) -> bool:

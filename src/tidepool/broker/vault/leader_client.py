@@ -14,7 +14,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.tasks import first_success
 from tidepool.broker.vault.batcher import Batcher
-from tidepool.broker.vault.peers import Peer, VaultPeers
+from tidepool.broker.vault.peers import VaultPeers
 from tidepool.broker.vault.questions import Answer, Brokers, Question, Routine, Several, ShareUplinks
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.problem import Problem
@@ -98,7 +98,7 @@ class LeaderClient:
             return await self._ask_any(question)
 
     async def shares(self, using: tuple[Way, ...]) -> Shares:
-        """It takes no turn and is not repeated, since a leader that is older than the question refuses it."""
+        """It takes no turn and is not repeated, since its caller soon asks again."""
         ways = self._ways_to_ask(ShareUplinks(self._peers.me, using))
         with suppress(TimeoutError):
             async with asyncio.timeout(ASK_SECONDS):
@@ -108,7 +108,7 @@ class LeaderClient:
 
     def _ways_to_ask(self, question: Question) -> dict[str, Callable[[], Coroutine[Any, Any, Answer]]]:
         """By broker, the likely leader first."""
-        ways = {peer.name: partial(_put_to_peer, peer, question) for peer in self._peers.current()}
+        ways = {peer.name: partial(peer.post, "ask", question, Answer) for peer in self._peers.current()}
         ways[self._peers.me] = partial(self.answer, question)
         return {name: ways[name] for name in sorted(ways, key=lambda name: name != self._leader)}
 
@@ -137,17 +137,6 @@ class LeaderClient:
             else:
                 self._leader, self._trusted_until = name, time.monotonic() + TRUST_SECONDS
                 return answer
-
-
-async def _put_to_peer(peer: Peer, question: Question) -> Answer:
-    try:
-        return await peer.post("ask", question, Answer)
-    except TidepoolError as error:
-        if error.code is not Code.INVALID or not isinstance(question, Several):
-            raise
-    first, *others = (partial(peer.post, "ask", each, Answer) for each in question.questions)  # it runs 0.3.0
-    answers = (await first(), *await asyncio.gather(*(ask() for ask in others)))
-    return Answer(answers=answers, brokers=next((each.brokers for each in answers if each.brokers), {}))
 
 
 def _no_leader() -> TidepoolError:

@@ -99,12 +99,7 @@ class Peer:
             return [await self._put_singly(writes[0])]
         message = msgspec.msgpack.encode(writes)
         body = self._uplinks.body_for(self.name, message) if paced else message
-        try:
-            return wire.parse(await self._request("PUT", "blobs", body, BLOB_SECONDS), list[str])
-        except TidepoolError as error:
-            if error.code is not Code.NOT_FOUND:
-                raise
-        return await asyncio.gather(*map(self._put_singly, writes))  # it runs 0.3.0
+        return wire.parse(await self._request("PUT", "blobs", body, BLOB_SECONDS), list[str])
 
     async def _put_singly(self, write: Write) -> str:
         try:

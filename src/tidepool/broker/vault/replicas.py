@@ -340,10 +340,7 @@ class Replicas:
             try:
                 theirs = await peer.post("list", namespace, list[Digest])
             except TidepoolError as error:
-                if error.code is Code.NOT_FOUND:  # it runs 0.3.0, and must be made to compare and push
-                    self._missed(self.peers.me, namespace, -inf)
-                else:
-                    failures.append(error)
+                failures.append(error)
                 continue
             await self._fetch_lacking(namespace, theirs)
             if await self.off_loop(self.disk.lacking, namespace, theirs):
