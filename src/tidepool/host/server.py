@@ -83,7 +83,7 @@ async def run(folder: Folder) -> None:
     await in_thread(memory_folders.sweep, os.geteuid())
     # The agent's end does not wait for it. The next run goes on.
     threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
-    offer = await runtime.added_to(offer, work)
+    offer = await runtime.with_snapshots(await runtime.added_to(offer, work), work)
     mishaps = Mishaps()
     copies = await verify_what_is_left(store, mishaps)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies, memory_folders.size())
