@@ -24,7 +24,7 @@ def disks():
     """The usual disk and tmpfs. Root adds XFS and btrfs."""
     with ExitStack() as stack:
         found = [Path(stack.enter_context(tempfile.TemporaryDirectory(dir=at))) for at in (None, "/dev/shm")]
-        for kind in ("xfs",) * (os.geteuid() == 0):
+        for kind in ("xfs", "btrfs") * (os.geteuid() == 0):
             (at := found[0] / kind).mkdir()
             script = f"truncate -s 20G {at}.disk && mkfs.{kind} -q {at}.disk && mount {at}.disk {at}"
             if not subprocess.run(script, shell=True, capture_output=True).returncode:
