@@ -14,6 +14,8 @@ from pathlib import Path
 import click
 
 from drills.desktop.scenes import PASSED, SCENES
+from tidepool.checkpoint.capture.building import library
+from tidepool.engine.building import program
 from tidepool.image.build import build_image
 
 CHECKOUT = Path(__file__).parents[2]
@@ -33,6 +35,7 @@ StandardOutput=file:/dev/ttyS1
     "usr/local/bin/tidepool": "#!/opt/venv/bin/python\nfrom tidepool.__main__ import main\nmain()\n",
     "etc/fstab": "/dev/vda / ext4 defaults 0 0\n",
 }
+WITH_GNOME = ("sleep", "shared")
 MOST_SECONDS = 3600
 CPU = "max,avx2=off"  # QEMU 7.2 gets a gather of AVX2 wrong, which crashes numpy's `argsort`
 
@@ -71,6 +74,7 @@ def main(scene: str, folder: Path) -> None:
     if not (folder / "disk").exists():
         folder.mkdir(parents=True, exist_ok=True)
         build(folder)
+    program(), library()  # the desktop has no compiler
     options = f"root=/dev/vda console=ttyS0 systemd.wants=drill.service gnome.is_vm=0 scene={scene}"
     with tempfile.NamedTemporaryFile(dir=folder) as code:
         run("tar", "-cf", code.name, "-C", CHECKOUT, "--exclude=__pycache__", "src", "drills")
@@ -78,7 +82,7 @@ def main(scene: str, folder: Path) -> None:
             *("timeout", str(MOST_SECONDS), "qemu-system-x86_64", "-machine", "q35", "-accel", "tcg"),
             *("-cpu", CPU, "-smp", "4", "-m", "6G", "-nic", "none", "-display", "none", "-no-reboot"),
             *("-kernel", f"{folder}/vmlinuz", "-initrd", f"{folder}/initrd.img"),
-            *("-append", f"{options} systemd.mask=gdm.service" if scene == "kvm" else options),
+            *("-append", options if scene in WITH_GNOME else f"{options} systemd.mask=gdm.service"),
             *("-drive", f"file={folder}/disk,format=raw,if=virtio,snapshot=on"),
             *("-drive", f"file={code.name},format=raw,if=virtio,readonly=on"),
             *("-serial", f"file:{folder}/{scene}-console.log", "-serial", "stdio"),
