@@ -1,5 +1,6 @@
-"""Puts the capture's native module into the wheel. Only hosts need it, so only Linux gets it."""
+"""Puts the capture's native module and the engine of snapshots into the wheel. Only hosts need them."""
 
+import os
 import runpy
 import shutil
 import sys
@@ -12,7 +13,7 @@ FOLDER = "tidepool/checkpoint/capture"
 HAS_COMPILER = shutil.which("cc") and Path("/usr/include/stdint.h").exists()
 
 
-class NativeModule(BuildHookInterface):
+class NativeParts(BuildHookInterface):
     def dependencies(self):
         return [] if HAS_COMPILER or sys.platform != "linux" else ["ziglang"]  # a C compiler from PyPI
 
@@ -24,3 +25,16 @@ class NativeModule(BuildHookInterface):
                 build_data["force_include"][str(built)] = f"{FOLDER}/{built.name}"
                 build_data["pure_python"] = False
                 build_data["tag"] = "py3-none-" + sysconfig.get_platform().replace("-", "_")
+            if (engine := self._engine()) and version != "editable":
+                build_data["force_include"][str(engine)] = f"tidepool/engine/built/{engine.name}"
+
+    def _engine(self):
+        """Without it all else works, and a host says what it lacks."""
+        sys.path.insert(0, str(Path(self.root, "src")))
+        from tidepool.engine import building, source
+
+        try:
+            return None if os.environ.get("TIDEPOOL_NO_ENGINE") else building.build()
+        except source.NoEngine as error:
+            self.app.display_warning(str(error))
+            return None

@@ -36,9 +36,11 @@ install_tidepool() {
     echo "Installing Tidepool and the packages of $1 in .venv/"
     [ -x .venv/bin/python ] || .uv/bin/uv venv --quiet .venv
     .uv/bin/uv pip install --quiet --python .venv --compile-bytecode --require-hashes --requirement "$1"
-    .uv/bin/uv pip install --quiet --python .venv --no-deps --editable .
+    TIDEPOOL_NO_ENGINE=1 .uv/bin/uv pip install --quiet --python .venv --no-deps --editable .
     # As pip would. Where Python may not write bytecode, every command would otherwise compile its imports.
     python -m compileall -q src
+    echo "Building the engine of snapshots, which takes about a minute the first time"
+    python -m tidepool.engine >/dev/null || echo "Jobs here will be saved only as files." >&2
 }
 
 # unpack PROGRAM PACKAGES: takes it from those that apt finds, as installing them would also start a system service.

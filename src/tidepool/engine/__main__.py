@@ -10,7 +10,7 @@ from tidepool.engine import building, source, worktree
 try:
     match sys.argv[1:]:
         case []:
-            print(building.program())
+            print(building.build() / "criu")
         case ["unpack", tree]:
             worktree.unpack(Path(tree))
         case ["save", tree, topic]:

@@ -1,12 +1,14 @@
 """CRIU's unchanged source, as Debian's source package has it."""
 
 import hashlib
+import lzma
 import os
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from platform import freedesktop_os_release
 
 NAME = "criu_4.1.1.orig.tar.xz"
 SHA256 = "f80a66cb3726bb2116266d4759ce3bcbfab7abdb6b6d430bf20dd41911717afe"
@@ -17,15 +19,13 @@ class NoEngine(Exception):
 
 
 def cache() -> Path:
-    folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "tidepool", "engine")
-    folder.mkdir(parents=True, exist_ok=True)
-    return folder
+    return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "tidepool", "engine")
 
 
 @contextmanager
 def new_folder(path: Path) -> Iterator[Path]:
     """It gets its name only once it is whole."""
-    path.parent.mkdir(exist_ok=True)
+    path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=path.parent) as parent:
         (new := Path(parent, path.name)).mkdir()
         yield new
@@ -42,6 +42,7 @@ def run(*command: str | Path, folder: Path | None = None, env: dict[str, str] | 
 def archive() -> Path:
     path = cache() / NAME
     if not path.exists():
+        path.parent.mkdir(parents=True, exist_ok=True)
         _download(path)
     if hashlib.sha256(path.read_bytes()).hexdigest() != SHA256:
         raise NoEngine(f"{path} is not the source that Tidepool pins. Delete it.")
@@ -49,17 +50,31 @@ def archive() -> Path:
 
 
 def _download(path: Path) -> None:
-    mirrors = run("apt-get", "indextargets", "--no-release-info", "--format", "$(REPO_URI)").split()
-    with tempfile.TemporaryDirectory(dir=path.parent) as folder:
-        new = Path(folder, NAME)
-        url = f"{next(each for each in mirrors if each.endswith('/debian/'))}pool/main/c/criu/{NAME}"
-        run("/usr/lib/apt/apt-helper", "download-file", url, new, f"SHA256:{SHA256}")
-        new.replace(path)
+    """From this machine's own mirror of Debian, whose pool has the packages of every current release."""
+    listed = run("apt-get", "indextargets", "--no-release-info", "--format", "$(RELEASE) $(REPO_URI)")
+    suites = (freedesktop_os_release().get("VERSION_CODENAME"), "stable", "oldstable")
+    mirrors = [mirror for suite, mirror in map(str.split, listed.splitlines()) if suite in suites]
+    for mirror in dict.fromkeys(mirrors):
+        with tempfile.TemporaryDirectory(dir=path.parent) as folder, suppress(NoEngine):
+            new, url = Path(folder, NAME), f"{mirror}pool/main/c/criu/{NAME}"
+            run("/usr/lib/apt/apt-helper", "download-file", url, new, f"SHA256:{SHA256}")
+            new.replace(path)
+            return
+    raise NoEngine(
+        f"apt could not fetch {NAME}. Copy it from Debian 13's source package criu to {path.parent}."
+    )
 
 
 def unpack(folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
-    run("tar", "-xf", archive(), "--strip-components=1", "--no-same-owner", folder=folder)
+    with tempfile.NamedTemporaryFile() as plain:  # a bare system has no xz
+        Path(plain.name).write_bytes(lzma.decompress(archive().read_bytes()))
+        run("tar", "-xf", plain.name, "--strip-components=1", "--no-same-owner", folder=folder)
+
+
+def os_release() -> str:
+    found = freedesktop_os_release()
+    return "-".join(filter(None, (found["ID"], found.get("VERSION_ID") or found.get("VERSION_CODENAME"))))
 
 
 def pristine() -> Path:

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import asdict, replace
 from difflib import SequenceMatcher
 from itertools import takewhile
@@ -29,6 +29,8 @@ def save(tree: Path, topic: str) -> Path:
     """Makes the topic of all changes in the tree that belong to no other."""
     applied = json.loads((tree / APPLIED).read_text())
     topics = {name: [Edit(**edit) for edit in edits] for name, edits in applied.items() if name != topic}
+    if _bare(Edit(**edit) for edit in applied.get(topic, [])) != _bare(editing.topics().get(topic, [])):
+        raise ValueError(f"{topic}.toml has changed since {tree} was unpacked. Unpack another tree.")
     reasons = {(edit.file, edit.line): edit.why for edit in editing.topics().get(topic, [])}
     pristine, found = source.pristine(), []
     for path in sorted(path for each in SOURCES for path in pristine.rglob(each) if not path.is_symlink()):
@@ -42,6 +44,10 @@ def save(tree: Path, topic: str) -> Path:
     saved.write_text(heading + "\n".join(map(as_toml, topics[topic])))
     _note(tree, topics)
     return saved
+
+
+def _bare(edits: Iterable[Edit]) -> list[Edit]:
+    return [replace(edit, why="") for edit in edits]
 
 
 def _note(tree: Path, topics: dict[str, list[Edit]]) -> None:

@@ -3,7 +3,6 @@
 import os
 import re
 from functools import cache
-from platform import freedesktop_os_release
 
 import msgspec
 
@@ -26,14 +25,7 @@ def this_platform() -> Platform:
         return msgspec.json.decode(claim, type=Platform)
     if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < OLDEST_LINUX:
         raise source.NoEngine("Snapshots need Linux 5.15 or newer. Upgrade the kernel.")
-    return Platform(os_release(), cpu_of(source.run(building.program("cpuid"))), FORMAT)
-
-
-def os_release() -> str:
-    release = freedesktop_os_release()
-    return "-".join(
-        filter(None, (release["ID"], release.get("VERSION_ID") or release.get("VERSION_CODENAME")))
-    )
+    return Platform(source.os_release(), cpu_of(source.run(building.program("cpuid"))), FORMAT)
 
 
 def cpu_of(report: str) -> Cpu:
