@@ -201,8 +201,12 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     @property
     def extra_disk(self) -> int:
-        """What a host keeps besides `disk`: what is mounted, packed and unpacked, and a VM's memory."""
-        return 2 * sum(bundle.size for bundle in self.mounted) + (self.memory if self.runtime == VM else 0)
+        """What a host keeps besides `disk`: what is mounted, packed and unpacked, and room for its memory.
+
+        A VM's memory is a file. A snapshot's needs the disk only if its host has no memory to hold it in.
+        """
+        memory = self.memory if self.runtime == VM or self.snapshots else 0
+        return 2 * sum(bundle.size for bundle in self.mounted) + memory
 
 
 def _distinct(*bundles: Bundle | None) -> list[Bundle]:

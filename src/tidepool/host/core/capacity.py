@@ -53,9 +53,7 @@ class Capacity:
 
     @property
     def overflow_bytes(self) -> int:
-        """What is set aside for directories that are in memory, and so can take their captures."""
-        in_memory = (each for each in self.instances.values() if each.memory_room and each.has_directory)
-        return sum(max(each.needs.disk - each.unused_disk - each.used_disk, 0) for each in in_memory)
+        return sum(each.overflow_bytes for each in self.instances.values() if each.has_directory)
 
     @property
     def is_overdrawn(self) -> bool:

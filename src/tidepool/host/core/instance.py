@@ -140,6 +140,12 @@ class Instance:
         return max(min(spared, self.needs.disk - self.used_disk), 0)
 
     @property
+    def overflow_bytes(self) -> int:
+        """What its captures may take: the disk that is set aside for its memory, or a directory in memory."""
+        directory = max(self.needs.disk - self.unused_disk - self.used_disk, 0) if self.memory_room else 0
+        return directory + (self.spec.memory if self.spec.snapshots else 0)
+
+    @property
     def memory_bytes(self) -> int:
         if self.has_slot:
             return self.memory_room or self.needs.memory

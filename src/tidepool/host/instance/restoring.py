@@ -50,7 +50,7 @@ async def resume(place: Workplace) -> None:
     elif origin.platform:
         unpacking = inputs.snapshot(order, origin.bundle, place.directory)
         place.carried = await place.restoring.enter_async_context(unpacking)
-        await in_thread(_require_only_folders, place.directory)
+        await in_thread(make_state, place.directory, place.carried)
     else:  # already a state, whatever the runtime
         await inputs.unpack(order, place.directory)
 
@@ -67,11 +67,11 @@ async def _pin(place: Workplace, checkpoint: Checkpoint) -> PinnedFiles:
     place.restoring.enter_context(adapter.noticing_damage(place.job))
     place.restoring.push_async_callback(in_thread, pin.close)
     pinned = await in_thread(adapter.store.materialise_snapshot, place.job, checkpoint, place.directory, pin)
-    await in_thread(_require_only_folders, place.directory)
+    await in_thread(make_state, place.directory, pinned)
     return pinned
 
 
-def _require_only_folders(state: Path) -> None:
-    """They are mounted by name, so a link among them would show the job any folder of the host."""
-    if any(path.is_symlink() or not path.is_dir() for path in state.iterdir()):
+def make_state(directory: Path, carried: Carried) -> None:
+    """The last step for a snapshot's directory. Its folders are mounted by name, so none may be a link."""
+    if any(path.is_symlink() or not path.is_dir() for path in directory.iterdir()):
         raise malformed("its top holds more than folders")

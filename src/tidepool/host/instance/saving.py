@@ -16,7 +16,7 @@ from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import Declined, Frozen, OutputPositions, SafePoint, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import TidepoolError
-from tidepool.model.job import Output, Proposal, SaveCost, SegmentReceipt
+from tidepool.model.job import Checkpoint, Output, Proposal, SaveCost, SegmentReceipt
 from tidepool.model.platforms import ANYWHERE, Platform
 
 log = logging.getLogger(__name__)
@@ -66,11 +66,19 @@ def lay_over(capture: Capture, folder: Path, memory: int = UNLIMITED.memory) -> 
         remove_tree(folder)
 
 
-def _carry(capture: Capture, frozen: Frozen) -> None:
+def capture_of(tracker: Tracker, base: Checkpoint | None, limits: Limits, frozen: OutputPositions) -> Capture:
+    """It blocks. A snapshot that passes a limit is only `Declined`, as its job never asked to be saved."""
+    if not isinstance(frozen, Frozen):
+        return tracker.capture(base, limits)
     try:
-        capture.carry(frozen.carried)
-    except OSError as error:  # as for a guard page, which is no fault of the host
-        raise Declined(f"Some of its memory cannot be read ({error.strerror or error}).") from None
+        capture = tracker.capture(base, limits)
+        try:
+            capture.carry(frozen.carried)
+        except OSError as error:  # which need be no fault of the host
+            raise Declined(f"Some of its memory cannot be read ({error.strerror or error}).") from None
+    except TooLarge as error:
+        raise Declined(error.message) from None
+    return capture
 
 
 class SaveAttempt(ExitStack):
@@ -107,10 +115,8 @@ class SaveAttempt(ExitStack):
                 self._platform = positions.platform
             try:
                 await self.take(positions)
-            except (TooLarge, Declined) as error:
-                if not self._platform:
-                    raise
-                self._decline(str(error))  # it never asked to be saved, so it may run on
+            except Declined as refusal:
+                self._decline(str(refusal))
             except OSError:
                 if await sandbox.stayed_frozen():
                     raise
@@ -127,10 +133,8 @@ class SaveAttempt(ExitStack):
         place = self._place
 
         def capture(limits: Limits) -> Capture:
-            taken = self._tracker.capture(self._order.base, limits)
+            taken = capture_of(self._tracker, self._order.base, limits, positions)
             self.callback(taken.close)
-            if isinstance(positions, Frozen):
-                _carry(taken, positions)
             return taken
 
         try:

@@ -1,6 +1,7 @@
 """Does what the core orders for one instance."""
 
 import asyncio
+import dataclasses
 import errno
 import logging
 import time
@@ -40,6 +41,7 @@ URGENT_SHARE = (
     3 / 8
 )  # of the disk that its files leave. With few, that is past where a job waits at its safe points
 MAX_PILE_BYTES = 2**30
+LEAST_BLOCKING_PILE_BYTES = 2**20  # well over what may lie beyond the last marks, and so cannot be uploaded
 PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
 
 
@@ -217,6 +219,10 @@ class Worker:
                     self._time_start()
         await self._kill()
 
+    def _may_print(self) -> bool:
+        """A job that prints faster than the vault takes it has no safe point to wait at."""
+        return self.place.spool.waiting_bytes() < 2 * max(self._pile_bytes, LEAST_BLOCKING_PILE_BYTES)
+
     def _is_output_quiet(self) -> bool:
         return self.place.spool.waiting_bytes() < self._pile_bytes / 100
 
@@ -275,6 +281,8 @@ class Worker:
 
     async def _start(self, epoch: int) -> Sandbox:
         launch = self.place.launch(epoch)
+        if launch.spec.snapshots:
+            launch = dataclasses.replace(launch, may_print=self._may_print)
         if launch.spec.runtime != VM:  # whose output has room beside its drive
             self._disk_used = launch.disk_used
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)

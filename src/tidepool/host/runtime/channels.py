@@ -23,7 +23,14 @@ REST_SECONDS = 0.015
 class Channels:
     """`on_error` is called on other threads. `drain` and `close` block."""
 
-    def __init__(self, stdout: Path, stderr: Path, on_error: Callable[[], object]) -> None:
+    def __init__(
+        self,
+        stdout: Path,
+        stderr: Path,
+        on_error: Callable[[], object],
+        has_room: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._has_room = has_room
         self.error: OSError | None = None  # once set, the files lack some of the output
         self._on_error = on_error
         self._output_lock = threading.Lock()
@@ -81,8 +88,11 @@ class Channels:
             for descriptor, _ in poller.poll():
                 if descriptor == self._closing:
                     return
-                with self._output_lock:
-                    self._copy(descriptor, READ_BYTES)
+                if self._has_room():
+                    with self._output_lock:
+                        self._copy(descriptor, READ_BYTES)
+                else:
+                    time.sleep(REST_SECONDS)
             if time.thread_time() - rested_at > BURST_CPU_SECONDS:
                 time.sleep(REST_SECONDS)
                 rested_at = time.thread_time()

@@ -73,6 +73,7 @@ class Launch:
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     signal_after: float = 0.0  # as in the job's record
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
+    may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     carried: Carried | None = None  # what the snapshot in `directory` has beside it, until the first event
 
 

@@ -123,6 +123,7 @@ class Life(ABC, Generic[R]):
             self._launch.stdout,
             self._launch.stderr,
             on_error=lambda: loop.call_soon_threadsafe(self._end, _cannot_write(channels.error)),
+            has_room=self._launch.may_print,
         )
         return channels
 

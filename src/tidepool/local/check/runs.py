@@ -14,6 +14,7 @@ from typing import NamedTuple
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Sealed, Tracker
 from tidepool.checkpoint.exchange import keep
+from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.bundle import Entry, Kind, read_index
@@ -22,10 +23,10 @@ from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
 from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
-from tidepool.host.instance.saving import lay_over
+from tidepool.host.instance.restoring import make_state
+from tidepool.host.instance.saving import capture_of, lay_over
 from tidepool.host.runtime.host_disk import HostDisk
-from tidepool.host.runtime.interface import Launch, OutputPositions, Runtime, SafePoint, Sandbox
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
@@ -35,6 +36,7 @@ from tidepool.model.spec import JobSpec
 
 JOB = "1"
 LOOK_SECONDS = 0.02
+RETRY_SECONDS = 0.1  # after a declined snapshot
 MOST_RESTORES = 30
 HELD_BYTES = 2**30  # of a capture, in memory; the rest waits on the disk
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -102,21 +104,24 @@ class Runner:
         self._given: list[Entry] = []
         self._point = SafePoint()
         self._began = 0.0  # the present instance
+        self._pinned: PinnedFiles | None = None
+        self._pin = ExitStack()
 
     async def undisturbed(self, seconds: float, directory: Path | None = None) -> Run:
         self._directory = directory or self._directory
         await self._lay_inputs()
-        before = await in_thread(logs.heads_in, self._directory)
+        before = await self._heads()
         async with self._instance() as sandbox:
             await self._let_run(sandbox, time.monotonic() + seconds)
-        self._run.may_be_logs = logs.lines_written(before, await in_thread(logs.heads_in, self._directory))
+        self._run.may_be_logs = logs.lines_written(before, await self._heads())
         return await self._finish()
 
     async def disturbed(self, store: CopyStore, gap: float, longest: float, deadline: float) -> Run:
         """Saves it at once and then `gap` apart. It is lost after its first save, and after its third."""
         run = self._run
         await self._lay_inputs()
-        for waits in ((0.0,), (gap, gap)):
+        first = gap if self._subject.spec.snapshots else 0.0  # or it would be saved before it had begun
+        for waits in ((first,), (gap, gap)):
             saves, halfway = len(run.saves), (time.monotonic() + deadline) / 2
             async with self._tracking(store) as tracker, self._instance() as sandbox:
                 for wait in waits:
@@ -130,7 +135,7 @@ class Runner:
             await in_thread(self._restore, store, self._directory)
         async with self._instance() as sandbox:
             await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
-        restored = await in_thread(logs.heads_in, self._directory)
+        restored = await self._heads()
         run.continued = logs.continued(run.saves[-1].heads, restored)
         if len(run.saves) == 3:
             run.begun_again = logs.begun_again(run.saves[1].heads, run.saves[2].heads, restored)
@@ -188,6 +193,10 @@ class Runner:
         self._directory.mkdir()
         await self._subject.runtime.lay_inputs(self._subject.spec, self._directory, unpack_into)
 
+    async def _heads(self) -> logs.Heads:
+        """A snapshot starts nothing again, so its logs need no watching."""
+        return {} if self._subject.spec.snapshots else await in_thread(logs.heads_in, self._directory)
+
     def _launch(self) -> Launch:
         run, subject = self._run, self._subject
         return Launch(
@@ -207,15 +216,15 @@ class Runner:
             if self._directory.parent == run.folder
             else most_room(subject.spec.needs, subject.spec),
             gives_way=False,  # its time is short, and whoever asked for it is waiting
+            carried=self._pinned,
         )
 
     @asynccontextmanager
     async def _tracking(self, store: CopyStore) -> AsyncIterator[Tracker]:
         with closing(await in_thread(Tracker, JOB, self._directory, self._run.folder)) as tracker:
             for saved in self._run.saves[-1:]:
-                await in_thread(
-                    tracker.adopt, store.manifest(JOB, saved.sealed.checkpoint), saved.sealed.size
-                )
+                manifest = store.manifest(JOB, saved.sealed.checkpoint)
+                await in_thread(tracker.adopt, manifest, saved.sealed.size, self._pinned)
             yield tracker
 
     @asynccontextmanager
@@ -267,6 +276,8 @@ class Runner:
                 await self._capture(sandbox, tracker, store, deadline)
             except Declined as refusal:
                 self._run.declined = str(refusal) or self._run.declined
+                if self._subject.spec.snapshots:
+                    await self._let_run(sandbox, min(time.monotonic() + RETRY_SECONDS, deadline))
         sandbox.set_due(False)
 
     async def _capture(self, sandbox: Sandbox, tracker: Tracker, store: CopyStore, deadline: float) -> None:
@@ -274,13 +285,15 @@ class Runner:
         base = run.saves[-1].sealed.checkpoint if run.saves else None
         with ExitStack() as stack:
             try:
+                if self._subject.spec.snapshots:
+                    sandbox.set_due(False)
                 if not (positions := await sandbox.freeze()):
                     return
                 capture = stack.enter_context(
-                    closing(await in_thread(tracker.capture, base, Limits(HELD_BYTES)))
+                    closing(await in_thread(capture_of, tracker, base, Limits(HELD_BYTES), positions))
                 )
                 pause, offers = time.monotonic() - paused_at, run.offers
-                heads = await in_thread(logs.heads_in, self._directory)
+                heads = await self._heads()
                 if not await sandbox.stayed_frozen():
                     return
                 sequel = await in_thread(self._point.follow_up)
@@ -314,6 +327,12 @@ class Runner:
         os.truncate(run.stdout, saved.positions.stdout)
         os.truncate(run.stderr, saved.positions.stderr)
         began = time.monotonic()
+        if self._subject.spec.snapshots:
+            self._pin.close()
+            self._pinned = store.materialise_snapshot(JOB, saved.sealed.checkpoint, directory, self._pin)
+            make_state(directory, self._pinned)
+            run.restores.append(Restored(saved, time.monotonic() - began, ()))
+            return
         store.materialise(JOB, saved.sealed.checkpoint, self._directory)
         seconds = time.monotonic() - began
         changed = pack_results(self._directory, (), self._given).packed
@@ -328,6 +347,7 @@ class Runner:
                 packed, run.missing = await in_thread(pack_results, files, patterns, self._given)
                 run.results = _contents(read_index(packed.bundle, packed.blob))
         await in_thread(remove_tree, self._directory)
+        self._pin.close()
         return run
 
 

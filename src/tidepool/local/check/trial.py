@@ -23,6 +23,7 @@ from tidepool.files.unpack import unpack
 from tidepool.host import memory_folders
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import verdict
@@ -83,7 +84,7 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
         pack_inputs(input_sources(job.inputs)),
         folder / "software" if software else None,
         data,
-        ProcessRuntime(),
+        SnapshotRuntime() if spec.snapshots else ProcessRuntime(),
     )
 
 
@@ -144,7 +145,8 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
             subject, plain, await in_thread(compare, plain, later), partial(repeat, elsewhere), say
         )
     if fault:
-        return verdict.with_causes(verdict.with_listings(fault) if elsewhere else fault, later, subject.spec)
+        may_list = elsewhere and not subject.spec.snapshots
+        return verdict.with_causes(verdict.with_listings(fault) if may_list else fault, later, subject.spec)
     return verdict.with_later_stages(found, later, is_late=time.monotonic() >= until)
 
 
@@ -169,7 +171,7 @@ async def _judge(
     if failure := verdict.failure_of(resumed, "after a restore" if resumed.restores else "when it is saved"):
         return failure
     if not resumed.saves:
-        return verdict.no_safe_point(resumed)
+        return verdict.no_snapshot(resumed) if subject.spec.snapshots else verdict.no_safe_point(resumed)
     if failure := verdict.ended_early(plain, resumed):
         return failure
 
@@ -181,7 +183,7 @@ async def _judge(
             f"{format_duration(resumed.seconds)}, although a whole run took {format_duration(plain.seconds)}"
         )
         return Verdict(Answer.UNKNOWN, [f"After a restore the job did not end in {took}. It may be stuck."])
-    return verdict.judge_agreement(plain, resumed, found)
+    return verdict.judge_agreement(plain, resumed, found, subject.spec)
 
 
 async def _judge_difference(
@@ -193,7 +195,7 @@ async def _judge_difference(
     again = await repeat()
     say("Plain run", _describe(again))
     return verdict.failure_of(again, "at times when it is left alone") or verdict.judge_difference(
-        found, await in_thread(compare, plain, again), declared
+        found, await in_thread(compare, plain, again), subject.spec
     )
 
 

@@ -52,6 +52,13 @@ def failure_of(run: Run, when: str) -> Verdict | None:
     return Verdict(Answer.BROKEN, [f"The job fails {when}: {why}.", *tail])
 
 
+def no_snapshot(run: Run) -> Verdict:
+    if run.declined:
+        risk = "So a lost host would make it start again from its inputs."
+        return Verdict(Answer.BROKEN, ["Every snapshot of the job was declined.", run.declined, risk])
+    return Verdict(Answer.UNKNOWN, ["The job ended before it could be saved. Check a longer run of it."])
+
+
 def no_safe_point(run: Run) -> Verdict:
     if run.declined:
         risk = "So a lost host would make it start again from its inputs."
@@ -104,7 +111,13 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
             "It finished no set of `restart_files` that was followed by a quiet time. Check the globs."
         )
     if resumed.declined and resumed.saves:
-        lines.append(f"Its later safe points were declined. {resumed.declined}")
+        if (
+            spec.snapshots
+            and answer is Answer.RESUMES
+            and resumed.saves[-1].seconds < resumed.all_seconds / 2
+        ):
+            answer, lines = Answer.BROKEN, ["The job cannot be saved for most of its run."]
+        lines.append(f"Its later checkpoints were declined. {resumed.declined}")
     return Verdict(answer, lines)
 
 
@@ -128,7 +141,7 @@ def with_listings(fault: Verdict) -> Verdict:
 def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
     """`later` was restored all along its way, and nothing in it differed."""
     if later.outcome:
-        declined = [f"Its later safe points were declined. {later.declined}"] if later.declined else []
+        declined = [f"Its later checkpoints were declined. {later.declined}"] if later.declined else []
         return passed._replace(lines=list(dict.fromkeys([*passed.lines, *declined])))
     if is_late:
         untried = "There was no time to restore it from its later stages. Give a longer --within."
@@ -149,20 +162,25 @@ def differing(found: Comparison, declared: bool) -> tuple[bytes, ...]:
     return found.results + (found.extra if declared else ())
 
 
-def judge_difference(found: Comparison, control: Comparison, declared: bool) -> Verdict:
+def judge_difference(found: Comparison, control: Comparison, spec: JobSpec) -> Verdict:
     """`found` compares the undisturbed run with the resumed one, and `control` with its repeat."""
     noisy = control.results + control.extra
-    results = differing(found, declared)
+    results = differing(found, declared := bool(spec.results))
     blamed = [path for path in results if control.both_ended and path not in noisy]
     if _is_repeatable(found.stdout, control) or blamed:
         lines = ["The job resumes wrongly: it differs where two undisturbed runs agree."]
         if _is_repeatable(found.stdout, control):
             lines += _parting(found.stdout, "resumed")
+        if _is_repeatable(found.stdout, control) and not spec.snapshots:
             lines.append("Before each safe point, save all its state in /work and flush its output.")
             lines.append("Print notes on resuming to stderr.")
         if blamed:
             lines.append(f"These results differ: {_named(blamed)}.")
-        if blamed and not declared:
+        if spec.snapshots:
+            lines.append(
+                "Unless it goes by the time of day, that is a fault of Tidepool's. Please report it."
+            )
+        elif blamed and not declared:
             lines.append("If those are only its state, name the files that matter in `results`.")
         return Verdict(Answer.BROKEN, lines)
     if not (control.stdout.parting or noisy):
@@ -179,8 +197,8 @@ def judge_difference(found: Comparison, control: Comparison, declared: bool) -> 
     )
 
 
-def judge_agreement(plain: Run, resumed: Run, found: Comparison) -> Verdict:
-    if doubt := _doubt(plain, resumed, found):
+def judge_agreement(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> Verdict:
+    if doubt := _doubt(plain, resumed, found, spec):
         return Verdict(Answer.UNKNOWN, [NOT_SHOWN, doubt])
     lines = counted(found.stdout.alike, "line")
     if found.both_ended:
@@ -199,7 +217,7 @@ def judge_agreement(plain: Run, resumed: Run, found: Comparison) -> Verdict:
     return Verdict(Answer.RESUMES, said)
 
 
-def _doubt(plain: Run, resumed: Run, found: Comparison) -> str:
+def _doubt(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> str:
     """A job that silently starts over gives the right answer too."""
     last = resumed.restores[-1]
     printed = [restored.saved.positions.stdout for restored in resumed.restores]
@@ -209,6 +227,8 @@ def _doubt(plain: Run, resumed: Run, found: Comparison) -> str:
         return (
             "It did not end in time, and no output from after a restore was compared. Give a longer --within."
         )
+    if spec.snapshots:  # a restore never starts its command again
+        return ""
     if (
         found.both_ended
         and printed[0]

@@ -21,6 +21,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import Checkpoint
+from tidepool.model.spec import GIB
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import Link, path
 from tidepool.site.fleet import Host
@@ -420,4 +421,7 @@ def _as_order(shipment: Shipment, leg: Leg, wanted_rate: int, now: float) -> Tra
 
 
 def _limit(job: Job) -> int:
-    return 2 * (job.record.needs.disk + job.spec.extra_disk)
+    """A snapshot also has the host's files that the job uses, and any memory that a release has added."""
+    needs, spec = job.record.needs, job.spec
+    carried = GIB + max(needs.memory - spec.memory, 0) if spec.snapshots else 0
+    return 2 * (needs.disk + spec.extra_disk + carried)

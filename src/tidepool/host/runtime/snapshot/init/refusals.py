@@ -15,6 +15,7 @@ _MISSING = {
     "memfd_secret": 447,
     "mseal": 462,
 }
+_SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's file system may not take
 _MADVISE, _GUARD_INSTALL = 28, 102
 _ARCH_PRCTL, _REQUEST_MORE_REGISTERS = 158, 0x1023
 
@@ -25,5 +26,6 @@ def _invalid_if(argument: int, value: int) -> bytes:
 
 RULES = {
     NATIVE: dict.fromkeys(_MISSING.values(), refusal(errno.ENOSYS))
+    | dict.fromkeys(_SET_ATTRIBUTE, refusal(errno.EOPNOTSUPP))
     | {_MADVISE: _invalid_if(2, _GUARD_INSTALL), _ARCH_PRCTL: _invalid_if(0, _REQUEST_MORE_REGISTERS)}
 }
