@@ -217,6 +217,4 @@ assert child.wait() == -15
 
 @pytest.mark.parametrize("case", CASES)
 async def test_it_comes_back(moved, case):
-    if case in ("System V shared memory", "a deleted file, mapped twice at an offset"):
-        pytest.xfail("its content comes with the page deltas")
     await moved(IMPORTS + CASES[case])

@@ -65,7 +65,7 @@ put(at + 24 * P, b"new"); os.write(opener, b".")
 assert os.wait()[1] == 0
 """,
     "a memfd and a deleted file": """
-files = os.memfd_create("m"), os.open(".", os.O_RDWR | os.O_TMPFILE), os.open("/tmp", os.O_RDWR | os.O_TMPFILE)
+files = os.memfd_create("m"), *(os.open(folder, os.O_RDWR | os.O_TMPFILE) for folder in (".", "/tmp"))
 for fd in files[:2]: os.pwrite(fd, noise(MIB + 5), 2**30); os.lseek(fd, 77, 0)
 move(); move()
 for fd in files[:2]:
@@ -122,7 +122,8 @@ async def test_reserved_addresses_cost_nothing(start, monkeypatch, has_scan):
         monkeypatch.setattr(residence.Space, "_scan", unknown)
     size, pages = (20 * 10**12 if has_scan else 10**11), 2000
     program = f"""
-untouched, shared, at = new(10 * 10**12, PRIVATE | NORESERVE), new(2**30, SHARED), new({size}, PRIVATE | NORESERVE)
+untouched, shared = new(10 * 10**12, PRIVATE | NORESERVE), new(2**30, SHARED)
+at = new({size}, PRIVATE | NORESERVE)
 libc.madvise(L(at), L({size}), 15)  # no huge pages
 places = [shared + 2**29, *range(at, at + {size} - P, {size // pages} // P * P)]
 for place in places: put(place, noise(P, place))
@@ -148,7 +149,7 @@ for part in range(48): put(at + part * MIB, noise(MIB, part))
 me = next((number for number in range(1, 7) if not os.fork()), 0)
 put(at + me * MIB + 5, noise(MIB // 2, 100 + me)); put(at + (10 + me) * MIB, bytes(3 * P))
 libc.madvise(L(at + (20 + me) * MIB), 5 * P, 4); libc.munmap(L(at + (30 + me) * MIB), MIB)
-def digests(): return [hashlib.sha1(view(at + a * MIB, (b - a) * MIB)).digest() for a, b in ((0, 30 + me), (31 + me, 47))]
+def digests(): return [hashlib.sha1(view(at + n * MIB, MIB)).digest() for n in range(47) if n != 30 + me]
 before = digests()
 if me:
     os.write(teller, b"."); os.read(gate, 1); put(at + 47 * MIB, b"its own")
@@ -165,7 +166,7 @@ assert get(at + 47 * MIB, MIB) == noise(MIB, 47)
         assert 48 * MIB < saved_bytes(saved) < 96 * MIB
         assert image_bytes(saved) < MIB
         await job.restore(saved)
-        assert job.launch.use.measure() > 48 * MIB and proportional_size(job) < 96 * MIB
+        assert 48 * MIB < proportional_size(job) < 96 * MIB
         job.go_on()
     assert (job.saves, (await job.finish()).outcome) == (2, Outcome(Cause.EXITED, 0))
 
@@ -205,8 +206,10 @@ async def test_a_bad_index_or_copy_fails_the_restore_and_none_of_the_job_runs(st
         }
         return Tampered(saved.carried, msgspec.msgpack.encode(found))
 
-    def rot(*_):
-        raise BadCopy("It has rotted.")
+    def rot(name, *span):
+        if name.startswith("memory/process"):
+            raise BadCopy("It has rotted.")
+        return saved.carried.runs(name, *span)
 
     everything, rotten = index.encode(np.array([[0, 2**45]])), changed()
     rotten._runs_over = rot

@@ -341,8 +341,14 @@ static int pages_map(int pid, struct vma_area *vma, char *at, bool inherits)
 	return 0;
 }
 
+static int pages_before_forks(struct pstree_item *task)
+{
+	prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); /* until the restorer sets it as it was */
+	return -(!task->parent && (pages_fill_segments() || pages_fill_common()));
+}
+
 /* Only mappings with content are made here. Each lies as it will among huge pages, so those survive the move. */
-static int pages_fill_process(struct pstree_item *task)
+int pages_fill_process(struct pstree_item *task)
 {
 	struct rst_info *info = rsti(task);
 	struct pages_reply reply;
@@ -350,9 +356,6 @@ static int pages_fill_process(struct pstree_item *task)
 	uint64_t size = PAGE_SIZE, done = 0;
 	char *next;
 
-	prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); /* until the restorer sets it as it was */
-	if (!task->parent && (pages_fill_segments() || pages_fill_common()))
-		return -1;
 	if (!info->vmas.nr)
 		return 0;
 	if (pages_begin(&reply, PAGES_PROCESS, vpid(task), 0))

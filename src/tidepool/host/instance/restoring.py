@@ -6,7 +6,7 @@ from pathlib import Path
 
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.tracker import Tracker
-from tidepool.checkpoint.carried import malformed
+from tidepool.checkpoint.carried import Carried, malformed
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.tasks import in_thread

@@ -13,6 +13,7 @@ from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.snapshot import layout, plan
 from tidepool.host.runtime.snapshot.calls import Calls
 from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles
+from tidepool.host.runtime.snapshot.memory import JobMemory
 from tidepool.host.runtime.snapshot.run import SnapshotRun
 from tidepool.host.runtime.software_links import lay_links
 from tidepool.host.runtime.watch import Watch
@@ -37,6 +38,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._is_held = False
         self._calls: Calls | None = None  # of the command's latest run
         self._host_files = HostFiles(launch.scratch / "control" / "host", launch.spec.env)
+        self._memory = JobMemory(self._image)
         self._restores = False
         self._started = asyncio.Event()  # the command's latest run
         self._life.add_done_callback(lambda _: self._started.set())
@@ -47,6 +49,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         if self._restores:
             self._restores = False
             await self._with_calls(Calls.unpark, Cause.CANNOT_RESTORE)
+            await asyncio.to_thread(self._memory.release)
 
     def set_due(self, due: bool) -> None:
         self._due = due
@@ -81,6 +84,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             self._is_held = False
             await self._ask("resume")
             await self._with_calls(Calls.unpark)
+        await asyncio.to_thread(self._memory.release)
         if self._given is not self._safe_point:
             return  # it went on to exit 85, which is a safe point of its own
         point, self._safe_point = self._safe_point, None
@@ -112,7 +116,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
             raise Declined(
                 f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
             )
-        return Frozen(output.stdout, output.stderr, self._platform, self._host_files.extracts)
+        carried = self._host_files.extracts | self._memory.extracts
+        return Frozen(output.stdout, output.stderr, self._platform, carried)
 
     async def _hold(self) -> tuple[str, str]:
         await self._with_calls(Calls.before_dump)
@@ -124,6 +129,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             try:
                 await asyncio.to_thread(calls.complete_image)
                 await asyncio.to_thread(self._host_files.gather, self._image, init)
+                await asyncio.to_thread(self._memory.gather)
             except (OSError, ValueError) as error:
                 return "failed", str(error)
         return kind, text
@@ -145,10 +151,12 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _clear_away(self) -> None:
         self._host_files.close()
+        self._memory.release()
         super()._clear_away()
 
     def _begin_image(self) -> None:
         plan.clear_image(self._launch.directory, keeping=layout.IDENTITIES)
+        self._memory.before_dump()
 
     async def _ask(self, request: str) -> tuple[str, str]:
         """A job that CRIU has been killed in may have its code or registers, so that is the job's end."""
@@ -185,6 +193,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         if self._restores and self._launch.carried:
             try:
                 self._host_files.lay_out(self._image, self._launch.carried)
+                self._memory.before_restore(self._launch.carried)
             except (BadCopy, OSError, ValueError) as error:
                 self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
 
@@ -196,7 +205,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 if self._verdict:
                     return self._verdict
                 self._run = SnapshotRun(command, self._launch, self._cgroup, self._started)
-                outcome = await self._watch(self._run)
+                outcome = self._memory.explained(await self._watch(self._run))
         except NoEngine as error:
             return Outcome(Cause.HOST_FAULT, detail=str(error))
         finally:
