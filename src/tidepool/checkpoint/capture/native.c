@@ -327,15 +327,32 @@ static int take_in(const Pass *pass, Task *task, const char *block, size_t pages
 static __thread __attribute__((tls_model("initial-exec"))) sigjmp_buf *volatile escape;
 static struct sigaction former_action;
 
-static void on_bus_error(int signal) {
+/* The tables that spill.py has mapped, each from its start to its end. A page that the disk cannot give back
+ * becomes one of zeros, and spill.py then lets nothing count that was worked out meanwhile. */
+volatile uint64_t mapped_tables[4096][2];
+uint64_t lost_table_pages;
+
+static int replaces_table_page(uint64_t at) {
+    for (size_t table = 0; table < sizeof mapped_tables / sizeof *mapped_tables; table++)
+        if (at < mapped_tables[table][1] && mapped_tables[table][0] <= at) {
+            __atomic_add_fetch(&lost_table_pages, 1, __ATOMIC_SEQ_CST); /* before any thread reads the zeros */
+            int flags = MAP_FIXED | MAP_SHARED | MAP_ANONYMOUS;
+            return mmap((void *)(at - at % PAGE), PAGE, PROT_READ | PROT_WRITE, flags, -1, 0) != MAP_FAILED;
+        }
+    return 0;
+}
+
+static void on_bus_error(int signal, siginfo_t *fault, void *context) {
+    (void)context;
+    if (fault->si_code > 0 && replaces_table_page((uint64_t)fault->si_addr)) return;
     if (escape) siglongjmp(*escape, 1);
     sigaction(signal, &former_action, NULL);
     raise(signal);
 }
 
 void catch_bus_errors(void) {
-    struct sigaction ours = {.sa_handler = on_bus_error, .sa_flags = SA_NODEFER}, former;
-    if (!sigaction(SIGBUS, &ours, &former) && former.sa_handler != on_bus_error) former_action = former;
+    struct sigaction ours = {.sa_sigaction = on_bus_error, .sa_flags = SA_NODEFER | SA_SIGINFO}, former;
+    if (!sigaction(SIGBUS, &ours, &former) && former.sa_sigaction != on_bus_error) former_action = former;
 }
 
 static int take_in_mapped(const Pass *pass, Task *task, const char *block) {

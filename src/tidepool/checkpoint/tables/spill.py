@@ -3,8 +3,9 @@
 They are mapped, and `shed` hands their pages back to the kernel's cache, which loses nothing. So work on
 a whole table goes through `spans`, which sheds as it goes.
 
-If the kernel fails to write such a page back, it may later come back stale or as zeros. So whatever is
-worked out from tables takes effect only after the `check` of a `Watch` that is older than all of them.
+If the kernel fails to write such a page back, it may later come back stale or as zeros, and one that it
+cannot read becomes zeros. So whatever is worked out from tables takes effect only after the `check` of a
+`Watch` that is older than all of them.
 """
 
 from __future__ import annotations
@@ -27,6 +28,7 @@ from msgspec import msgpack
 
 from tidepool.checkpoint.file_systems import copies_on_write
 from tidepool.checkpoint.tables.arrays import Array, np
+from tidepool.checkpoint.tables.read_errors import ReadErrors
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +57,7 @@ class _Area:
         self._lock = threading.RLock()  # a collection may end a table at any moment
         self._descriptors: set[int] = set()
         self._failures = 0
+        self._read_errors: ReadErrors | None = None
         self._ended: list[int] | None = None  # while all are being asked; a closed one would seem to fail
         self._mappings: WeakSet[mmap.mmap] = WeakSet()
 
@@ -66,11 +69,13 @@ class _Area:
         with self._lock:
             self._mappings.add(mapping)
             self._descriptors.add(descriptor)
-        finalize(mapping, self._end, descriptor)
+            finalize(mapping, self._end, descriptor)
+            self._read_errors = self._read_errors or ReadErrors()
+            self._read_errors.cover(descriptor, mapping)
         return mapping
 
     def failures(self) -> int:
-        """How many write-backs have failed so far, of tables that have gone too."""
+        """How many reads and write-backs have failed so far, of tables that have gone too."""
         with self._lock:
             self._ended = []
             for descriptor in self._descriptors.copy():
@@ -78,7 +83,7 @@ class _Area:
             ended, self._ended = self._ended, None
             for descriptor in ended:
                 self._end(descriptor)
-            return self._failures
+            return self._failures + (self._read_errors.count if self._read_errors else 0)
 
     def shed(self) -> None:
         with self._lock:
@@ -101,6 +106,8 @@ class _Area:
                 return
             self._ask(descriptor)
             self._descriptors.remove(descriptor)
+            if self._read_errors:
+                self._read_errors.forget(descriptor)
         os.close(descriptor)
 
 
@@ -119,7 +126,9 @@ class Watch:
 
     def check(self) -> None:
         if not self.is_clear():
-            raise OSError(errno.EIO, "Input/output error: the disk has failed to write a temporary table")
+            raise OSError(
+                errno.EIO, "Input/output error: the disk has failed to write or read a temporary table"
+            )
 
     @contextmanager
     def explaining(self) -> Iterator[None]:
