@@ -87,7 +87,7 @@ def test_after_a_takeover_the_old_runner_commits_nothing(pool, job):
     assert pool.change(job, site.End(1, Ending(Outcome(Cause.EXITED, 0)), 1.0))
     first, second = pool.core.reports.history("ada", job).instances
     assert (first.ended, second.epoch, second.ended_at) == ("silent", 2, None)
-    assert pool.record(job).ran_seconds == 3.0
+    assert (first.ran_seconds, pool.record(job).ran_seconds) == (3.0, 0.0)
 
 
 def test_a_candidate_must_descend_from_exactly_the_saved_checkpoint(pool, job):
@@ -204,7 +204,7 @@ def test_losing_hosts_uses_no_retries(pool, job):
         pool.end(job, cause)
         assert (pool.record(job).state, pool.record(job).failures) == (JobState.RESTORING, 0)
         pool.claim(job, "north-a2")
-    assert pool.record(job).ran_seconds == 8 * 7.0
+    assert pool.record(job).ran_seconds == pool.record(job).saved.ran_seconds > 0
 
 
 @pytest.mark.parametrize(

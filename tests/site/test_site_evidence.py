@@ -32,14 +32,16 @@ def test_a_night_with_the_labs_off_is_no_running_time(returns):
     assert pool.leader.reports.history("ada", job).instances[0].ran_seconds < 30
 
 
-def test_the_time_that_a_lost_runner_did_run_is_counted():
+def test_the_time_that_a_lost_runner_had_saved_is_counted_and_no_more():
     pool = Pool()
     job = pool.saved_job(time_limit=500.0, checkpoint_every=1000.0)
     pool.run(300)
+    saved = pool.oracle.records[job].saved.ran_seconds
+    assert 15 < saved < 200
     pool.runner(job).kill()
-    pool.run(190)
+    pool.run(500 - saved)
     assert pool.status(job).state == "running"
-    pool.until_state(job, "failed", 30)
+    pool.until_state(job, "failed", 10)
 
 
 def test_a_broken_lab_fails_no_job_while_the_sound_ones_are_busy(endings):

@@ -97,7 +97,7 @@ class Changes:
         self._outbox.boundary()
         self._jobs.put(family, old, new, answers=change.version)
         if old.runner is not new.runner or old.trial is not new.trial:
-            ran = action.ran_seconds if isinstance(action, End) else 0.0
+            ran = action.ran_seconds if isinstance(action, End | Claim) else 0.0
             self._histories.follow(old, new, *_account(old, new, action), ran)
         if isinstance(action, HandBack):
             self._dispatcher.handed_back(campus, family.demand(new.needs))
@@ -171,7 +171,7 @@ class Changes:
             faults=record.faults if proposal.ran_seconds < record.faults_until else (),
         )
         if growth and growth > self._storage.quota_left(record.user):
-            return replace(_held_for(new, Outcome(Cause.OVER_QUOTA), 0.0), version=new.version)
+            return replace(_held_for(new, Outcome(Cause.OVER_QUOTA)), version=new.version)
         return new
 
     def _claim(self, record: JobRecord, spec: JobSpec, claim: Claim) -> JobRecord:
@@ -193,7 +193,7 @@ class Changes:
             return replace(record, version=record.version + 1, trial=placement, last_epoch=epoch)
         state = JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING
         return replace(
-            transitions.closed(record, state, "", claim.ran_seconds),
+            transitions.closed(record, state, ""),
             campus=host.campus,
             epoch=epoch,
             last_epoch=max(epoch, record.last_epoch),
@@ -216,7 +216,7 @@ class Changes:
         verdict = endings.judge(record, end, spec.retries, host, self._histories.killed_on(record))
         reason = endings.describe(outcome, record)
         if verdict is Verdict.HOLD:
-            return _held_for(record, outcome, end.ran_seconds)
+            return _held_for(record, outcome)
         if verdict in (Verdict.SUCCEED, Verdict.FAIL):
             self._host(host)
             if verdict is Verdict.SUCCEED:
@@ -225,8 +225,8 @@ class Changes:
                 )
             failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=outcome.cause)
             return self._with_end(failed, end)
-        # The second opinion must have the time to get as far.
-        counted = 0.0 if verdict is Verdict.BLAME_HOST and end.doubted else end.ran_seconds
+        # Work that must be done again counts twice only if the job's own failure lost it.
+        counted = end.ran_seconds if verdict is Verdict.RETRY else 0.0
         again = transitions.closed(
             record, transitions.waiting_state(record), reason, counted, code=outcome.cause
         )
@@ -335,9 +335,9 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
     return replace(noted, version=record.version + 1)
 
 
-def _held_for(record: JobRecord, outcome: Outcome, ran_seconds: float) -> JobRecord:
+def _held_for(record: JobRecord, outcome: Outcome) -> JobRecord:
     reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome, record)}"
-    return transitions.held(record, reason, ran_seconds, code=outcome.cause)
+    return transitions.held(record, reason, code=outcome.cause)
 
 
 def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outcome | None]:

@@ -71,8 +71,8 @@ def waiting_state(record: JobRecord) -> JobState:
     return JobState.FINISHING if record.saved.end else JobState.RESTORING
 
 
-def held(record: JobRecord, reason: str, ran_seconds: float = 0.0, *, code: str) -> JobRecord:
-    stopped = closed(record, JobState.HELD, reason, ran_seconds, code=code)
+def held(record: JobRecord, reason: str, *, code: str) -> JobRecord:
+    stopped = closed(record, JobState.HELD, reason, code=code)
     return stopped if record.saved else replace(stopped, campus=None)
 
 
