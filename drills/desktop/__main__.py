@@ -44,14 +44,7 @@ def build(folder: Path) -> None:
     root = folder / "root"
     shutil.rmtree(root, ignore_errors=True)
     run("mmdebstrap", f"--include={','.join(PACKAGES)}", "trixie", root)
-    run("chroot", root, "/usr/bin/python3", "-m", "venv", "/opt/venv")
-    shutil.copy(CHECKOUT / "requirements.txt", root / "opt")
-    (root / "etc/ssl/certs").mkdir(parents=True, exist_ok=True)
-    trusted = shutil.copy(
-        "/etc/ssl/certs/ca-certificates.crt", root / "etc/ssl/certs"
-    )  # as this machine does
-    pip = ("/opt/venv/bin/pip", "install", "--quiet", f"--cert=/{Path(trusted).relative_to(root)}")
-    run("chroot", root, "env", "-i", *pip, "--requirement", "/opt/requirements.txt")
+    make_venv(root)
     for name, text in FILES.items():
         (root / name).write_text(text)
     (root / "usr/local/bin/tidepool").chmod(0o755)
@@ -61,6 +54,17 @@ def build(folder: Path) -> None:
     run("mke2fs", "-q", "-F", "-t", "ext4", "-d", root, folder / "disk.new", "40G")
     (folder / "disk.new").rename(folder / "disk")
     shutil.rmtree(root)
+
+
+def make_venv(root: Path) -> None:
+    run("chroot", root, "/usr/bin/python3", "-m", "venv", "/opt/venv")
+    shutil.copy(CHECKOUT / "requirements.txt", root / "opt")
+    (root / "etc/ssl/certs").mkdir(parents=True, exist_ok=True)
+    trusted = shutil.copy(
+        "/etc/ssl/certs/ca-certificates.crt", root / "etc/ssl/certs"
+    )  # as this machine does
+    pip = ("/opt/venv/bin/pip", "install", "--quiet", f"--cert=/{Path(trusted).relative_to(root)}")
+    run("chroot", root, "env", "-i", *pip, "--requirement", "/opt/requirements.txt")
 
 
 def run(*command: str | Path) -> None:

@@ -229,6 +229,13 @@ static int finish_parking(struct pstree_item *process)
 	for (int i = 0; i < process->nr_threads; i++) {
 		struct interrupted *it = interrupted_thread(process->threads[i].real);
 
+		if (!it->record.thread && (ptrace(PTRACE_GETREGS, it->thread, 0, &it->record.regs) ||
+					   ptrace(PTRACE_GETSIGMASK, it->thread, sizeof(long), &it->record.mask)))
+			return -1;
+		if (returns_to_vdso(it->thread, it->record.regs.rsp, it->record.mask)) {
+			pr_err("Thread %d is in a signal handler that interrupted the vDSO\n", it->thread);
+			return -1;
+		}
 		if (it->record.thread)
 			continue;
 		if (leave_vdso(it->thread) || ptrace(PTRACE_GETREGS, it->thread, 0, &regs)) {

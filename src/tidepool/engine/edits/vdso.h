@@ -1,5 +1,8 @@
 /* A thread that is saved inside the vDSO would go on in code that the next kernel does not have. */
-#define MOST_STEPS 100000
+#include <sys/ucontext.h>
+
+#define MOST_STEPS    100000
+#define USER_SEGMENTS 0x2b000000000033
 
 /* The kernel's, or the stand-in that an earlier restore left, which is an ELF image without a file. */
 static bool find_vdso(int thread, unsigned long address, unsigned long *start, unsigned long *end)
@@ -41,4 +44,24 @@ static int leave_vdso(int thread)
 		failed |= ptrace(PTRACE_SETSIGMASK, thread, sizeof(mask), &mask);
 	}
 	return -failed;
+}
+
+/*
+ * Whether a signal handler will return into it. Its frame is above the stack pointer, and holds the mask
+ * from before the signal. A frame that is left over from an earlier signal holds today's.
+ */
+static bool returns_to_vdso(int thread, unsigned long stack_pointer, unsigned long mask)
+{
+	static unsigned long stack[8192];
+	const int segments = REG_CSGSFS - REG_RIP, old_mask = REG_OLDMASK - REG_RIP;
+	int memory = mask ? open_proc(thread, "mem") : -1;
+	long count = pread(memory, stack, sizeof(stack), stack_pointer & ~7UL) / 8;
+	unsigned long start, end;
+
+	close(memory);
+	for (long at = 0; at + old_mask < count; at++)
+		if (stack[at + segments] == USER_SEGMENTS && (mask & ~stack[at + old_mask]) &&
+		    find_vdso(thread, stack[at], &start, &end))
+			return true;
+	return false;
 }

@@ -1,0 +1,1 @@
+"""Moves snapshots between kernels, CPUs and releases of Tidepool."""
