@@ -37,7 +37,7 @@ def test_the_time_that_a_lost_runner_had_saved_is_counted_and_no_more():
     job = pool.saved_job(time_limit=500.0, checkpoint_every=1000.0)
     pool.run(300)
     saved = pool.oracle.records[job].saved.ran_seconds
-    assert 15 < saved < 200
+    assert 15 < saved < 285  # so that some is kept and some lost
     pool.runner(job).kill()
     pool.run(500 - saved)
     assert pool.status(job).state == "running"
