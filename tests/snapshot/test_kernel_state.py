@@ -3,6 +3,9 @@
 # ruff: noqa: E501
 import pytest
 
+from tidepool.host.runtime.interface import Declined
+from tidepool.model.job import Cause, Outcome
+
 IMPORTS = """
 import ctypes, errno, fcntl, mmap, select, signal, socket, struct, subprocess, sys, threading
 libc = ctypes.CDLL(None, use_errno=True)
@@ -218,3 +221,60 @@ assert child.wait() == -15
 @pytest.mark.parametrize("case", CASES)
 async def test_it_comes_back(moved, case):
     await moved(IMPORTS + CASES[case])
+
+
+# What is set up, a word of the reason, and what ends the cause. That also shows that the job was not harmed.
+DECLINED = [
+    ("s = libc.semget(0, 1, 0o1600)", "semaphores", "assert not libc.semctl(s, 0, 0)"),
+    ("q = libc.msgget(0, 0o1600)", "message queues", "assert not libc.msgctl(q, 0, None)"),
+    ("os.close(libc.mq_open(b'/q', 0o102, 0o600, None))", "POSIX message", "assert not libc.mq_unlink(b'/q')"),
+    ("c = ctypes.c_long(); libc.syscall(206, 1, ctypes.byref(c))", "aio", "assert not libc.syscall(207, c)"),
+    ("f = open('/proc/self/ns/net')", "net:", "f.close()"),
+    ("libc.prctl(4, 0, 0, 0, 0)", "its memory", "libc.prctl(4, 1, 0, 0, 0)"),
+    ("u = socket.socket(type=2); u.bind(('', 0)); u.sendto(b'x', u.getsockname())", "datagrams", "assert u.recv(9) == b'x'"),
+    ("a, b = socket.socketpair(type=2); a.send(b'')", "datagrams", "assert b.recv(9) == b''"),
+    ("a, b = socket.socketpair(type=2); a.send(b'x'); a.send(b'')", "datagrams", "assert b.recv(9) + b.recv(9) == b'x'"),
+    ("u = socket.socket(1, 2); u.bind('/tmp/u'); u.sendto(b'x', '/tmp/u')", "datagrams", "assert u.recvfrom(9)[1]"),
+    ("s = socket.create_server(('', 0)); c = socket.create_connection(s.getsockname())", "accepted", "a = s.accept()"),
+    ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent"),
+    ("a, b = connected(); a.shutdown(1); b.send(b'x'); b.close()", "has ended", "assert a.recv(9) == b'x'; a.close()"),
+    ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
+    ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 256); os.mkdir('/tmp/d')", "events", "os.read(i, 99)"),
+    ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),
+    ("m, s = os.openpty(); os.write(s, b'x\\n')", "unread text", "assert os.read(m, 9) == b'x\\r\\n'"),
+    ("os.mkfifo('f'); r = os.open('f', 2); os.write(os.open('f', 1), b'x'); os.close(r)", "no reader", "r = os.open('f', 0)"),
+    ("e = threading.Event(); t = threading.Thread(target=lambda: libc.unshare(512) or e.wait()); t.start(); time.sleep(0.1)", "its own", "e.set(); t.join()"),
+    ("allow = ctypes.c_long(0x7FFF0000 << 32 | 6); own = lambda: libc.prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow)))\n"
+     "p = subprocess.Popen('cat', stdin=-1, preexec_fn=own)", "seccomp", "p.communicate(); assert not p.returncode"),
+    ("p = subprocess.Popen(['python3', '-c', 'import ctypes, threading; threading.Thread(target=input).start(); ctypes.CDLL(None).syscall(60, 0)'], stdin=-1)\n"
+     "while ') Z' not in open(f'/proc/{p.pid}/stat').read(): pass", "main thread", "p.kill(); p.wait()"),
+]  # fmt: skip
+
+
+@pytest.mark.parametrize(("cause", "word", "cure"), DECLINED, ids=[word for _, word, _ in DECLINED])
+async def test_anything_else_is_declined_for_as_long_as_it_lasts(start, cause, word, cure):
+    job = await start(python=f"{IMPORTS}{cause}\nmove()\n{cure}\nmove()")
+    assert await job.at_move(), job.launch.stderr.read_text()
+    for _ in range(2):
+        with pytest.raises(Declined, match=f'{word}.*"files"'):
+            await job.save()
+    job.go_on()
+    assert await job.at_move(), job.launch.stderr.read_text()
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).outcome == Outcome(Cause.EXITED, 0)
+
+
+async def test_calls_whose_effects_cannot_be_seen_fail_as_on_an_older_kernel(start):
+    job = await start(python=IMPORTS + "print([libc.syscall(n, 0, 0, 0) and ctypes.get_errno() for n in (248, 330, 425, 444)])")
+    assert (await job.finish()).stdout == "[38, 38, 38, 38]\n"
+
+
+async def test_no_alarm_is_lost_in_the_middle_of_a_dump(exact):
+    program = """import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGALRM})
+for step in range(60):
+    signal.setitimer(signal.ITIMER_REAL, 0.02)
+    assert signal.sigtimedwait({signal.SIGALRM}, 20), "an alarm was lost"
+"""
+    await exact(python=program, gap=0.02, moves=12, may_decline=True)

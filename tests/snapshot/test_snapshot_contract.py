@@ -1,0 +1,170 @@
+"""What the manual promises a job under snapshots: safe points, exit 85, its end, and rule 12."""
+
+import asyncio
+import os
+import signal
+import subprocess
+
+import pytest
+
+from tidepool import process_tree
+from tidepool.host.runtime import leftovers, witness
+from tidepool.host.runtime.interface import Declined, SafePoint
+from tidepool.host.runtime.snapshot import sandbox
+from tidepool.model.job import Cause, Outcome
+
+SUCCESS = Outcome(Cause.EXITED, 0)
+MOVE = "touch waiting; while [ -e waiting ]; do sleep 0.01; done"
+
+
+async def test_safe_points_are_answered_at_once_and_nothing_is_asked_of_the_job(start):
+    script = f"""trap 'echo signalled' USR1
+    offer() {{
+        [ -e "$TIDEPOOL_DUE" ] && echo due
+        printf x >&$TIDEPOOL_FD && read _ <&$TIDEPOOL_FD && cat "$TIDEPOOL_SAFE_POINT" "$TIDEPOOL_BACKGROUND" &&
+        python3 -c 'from tidepool import guest; guest.safe_point(); print(guest.save_in_background(print))'
+    }}
+    offer; {MOVE}; offer; command -v tee; echo "$PYTHONUNBUFFERED$LD_PRELOAD"
+    """
+    job = await start(script, checkpoint_signal="SIGUSR1", restart_files=("*.cpt",))
+    await job.at_move()
+    await job.restore(await job.save())
+    job.sandbox.set_due(True)
+    job.go_on()
+    while "tee" not in job.stdout:
+        await asyncio.sleep(0.01)
+    job.sandbox.set_due(False)
+    assert (await job.finish()).stdout == "False\nFalse\n/usr/bin/tee\n\n"
+
+
+async def test_names_and_clocks_carry_on(moved):
+    await moved("""import socket, subprocess
+names = lambda: (socket.gethostname(), os.getpid(), os.getppid(), subprocess.getoutput("echo $TIDEPOOL_EPOCH"))
+before, then, child = names(), time.monotonic(), int(subprocess.getoutput("echo $$"))
+move()
+assert names() == before and socket.gethostbyname(before[0]) and 0 < time.monotonic() - then < 100
+assert int(subprocess.getoutput("echo $$")) not in (child, *range(300))""")
+
+
+
+async def test_a_wait_ends_in_time_on_a_host_with_another_uptime(start):
+    """The sandbox's clock is set far from this host's by a first restore."""
+    job = await start(python="import threading; move(); t = time.monotonic()\n"
+        "wait = threading.Timer(0.5, int); wait.start(); move(); wait.join(); print(0.5 <= time.monotonic() - t < 60)")
+    await job.at_move()
+    saved = await job.save()
+    with job.records(saved) as records:
+        records["clocks"] = [each + 30 * 86400 * 10**9 for each in records["clocks"]]
+    await job.restore(saved)
+    job.go_on()
+    await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).stdout == "True\n"
+
+
+async def test_exit_85_saves_the_folders_and_a_restore_runs_the_command_again(start):
+    job = await start(f"echo x >>/tmp/n; wc -l </tmp/n; [ $(wc -l </tmp/n) = 3 ] || {{ {MOVE}; exit 85; }}")
+    for is_moved in (True, False):
+        await job.at_move()
+        await job.save()
+        job.go_on()
+        assert await job.sandbox.next_event() == SafePoint(exited=True)
+        saved = await job.save()
+        assert os.listdir(saved.directory / "image") == []
+        if is_moved:
+            await job.restore(saved)
+    result = await job.finish()
+    assert (result.outcome, result.stdout) == (SUCCESS, "1\n2\n3\n")
+
+
+@pytest.mark.parametrize("script", ["sh -c 'exit 85' | cat; sleep 0.5", "sleep 0.5; sh -c 'exit 85' | cat"])
+async def test_a_hidden_exit_85_fails_the_job_whenever_it_is_restored(start, script):
+    job = await start(f"sleep 0.2; {script}")
+    outcome = (await job.finish(0.05, moves=4)).outcome
+    assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, 1)
+    assert "exited with 85" in outcome.detail
+
+
+@pytest.mark.parametrize(
+    ("ending", "cause", "code"),
+    [("exit 137", Cause.EXITED, 137), ("kill -9 $$", Cause.KILLED, 137), ("kill -SEGV $$", Cause.EXITED, 139)],
+)
+async def test_a_restored_job_ends_in_its_own_way(start, ending, cause, code):
+    job = await start(f"{MOVE}; {ending}")
+    await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    outcome = (await job.finish()).outcome
+    assert (outcome.cause, outcome.exit_code) == (cause, code)
+
+
+async def test_a_missing_command_cannot_start(start):
+    assert (await (await start(["no-such-program"])).finish()).outcome.cause is Cause.CANNOT_START
+
+
+async def test_what_outlives_the_command_may_finish(start):
+    result = await (await start("exec > >(sleep 0.3; cat >log); echo line")).finish(0.05)
+    assert (result.outcome, result.files) == (SUCCESS, {"log": b"line\n"})
+
+
+@pytest.mark.parametrize(
+    ("script", "code"),
+    [("sleep 500 &", 0), ("sleep 500 >log &", 1), ("echo line > >(exec sleep 500)", 1), ("yes >/dev/null &", 1)],
+)
+async def test_it_is_then_killed_and_named_and_fails_the_job_unless_idle(start, monkeypatch, script, code):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
+    outcome = (await (await start(script)).finish()).outcome
+    assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, code)
+    assert outcome.detail.startswith(("killed sleep", "killed yes"))
+
+
+@pytest.mark.parametrize(("whom", "cause"), [(0, Cause.LOST), (-1, Cause.KILLED)], ids=["process 1", "the job"])
+async def test_nothing_is_saved_or_believed_after_a_signal_from_outside(start, whom, cause):
+    if whom and not witness.is_available():
+        pytest.skip("needs BPF")
+    job = await start(python="import signal; signal.signal(15, lambda *_: None); move()")
+    await job.at_move()
+    await job.restore(await job.save())
+    subprocess.run(["sh", "-c", f"kill {job.launch.use.pids()[whom]}"], check=True)
+    assert await job.save() is None
+    job.go_on()
+    assert (await job.finish()).outcome.cause is cause
+
+
+async def test_a_pause_from_outside_loses_the_instance(start):
+    job = await start(python="move()")
+    await job.at_move()
+    pids = " ".join(map(str, job.launch.use.pids()))
+    subprocess.run(["sh", "-c", f"kill -STOP {pids}; kill -CONT {pids}"], check=False)
+    job.go_on()
+    assert (await job.finish()).outcome.cause is Cause.LOST
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "hangs"])
+async def test_the_instance_is_lost_if_the_engine_does_not_finish(start, monkeypatch, number):
+    job = await start(python="move()")
+    await job.at_move()
+    job.sandbox.set_due(True)
+    await job.sandbox.next_event()
+    assert await job.sandbox.freeze()
+    job.go_on()
+    names = {process_tree.read_fields(f"/proc/{pid}/status")["NSpid"].split()[-1]: pid for pid in job.launch.use.pids()}
+    os.kill(int(process_tree.read_fields(f"/proc/{names['299']}/status")["TracerPid"]), number)
+    monkeypatch.setattr(sandbox, "ANSWER_SECONDS", 0.5)
+    job.sandbox.set_due(False)
+    await job.sandbox.resume()
+    assert (await job.finish()).outcome.cause is Cause.LOST
+
+
+async def test_a_restore_that_is_killed_half_way_spoils_nothing(start):
+    job = await start(python="move(); print('done')")
+    await job.at_move()
+    saved = await job.save()
+    for seconds in (0.03, 0.08, 0.15):
+        await asyncio.wait([restoring := asyncio.create_task(job.restore(saved))], timeout=seconds)
+        restoring.cancel()
+        await asyncio.wait([restoring])
+    await job.restore(saved)
+    job.go_on()
+    assert (await job.finish()).stdout == "done\n"
