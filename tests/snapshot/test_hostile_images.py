@@ -1,5 +1,6 @@
 """Neither a job nor an image from another host gets more than a new job has."""
 
+# ruff: noqa: E501
 import os
 import struct
 
@@ -24,8 +25,10 @@ look(); open("/proc/self/oom_score_adj", "w").write("0"); move(); look()
 
 @pytest.fixture
 async def saved(start):
-    job = await start(python="file = open('x' * 60, 'w'); print(open(file.name).fileno(), end=''); held = open(file.name)\n"
-        "file.close(); move(); open('ran', 'w')")
+    job = await start(
+        python="file = open('x' * 60, 'w'); print(open(file.name).fileno(), end=''); held = open(file.name)\n"
+        "file.close(); move(); open('ran', 'w')"
+    )
     await job.at_move()
     return job, await job.save()
 
@@ -50,7 +53,9 @@ async def test_a_job_is_as_confined_after_a_restore_and_as_this_host_wants(start
 
 
 async def test_an_image_that_claims_a_capability(saved):
-    for core in saved[1].directory.glob("image/core-*.img"):  # the permitted set is field 10 of the credentials
+    for core in saved[1].directory.glob(
+        "image/core-*.img"
+    ):  # the permitted set is field 10 of the credentials
         none = b"\x48\0\x48\0\x50\0\x50\0"
         assert none in core.read_bytes()
         core.write_bytes(core.read_bytes().replace(none, b"\x48\0\x48\0\x50\x02\x50\0"))
@@ -62,7 +67,12 @@ async def test_an_image_that_opens_what_is_process_1s(saved, path):
     files = saved[1].directory / "image/files.img"
     name, mode = b"/work/" + b"x" * 60, b"\x50\xa4\x83\x02"  # field 10, which is 0o100644
     before, after = files.read_bytes().split(name)
-    files.write_bytes(before + b"/proc" + path[5:].encode().rjust(len(name) - 5, b"/") + after.replace(mode, b"\x50\xa4\x82\x02", 1))
+    files.write_bytes(
+        before
+        + b"/proc"
+        + path[5:].encode().rjust(len(name) - 5, b"/")
+        + after.replace(mode, b"\x50\xa4\x82\x02", 1)
+    )
     detail = await refusal(*saved)
     assert "not the job's" in detail or "Permission denied" in detail
 

@@ -236,7 +236,7 @@ DECLINED = [
     ("a, b = socket.socketpair(type=2); a.send(b'x'); a.send(b'')", "datagrams", "assert b.recv(9) + b.recv(9) == b'x'"),
     ("u = socket.socket(1, 2); u.bind('/tmp/u'); u.sendto(b'x', '/tmp/u')", "datagrams", "assert u.recvfrom(9)[1]"),
     ("s = socket.create_server(('', 0)); c = socket.create_connection(s.getsockname())", "accepted", "a = s.accept()"),
-    ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent"),
+    ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent; b.close(); time.sleep(0.3)"),
     ("a, b = connected(); a.shutdown(1); b.send(b'x'); b.close()", "has ended", "assert a.recv(9) == b'x'; a.close()"),
     ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 256); os.mkdir('/tmp/d')", "events", "os.read(i, 99)"),
@@ -266,7 +266,10 @@ async def test_anything_else_is_declined_for_as_long_as_it_lasts(start, cause, w
 
 
 async def test_calls_whose_effects_cannot_be_seen_fail_as_on_an_older_kernel(start):
-    job = await start(python=IMPORTS + "print([libc.syscall(n, 0, 0, 0) and ctypes.get_errno() for n in (248, 330, 425, 444)])")
+    job = await start(
+        python=IMPORTS
+        + "print([libc.syscall(n, 0, 0, 0) and ctypes.get_errno() for n in (248, 330, 425, 444)])"
+    )
     assert (await job.finish()).stdout == "[38, 38, 38, 38]\n"
 
 

@@ -1,6 +1,8 @@
 """What the manual promises a job under snapshots: safe points, exit 85, its end, and rule 12."""
 
+# ruff: noqa: E501
 import asyncio
+import json
 import os
 import signal
 import subprocess
@@ -9,7 +11,7 @@ import pytest
 
 from tidepool import process_tree
 from tidepool.host.runtime import leftovers, witness
-from tidepool.host.runtime.interface import Declined, SafePoint
+from tidepool.host.runtime.interface import SafePoint
 from tidepool.host.runtime.snapshot import sandbox
 from tidepool.model.job import Cause, Outcome
 
@@ -46,15 +48,17 @@ assert names() == before and socket.gethostbyname(before[0]) and 0 < time.monoto
 assert int(subprocess.getoutput("echo $$")) not in (child, *range(300))""")
 
 
-
 async def test_a_wait_ends_in_time_on_a_host_with_another_uptime(start):
     """The sandbox's clock is set far from this host's by a first restore."""
-    job = await start(python="import threading; move(); t = time.monotonic()\n"
-        "wait = threading.Timer(0.5, int); wait.start(); move(); wait.join(); print(0.5 <= time.monotonic() - t < 60)")
+    job = await start(
+        python="import threading; move(); t = time.monotonic()\n"
+        "wait = threading.Timer(0.5, int); wait.start(); move(); wait.join(); print(0.5 <= time.monotonic() - t < 60)"
+    )
     await job.at_move()
     saved = await job.save()
-    with job.records(saved) as records:
-        records["clocks"] = [each + 30 * 86400 * 10**9 for each in records["clocks"]]
+    records = json.loads((file := saved.directory / "image/records.json").read_text())
+    records["clocks"] = [each + 30 * 86400 * 10**9 for each in records["clocks"]]
+    file.write_text(json.dumps(records))
     await job.restore(saved)
     job.go_on()
     await job.at_move()
@@ -88,7 +92,11 @@ async def test_a_hidden_exit_85_fails_the_job_whenever_it_is_restored(start, scr
 
 @pytest.mark.parametrize(
     ("ending", "cause", "code"),
-    [("exit 137", Cause.EXITED, 137), ("kill -9 $$", Cause.KILLED, 137), ("kill -SEGV $$", Cause.EXITED, 139)],
+    [
+        ("exit 137", Cause.EXITED, 137),
+        ("kill -9 $$", Cause.KILLED, 137),
+        ("kill -SEGV $$", Cause.EXITED, 139),
+    ],
 )
 async def test_a_restored_job_ends_in_its_own_way(start, ending, cause, code):
     job = await start(f"{MOVE}; {ending}")
@@ -110,7 +118,12 @@ async def test_what_outlives_the_command_may_finish(start):
 
 @pytest.mark.parametrize(
     ("script", "code"),
-    [("sleep 500 &", 0), ("sleep 500 >log &", 1), ("echo line > >(exec sleep 500)", 1), ("yes >/dev/null &", 1)],
+    [
+        ("sleep 500 &", 0),
+        ("sleep 500 >log &", 1),
+        ("echo line > >(exec sleep 500)", 1),
+        ("yes >/dev/null &", 1),
+    ],
 )
 async def test_it_is_then_killed_and_named_and_fails_the_job_unless_idle(start, monkeypatch, script, code):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
@@ -119,7 +132,9 @@ async def test_it_is_then_killed_and_named_and_fails_the_job_unless_idle(start, 
     assert outcome.detail.startswith(("killed sleep", "killed yes"))
 
 
-@pytest.mark.parametrize(("whom", "cause"), [(0, Cause.LOST), (-1, Cause.KILLED)], ids=["process 1", "the job"])
+@pytest.mark.parametrize(
+    ("whom", "cause"), [(0, Cause.LOST), (-1, Cause.KILLED)], ids=["process 1", "the job"]
+)
 async def test_nothing_is_saved_or_believed_after_a_signal_from_outside(start, whom, cause):
     if whom and not witness.is_available():
         pytest.skip("needs BPF")
@@ -149,7 +164,10 @@ async def test_the_instance_is_lost_if_the_engine_does_not_finish(start, monkeyp
     await job.sandbox.next_event()
     assert await job.sandbox.freeze()
     job.go_on()
-    names = {process_tree.read_fields(f"/proc/{pid}/status")["NSpid"].split()[-1]: pid for pid in job.launch.use.pids()}
+    names = {
+        process_tree.read_fields(f"/proc/{pid}/status")["NSpid"].split()[-1]: pid
+        for pid in job.launch.use.pids()
+    }
     os.kill(int(process_tree.read_fields(f"/proc/{names['299']}/status")["TracerPid"]), number)
     monkeypatch.setattr(sandbox, "ANSWER_SECONDS", 0.5)
     job.sandbox.set_due(False)

@@ -1,5 +1,6 @@
 """Ordinary programs end alike, whether or not they are saved and restored."""
 
+# ruff: noqa: E501
 import shutil
 import subprocess
 
@@ -89,7 +90,9 @@ def needs(program):
 
 @pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
 async def test_multiprocessing(exact, method):
-    assert (await exact(["python3", "job.py", method], inputs={"job.py": POOL}, gap=0.2, may_decline=True)).stdout == "2646700 200\n"
+    assert (
+        await exact(["python3", "job.py", method], inputs={"job.py": POOL}, gap=0.2, may_decline=True)
+    ).stdout == "2646700 200\n"
 
 
 @pytest.mark.parametrize("journal", ["wal", "delete"])
@@ -103,7 +106,7 @@ async def test_two_writers_of_sqlite(exact, journal):
         "mpirun.openmpi",
         "mpirun.openmpi --mca btl tcp,self --mca btl_tcp_if_include lo",
         "mpirun.mpich",
-        "mpirun.mpich -genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS tcp",
+        "mpirun.mpich -genv MPIR_CVAR_NOLOCAL 1",
     ],
 )
 async def test_four_ranks_in_mid_exchange(exact, tmp_path, command):

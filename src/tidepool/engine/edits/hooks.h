@@ -1,5 +1,5 @@
 /* Tells the sandbox's process 1 of each stage, over stdin, and waits for its word. A script would cost a fork. */
-static int tell_process_1(const char *stage)
+int tell_process_1(const char *stage)
 {
 	char answer = 0;
 

@@ -140,7 +140,10 @@ class Run(ABC):
 
     async def _next_report(self) -> str:
         while True:
-            packet = await asyncio.get_running_loop().sock_recv(self._reports, LONGEST_REPORT)
+            try:
+                packet = await asyncio.get_running_loop().sock_recv(self._reports, LONGEST_REPORT)
+            except ConnectionResetError:  # it ended with a request unread, and its last report comes next
+                continue
             kind, _, text = (report := packet.decode(errors="replace")).partition(" ")
             if not self._take_in(kind, text):
                 return report

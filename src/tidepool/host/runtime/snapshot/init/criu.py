@@ -37,7 +37,7 @@ class Criu:
     ) -> None:
         """CRIU waits at each of those stages. If one raises, CRIU backs out and the exception goes on."""
         ours, theirs = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
-        error = None
+        error, has_job = None, False
         try:
             try:
                 pid = self._start(words, passed, theirs.fileno())
@@ -50,14 +50,16 @@ class Criu:
                         stages[stage](job)
                 except Exception as raised:
                     error = raised
-                try:
-                    ours.send(b"n" if error else b"y")
-                except ConnectionError:
-                    break
+                has_job = stage == "seizing" or (has_job and stage != "let-go")
+                ours.send(b"n" if error else b"y")
+        except ConnectionError:
+            pass
         finally:
             ours.close()
         if (code := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])) < 0:
             raise Crashed(f"signal {-code}")
+        if has_job:
+            raise Crashed(f"exit code {code}")
         if error or code:
             raise error or Failed(self._complaint() or f"exit code {code}")
 

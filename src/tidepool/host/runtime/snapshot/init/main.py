@@ -71,10 +71,9 @@ def serve(snapshots: Snapshots, exits: Exits) -> None:
             snapshots.take(hold)
         except criu.Crashed as error:
             init.end(f"engine_crashed {error}")
-        except Decline as reason:
-            init.report(f"declined {reason}")
         except Exception as error:
-            init.report(f"failed {_describe(error)}")
+            kind = "declined" if isinstance(error, Decline) else "failed"
+            init.report("too_late" if _has_ended(snapshots.command) else f"{kind} {_describe(error)}")
         else:
             init.report("released")
 
@@ -120,6 +119,13 @@ def main(
     init.report("started")
     exits.command = str(snapshots.command)
     init.end(init.watch(snapshots.command, exits, is_witnessed, lambda: serve(snapshots, exits)))
+
+
+def _has_ended(command: int) -> bool:
+    try:
+        return bool(os.waitid(os.P_PID, command, os.WEXITED | os.WNOHANG | os.WNOWAIT))
+    except ChildProcessError:  # it is still the reaper's
+        return False
 
 
 def _output() -> "list[int]":

@@ -5,6 +5,7 @@ import fcntl
 import os
 import select
 
+from tidepool.host.runtime.snapshot.init import datagrams
 from tidepool.host.runtime.snapshot.init.borrowing import borrow_socket, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
@@ -13,7 +14,6 @@ from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
-    from collections.abc import Iterator
     from typing import Any
 
 _TCP, _UDP = _socket.IPPROTO_TCP, _socket.IPPROTO_UDP
@@ -21,8 +21,8 @@ _KINDS = {
     *((family, protocol) for family in (_socket.AF_INET, _socket.AF_INET6) for protocol in (_TCP, _UDP)),
     *((_socket.AF_UNIX, 0), (_socket.AF_NETLINK, _socket.NETLINK_ROUTE)),
 }
-_ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _CLOSE_WAIT, _LISTENING = 1, 2, 5, 6, 7, 8, 10
-_TCP_REPAIR, _SO_PEEK_OFF, _SIOCUNIXFILE = 19, 42, 0x89E0
+_ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 6, 7, 10
+_TCP_REPAIR, _SIOCUNIXFILE = 19, 0x89E0
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
 
@@ -34,25 +34,52 @@ class Network(Part):
         self._loopback = Loopback()
         self._folders: set[str] = set()  # in which CRIU will bind a name again
         self._is_connected = False
+        self._queues: dict[str, datagrams.Queue] = {}
+        self._have_empty: set[int] = set()  # the sockets in whose queues an empty message has been seen
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
-        self._folders = set()
-        self._is_connected = any(_state(each) not in (0, _CLOSED, _LISTENING) for _, each in _sockets(job))
+        self._folders, self._queues, sockets = set(), {}, _sockets(job)
+        self._is_connected = any(_state(each) not in (0, _CLOSED, _LISTENING) for _, each in sockets)
         if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
             self._loopback.hold()
         _check_unowned()
-        for name, each in _sockets(job):
+        for name, each in sockets:
             _check_kind(name, each)
-            _check_queue(name, each)
+            if not self._can_keep_messages(each, _check_queue(name, each), sockets):
+                raise passing(f"{name} has datagrams to read")
             if each.family == _socket.AF_UNIX and isinstance(bound := each.getsockname(), str) and bound:
                 file = fcntl.ioctl(each.fileno(), _SIOCUNIXFILE)
                 self._folders.add(nearest_folder(os.readlink(f"/proc/self/fd/{file}")))
                 os.close(file)
 
+    def _can_keep_messages(
+        self, each: _socket.socket, events: int, sockets: "list[tuple[str, _socket.socket]]"
+    ) -> bool:
+        inode, has_ended = os.fstat(each.fileno()).st_ino, events & select.POLLRDHUP
+        if not events & select.POLLIN:
+            self._have_empty.discard(inode)
+            return True
+        if each.family != _socket.AF_UNIX:
+            return False
+        seen, senders = list(datagrams.peek(each)), _senders(sockets)
+        are_plain = all(not has_more and (name in senders or name[:1] in "\0") for _, has_more, name in seen)
+        if are_plain and datagrams.is_open_to_all(each) and not has_ended:
+            self._queues[datagrams.name_of(each.getsockname())] = datagrams.copy_queue(each, senders)
+            return True
+        if not (has_ended or (unread(each.fileno()) and all(content for content, _, _ in seen))):
+            self._have_empty.add(inode)
+        return inode not in self._have_empty and not (
+            each.type == _socket.SOCK_DGRAM and any(name for _, _, name in seen)
+        )
+
     def save(self, job: Job) -> "dict[str, object]":
         self._loopback.release()
-        return {"is_connected": self._is_connected, "times": note_times(self._folders)}
+        return {
+            "is_connected": self._is_connected,
+            "times": note_times(self._folders),
+            "queues": self._queues,
+        }
 
     def release(self) -> None:
         self._loopback.release()
@@ -72,7 +99,11 @@ class Network(Part):
         for path, usual in self._usual_buffers.items():
             write(path, usual)
         self._loopback.release()
-        for name, each in _sockets(job):
+        senders = _senders(sockets := _sockets(job))
+        for name, queue in record["queues"].items():
+            datagrams.drain(senders[name])
+            datagrams.fill(senders[name], queue, senders)
+        for name, each in sockets:
             _check_kind(name, each)
             if (
                 _state(each) == _ESTABLISHED
@@ -83,15 +114,10 @@ class Network(Part):
                 each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
 
 
-def _sockets(job: Job) -> "Iterator[tuple[str, _socket.socket]]":
-    for process in job.living:
-        for descriptor in process.descriptors:
-            if descriptor.target.startswith("socket:"):
-                borrowed = borrow_socket(descriptor)
-                try:
-                    yield process.name, borrowed
-                finally:
-                    borrowed.close()
+def _sockets(job: Job) -> "list[tuple[str, _socket.socket]]":
+    """Each once, with the name of a process that has it. Ours are closed when the list is dropped."""
+    found = {each.target: (process.name, each) for process in job.living for each in process.descriptors}
+    return [(name, borrow_socket(each)) for name, each in found.values() if each.target.startswith("socket:")]
 
 
 def _state(each: _socket.socket) -> int:
@@ -109,7 +135,8 @@ def _check_kind(name: str, each: _socket.socket) -> None:
         raise lasting(f"{name} has a socket of family {each.family} and protocol {each.proto}")
 
 
-def _check_queue(name: str, each: _socket.socket) -> None:
+def _check_queue(name: str, each: _socket.socket) -> int:
+    """Returns what `poll` says of a socket that has messages, and not a stream."""
     poller = select.poll()
     poller.register(each.fileno(), select.POLLIN | select.POLLPRI | select.POLLRDHUP)
     events, state = sum(events for _, events in poller.poll(0)), _state(each)
@@ -119,26 +146,13 @@ def _check_queue(name: str, each: _socket.socket) -> None:
         raise passing(f"{name} has a connection that is not yet accepted")
     if state == _CLOSED and events & select.POLLRDHUP:  # it would come back as never connected
         raise passing(f"{name} has yet to close a connection that has ended")
-    if each.type != _socket.SOCK_STREAM and events & select.POLLIN:
-        is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
-        has_ended = bool(events & select.POLLRDHUP)
-        if not is_listening and not (each.family == _socket.AF_UNIX and _has_plain_messages(each, has_ended)):
-            raise passing(f"{name} has datagrams to read")
+    is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
+    return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
 
 
-def _has_plain_messages(each: _socket.socket, has_ended: bool) -> bool:
-    """CRIU forgets who sent a message, and takes an empty one for the last."""
-    offset = each.getsockopt(_socket.SOL_SOCKET, _SO_PEEK_OFF)
-    each.setsockopt(_socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
-    try:
-        while True:
-            message, sender = each.recvfrom(1 << 16, _socket.MSG_PEEK | _socket.MSG_DONTWAIT)
-            if not message or (sender and each.type == _socket.SOCK_DGRAM):
-                return has_ended and not message
-    except BlockingIOError:
-        return unread(each.fileno()) > 0  # a second look passes over an empty message
-    finally:
-        each.setsockopt(_socket.SOL_SOCKET, _SO_PEEK_OFF, offset)
+def _senders(sockets: "list[tuple[str, _socket.socket]]") -> "dict[str, _socket.socket]":
+    own = (each for _, each in sockets if (each.family, each.type) == (_socket.AF_UNIX, _socket.SOCK_DGRAM))
+    return {name: each for each in own if (name := datagrams.name_of(each.getsockname()))}
 
 
 def _check_unowned() -> None:

@@ -10,4 +10,4 @@ from tidepool.host.runtime.snapshot.init.tasks import Tasks
 
 
 def all_parts(oom_score: int, nice: int) -> "list[Part]":
-    return [Confinement(oom_score, nice), Tasks(), Holdings(), Ipc(), Network(), Nameless()]
+    return [Tasks(), Confinement(oom_score, nice), Holdings(), Ipc(), Network(), Nameless()]
