@@ -25,7 +25,7 @@ class SnapshotRun(Run):
         super().__init__(command, launch, cgroup)
         self._started = started
         self._answer: asyncio.Future[tuple[str, str]] | None = None
-        self._has_ended = False
+        self._has_ended = self._is_signalled = False
         self._leftovers = Leftovers()
 
     async def wait(self) -> Outcome:
@@ -43,6 +43,10 @@ class SnapshotRun(Run):
             self._reports.send(request.encode())
         self._signal_init(REQUEST)
         return await self._answer
+
+    def disturbance(self) -> Outcome | None:
+        """Process 1 tells a shutdown from a kill, so its word comes first."""
+        return None if self._is_signalled else super().disturbance()
 
     def borrow(self, descriptor: int) -> int:
         """A copy of one that process 1 has open."""
@@ -65,6 +69,7 @@ class SnapshotRun(Run):
         elif kind == "started":
             self._started.set()
         elif not super()._take_in(kind, text):
+            self._is_signalled = kind == "signalled"
             if kind != "ready":
                 self._answer_no_more()
             return False
