@@ -45,9 +45,9 @@ def test_doctor_names_a_firewall_between_labs_and_its_port(pool, tidepool, actio
     ips = "{ " + ", ".join(place(pool, host)[1] for host in HOSTS) + " }"
     firewall("filter hook input", f"ip saddr {ips} ip daddr {ips} tcp dport {port} {action}")
     done = tidepool("doctor", folder, check=False)
-    assert done.returncode == 1
+    assert "WRONG  Other labs" not in done.stdout
     for words in (
-        "WRONG  Other labs",
+        "relay",
         "lab2-host1 in lab2",
         "lab3-host1 in lab3",
         "firewall",

@@ -20,9 +20,8 @@ from tidepool.broker.peers import BrokerPeers
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
-from tidepool.model.ids import Address
 from tidepool.model.views import Member, UserRequest
-from tidepool.net.addresses import checked_address
+from tidepool.net.addresses import checked_address, checked_listen_address
 from tidepool.net.brokers import exchange
 from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Identity, Role, tls_name
@@ -53,7 +52,8 @@ def seed_new_pool(core: BrokerCore, folder: Folder) -> None:
     if core.members.of_role(Role.BROKER):
         return
     key = fingerprint(public_key_of(folder.credentials.key.read_text()))
-    core.members.add(Member(folder.name, Role.BROKER, folder.identity.campus, None, key, folder.address))
+    campus, inside = folder.identity.campus, folder.inside_address
+    core.members.add(Member(folder.name, Role.BROKER, campus, None, key, folder.address, inside=inside))
     core.accounts.set_user(UserRequest(ADMIN, admin=True))
     core.accounts.add_token(ADMIN, folder.pool_keys().admin_token)
 
@@ -79,20 +79,22 @@ def enrolment_routes(
         owns_key = proves_key(asked.proof, asked.public_key, secret)
         holder, certified = authority.holder_of(asked.certificate) if asked.certificate else (None, None)
 
-        def admit(core: BrokerCore) -> tuple[Member, tuple[Address, ...]]:
+        def admit(core: BrokerCore) -> tuple[Member, Servers]:
             key = fingerprint(asked.public_key)
             known = core.members.get(asked.name)
             if known and owns_key and (holder, certified) == (_identity_of(known), asked.public_key):
                 core.members.learn_key(known, key)
-            member = core.members.enrol(secret, asked.name, key, asked.address, owns_key=owns_key)
-            return member, core.members.brokers()
+            member = core.members.enrol(
+                secret, asked.name, key, asked.address, owns_key=owns_key, inside=asked.inside
+            )
+            return member, _servers(core, _identity_of(member))
 
         refuse_if_abandoned(request)
-        member, brokers = await leadership.call(admit)
+        member, known = await leadership.call(admit)
         identity = _identity_of(member)
         certificate = certify(keys, identity, asked.public_key, member.address)
         shared_keys = keys if member.role is Role.BROKER else None
-        return json_response(Enrolled(identity, certificate, brokers, shared_keys))
+        return json_response(Enrolled(identity, certificate, known.brokers, shared_keys, known.inside))
 
     async def renew(request: web.Request) -> web.Response:
         holder, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
@@ -161,7 +163,7 @@ def _servers(core: BrokerCore, asker: Identity) -> Servers:
     core.members.refuse_if_revoked(asker.name)
     sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != asker.campus)
     controllers = tuple(site.address for site in sites if site.address and not site.revoked)
-    return Servers(core.members.brokers(), controllers)
+    return Servers(core.members.brokers(), controllers, core.members.inside_addresses().get(asker.campus, {}))
 
 
 def _neighbours(core: BrokerCore, asker: Identity) -> list[HostInfo]:
@@ -169,10 +171,19 @@ def _neighbours(core: BrokerCore, asker: Identity) -> list[HostInfo]:
     core.members.require(asker.name)
     groups: dict[tuple[str, str], list[HostInfo]] = {}
     for host in core.reports.host_lines():
-        if host.state.in_touch and (host.name == asker.name or (host.address and host.lab != asker.lab)):
+        if host.state.in_touch and (host.name == asker.name or host.lab != asker.lab):
             group = groups.setdefault((host.campus, host.lab if host.campus == asker.campus else ""), [])
             if len(group) < 2:
-                group.append(HostInfo(host.name, host.campus, host.lab, host.state, address=host.address))
+                group.append(
+                    HostInfo(
+                        host.name,
+                        host.campus,
+                        host.lab,
+                        host.state,
+                        address=host.address,
+                        own_address=host.own_address,
+                    )
+                )
     return [host for group in groups.values() for host in group]
 
 
@@ -187,6 +198,8 @@ async def _read(request: web.Request, kind: type[T]) -> T:
 def _checked(asked: EnrolRequest) -> EnrolRequest:
     """Checks all that signing needs, so that a name is never taken by a request that then fails."""
     checked_public_key(asked.public_key)
+    if asked.inside is not None:
+        checked_listen_address(asked.inside)
     if asked.address is not None:
         checked_address(asked.address)
     return asked

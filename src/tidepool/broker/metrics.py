@@ -113,6 +113,10 @@ def _of_campuses(campuses: Sequence[CampusView]) -> Iterator[Metric]:
     yield _gauges("hosts", "Enrolled hosts", ["campus", "state"], hosts)
     links = (([c.name, link], use) for c in campuses for link, use in c.link_use.items())
     yield _gauges("link_use_ratio", "Share of a link's budget in use", ["campus", "link"], links)
+    relayed = (([c.name, lab], lab in c.network.relayed) for c in campuses for lab in c.labs)
+    yield _gauges("lab_relayed", "1 if a transfer has lately needed a relay", ["campus", "lab"], relayed)
+    slow = (([c.name], len({*c.network.slow, *c.network.flapping})) for c in campuses)
+    yield _gauges("slow_hosts", "Hosts that its controller finds slow, or often silent", ["campus"], slow)
 
 
 def _of_brokers(brokers: Brokers) -> Iterator[Metric]:

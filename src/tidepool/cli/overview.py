@@ -1,6 +1,7 @@
 """`tidepool hosts`, `pool` and `users`."""
 
 from collections import Counter
+from collections.abc import Iterator, Sequence
 
 import click
 import msgspec
@@ -13,7 +14,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.units import counted, format_rate, format_size
 from tidepool.model.views import CampusView, UserView
 
-UNDIALLABLE = "peers cannot dial it, so it holds no copies"
+UNDIALLABLE = "it only dials out"
 
 
 @click.command()
@@ -28,8 +29,8 @@ def hosts(campus: str | None, lab: str | None, as_json: bool) -> None:
         print_json([structs.asdict(host) | _platform_of(host) for host in found])
         return
     headings = ("HOST", "CAMPUS", "LAB", "STATE", "BUSY", "CORES", "MEMORY", "DISK", "KIND", "NOTE")
-    plans = [each.plan for each in client.pool().campuses]
-    click.echo(table(headings, (_host_row(host, any(plan.drains(host) for plan in plans)) for host in found)))
+    campuses = client.pool().campuses
+    click.echo(table(headings, (_host_row(host, campuses) for host in found)))
     states = tally(Counter(host.state for host in found))
     click.echo(counted(len(found), "host") + (f": {states}" if states else ""))
 
@@ -51,7 +52,13 @@ def pool(as_json: bool) -> None:
         ("Brokers", ", ".join(view.brokers)),
         ("You", f"{me.name}, using {_usage(me)} of storage"),
     ]
-    click.echo(fields(summary + [("Warning", view.warning)] * bool(view.warning)))
+    networks = {campus.name: campus.network for campus in view.campuses}
+    relayed = (
+        f"{counted(len(its.relayed), 'lab')} of {name}" for name, its in networks.items() if its.relayed
+    )
+    slow = sorted({host for each in networks.values() for host in (*each.slow, *each.flapping)})
+    notes = [("Relayed", ", ".join(relayed)), ("Slow hosts", ", ".join(slow)), ("Warning", view.warning)]
+    click.echo(fields(summary + [(label, text) for label, text in notes if text]))
 
 
 @click.command()
@@ -81,10 +88,10 @@ def _platform_of(host: HostInfo) -> dict[str, str | None]:
     return {"os": platform.os if platform else None, "cpu_class": platform.cpu.name if platform else None}
 
 
-def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
+def _host_row(host: HostInfo, campuses: Sequence[CampusView]) -> tuple[object, ...]:
     place, offer = (host.name, host.campus, host.lab, host.state), host.offer
-    remark = host.reason or (UNDIALLABLE if host.state.in_touch and host.address is None else None)
-    if is_drained:
+    remark = host.reason or "; ".join(_network_notes(host, campuses)) or None
+    if any(campus.plan.drains(host) for campus in campuses):
         remark = f"drained; {remark}" if remark else "drained"
     if host.damaged:
         damage = f"its disk has damaged {host.damage}" + (
@@ -107,6 +114,18 @@ def _host_row(host: HostInfo, is_drained: bool) -> tuple[object, ...]:
         ",".join((offer.architecture, *offer.labels, *sorted(vms), *snapshots)),
         remark,
     )
+
+
+def _network_notes(host: HostInfo, campuses: Sequence[CampusView]) -> Iterator[str]:
+    if host.state.in_touch and host.address is None:
+        yield UNDIALLABLE
+    for network in (campus.network for campus in campuses):
+        if host.lab in network.relayed:
+            yield f"its lab is relayed to {', '.join(network.relayed[host.lab])}"
+        if host.name in network.slow:
+            yield f"slow, at {format_rate(network.slow[host.name])}"
+        if host.name in network.flapping:
+            yield "it keeps falling silent"
 
 
 def _campus_row(campus: CampusView) -> tuple[object, ...]:

@@ -62,7 +62,7 @@ class Admin:
         """A self-contained token with which nodes join as the grant says."""
         secret = _new_secret()
         self._call(routes.ADD_JOIN_TOKEN, JoinTokenRequest(secret, grant))
-        return JoinToken.make(grant.role, self._brokers(), self._config.ca, secret).encode()
+        return JoinToken.make(grant.role, self._brokers(grant.campus), self._config.ca, secret).encode()
 
     def revoke_join_token(self, token: str) -> None:
         """Nodes that have joined with it stay."""
@@ -125,8 +125,11 @@ class Admin:
         """For every VM job that names none, from now on. Upload it first."""
         self._call(routes.SET_DEFAULT_IMAGE, ImageRequest(image))
 
-    def _brokers(self) -> tuple[Address, ...]:
-        return self._call(routes.POOL, Nothing()).brokers or self._config.brokers
+    def _brokers(self, campus: str | None = None) -> tuple[Address, ...]:
+        """For a machine on that campus, or by default anywhere."""
+        pool = self._call(routes.POOL, Nothing())
+        inside = (each for name, its in pool.inside_brokers.items() if campus in (None, name) for each in its)
+        return tuple(dict.fromkeys((*pool.brokers, *inside))) or self._config.brokers
 
 
 def _new_secret() -> str:

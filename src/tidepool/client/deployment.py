@@ -11,6 +11,7 @@ from tidepool.client.transport import Transport
 from tidepool.config.node_file import NodeFile
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.net.addresses import inside_address
 from tidepool.net.identity import Role
 from tidepool.node.authority import prove_key, public_key_of
 from tidepool.node.create import complete, found_pool, node_key, server_address
@@ -44,10 +45,13 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     if earlier := Folder.load(path) if layout.identity.exists() else None:
         _require_same_node(earlier, token, name)
     address = server_address(token.role, settings)
+    inside = inside_address(settings.listen, address)
     is_new = not layout.keys.exists()
     key = node_key(path)
     try:
-        enrolled = _enrol_again_if_known(token, EnrolRequest(name, public_key_of(key), address), key, path)
+        enrolled = _enrol_again_if_known(
+            token, EnrolRequest(name, public_key_of(key), address, inside=inside), key, path
+        )
     except TidepoolError as error:
         if is_new and error.code is not Code.UNAVAILABLE:  # after silence, the pool may know this key
             shutil.rmtree(layout.keys)

@@ -27,6 +27,7 @@ from tidepool.model.spec import GIB
 from tidepool.model.units import format_size
 from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth
 from tidepool.net.addresses import split_address
+from tidepool.net.dialling import dial
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import client_context
@@ -223,14 +224,18 @@ async def _dial(folder: Folder, role: Role, address: Address) -> Finding:
 
 
 async def _reach_hosts(folder: Folder, neighbours: list[HostInfo]) -> list[Finding]:
-    """Checkpoints go straight from lab to lab, on a way that nothing else uses."""
+    """Nothing here is wrong, since hosts that cannot dial each other meet at a relay."""
     findings = []
     if any(host.name == folder.name and not host.address for host in neighbours):
         where = folder.settings.advertise or f"TCP port {split_address(folder.listen)[1]}"
-        fix = "Open that in the firewall. Behind NAT, forward a port and set `advertise` in node.toml."
-        problem = f"Its controller cannot dial this host at {where}, so it is not relied on to keep copies."
-        findings.append(Finding("Own port", False, f"{problem}\n{fix}"))
-    others = {host: host.address for host in neighbours if host.address and host.name != folder.name}
+        findings.append(
+            Finding("Own port", True, f"Its controller cannot dial this host at {where}, so it dials out.")
+        )
+    others = {
+        host: at
+        for host in neighbours
+        if (at := host.address or host.own_address) and host.name != folder.name
+    }
     dials = (_shake_hands(folder, others[host], tls_name(Role.HOST, host.name)) for host in others)
     errors = dict(zip(others, await asyncio.gather(*dials), strict=True))
     if reached := {host.lab for host, error in errors.items() if not error}:
@@ -238,12 +243,11 @@ async def _reach_hosts(folder: Folder, neighbours: list[HostInfo]) -> list[Findi
     if failed := {host: error for host, error in errors.items() if error and host.lab not in reached}:
         ports = ", ".join(map(str, sorted({split_address(others[host])[1] for host in failed})))
         lines = [
-            "These hosts are in touch with their controller, but cannot be dialled from here:",
-            *(f"  {host.name} in {host.lab}, at {host.address} ({_why(failed[host])})" for host in failed),
-            "A firewall between the labs is the likely cause. No checkpoint can be saved across it.",
-            f"Allow TCP port {ports} between the labs' hosts, both ways, or correct their `advertise`.",
+            "These hosts are behind a firewall or NAT, and cannot be dialled from here:",
+            *(f"  {host.name} in {host.lab}, at {others[host]} ({_why(failed[host])})" for host in failed),
+            f"They dial this host, or else use a relay. Opening TCP port {ports} spares it.",
         ]
-        findings.append(Finding("Other labs", False, "\n".join(lines)))
+        findings.append(Finding("Other labs", True, "\n".join(lines)))
     return findings
 
 
@@ -255,10 +259,9 @@ async def _shake_hands(folder: Folder, address: Address, name: str) -> OSError |
     try:
         async with asyncio.timeout(ANSWER_SECONDS):
             _, writer = await asyncio.open_connection(
-                *split_address(address),
+                sock=await dial(address, folder.source_ip),
                 ssl=client_context(folder.credentials),
                 server_hostname=name,
-                local_addr=(folder.source_ip, 0) if folder.source_ip else None,
             )
     except OSError as error:
         return error

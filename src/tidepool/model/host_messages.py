@@ -169,6 +169,7 @@ class Welcome(Message, frozen=True):
     deputy: Address | None = field(default=None, name="standby")
     near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
     deputy_within: float | None = None  # over which the campus's hosts are to connect to it
+    inside: dict[Address, Address] = {}  # where the campus's own servers listen, by what they advertise
 
     @property
     def can_save(self) -> bool:

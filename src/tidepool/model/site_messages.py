@@ -8,6 +8,7 @@ from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, JobState, Proposal, Stamp
+from tidepool.model.network import NetworkReport
 from tidepool.model.spec import JobSpec, Origin, Resources
 from tidepool.model.withdrawals import Withdrawal
 
@@ -170,6 +171,7 @@ class Load(Message, frozen=True):
     # New jobs that fit none of its free slots, and for which it is making room. None if it never does.
     misfits: tuple[JobId, ...] | None = None
     slots_wanted: int = 0  # on other campuses, for restores whose copies are expected back shortly
+    network: NetworkReport = NetworkReport()
 
 
 class Assign(Message, frozen=True):
@@ -218,6 +220,7 @@ class SiteHello(Message, frozen=True):
     was_away: bool = False  # stopped or paused, since a broker last let it in
     own_sequence: int | None = None  # of the latest stamp that came with its withdrawals, and not by a host
     has_relay: bool = False
+    inside: Address | None = None  # see `Member`
 
 
 class FromCampus(Message, frozen=True):
@@ -253,6 +256,7 @@ class Roster(Message, frozen=True):
     postings: tuple[ControllerAssignment, ...]
     controllers: tuple[Address, ...]
     brokers: tuple[Address, ...]
+    inside: dict[CampusName, dict[Address, Address]] = field(default_factory=dict)  # see `Welcome`
 
 
 FromSite: TypeAlias = SiteHello | Beat | FromCampus

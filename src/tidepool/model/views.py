@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
+from tidepool.model.network import NetworkReport
 from tidepool.model.spec import FILES, Bundle, Excerpt, JobSpec, Resources
 
 # A hash of a request that leaves out its files' times. With the same key and contents, it is a repeat.
@@ -186,6 +187,7 @@ class CampusView(Struct, frozen=True):
     jobs: int  # that it looks after
     waiting_restores: int
     link_use: dict[str, float]  # by lab or campus name, the share of its budget in use
+    network: NetworkReport = NetworkReport()
 
 
 class PoolView(Struct, frozen=True):
@@ -196,6 +198,7 @@ class PoolView(Struct, frozen=True):
     brokers: tuple[Address, ...]
     controllers: tuple[Address, ...]
     warning: str = ""  # why it takes no jobs
+    inside_brokers: dict[CampusName, tuple[Address, ...]] = {}  # as each campus reaches its own, behind NAT
 
 
 class UserRequest(Request, frozen=True):
@@ -239,3 +242,4 @@ class Member(Struct, frozen=True):
     key: str = ""  # the fingerprint of its public key
     address: Address | None = None  # where a broker or a controller listens
     revoked: bool = False
+    inside: Address | None = None  # where its own campus reaches it, if that differs

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+import socket
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
@@ -46,6 +47,22 @@ def as_ip(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
 def is_wildcard(host: str) -> bool:
     ip = as_ip(host)
     return ip is not None and ip.is_unspecified
+
+
+def inside_address(listen: Address, advertise: Address | None) -> Address | None:
+    """Where a server's own campus reaches it, if that is not what it advertises."""
+    host, port = split_address(listen)
+    if advertise and is_wildcard(host):
+        try:
+            with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM) as line:
+                line.connect(split_address(advertise))  # which sends nothing, and picks the interface
+                host = line.getsockname()[0]
+        except OSError:
+            return None
+        if ipaddress.ip_address(host).is_loopback:  # as Debian has a machine's own name
+            return None
+    inside = join_address(host, port)
+    return inside if advertise and inside != advertise else None
 
 
 def source_ip(listen: Address) -> str | None:

@@ -1,17 +1,23 @@
-"""Opens TCP connections that find out by themselves when they are dead."""
+"""Opens TCP connections that find a server from inside its NAT, and find out when they are dead."""
 
 import asyncio
 import socket
 
+import aiohttp
 from aiohappyeyeballs import AddrInfoType, addr_to_addr_infos, start_connection
+from aiohttp.abc import ResolveResult
 
 from tidepool.model.ids import Address
-from tidepool.net.addresses import split_address
+from tidepool.net.addresses import join_address, split_address
 
 NEXT_ADDRESS_SECONDS = 0.25
 UNACKNOWLEDGED_SECONDS = 4  # the peer's kernel acknowledges, however busy its process is
 _PROBE_AFTER_SECONDS = 10  # of idleness, which also keeps a NAT from forgetting the connection
 _PROBE_EVERY_SECONDS = 2
+
+# Where the servers of this node's campus listen, by what they advertise. Many NATs do not lead back in from
+# their public address. Like /etc/hosts it holds for the whole process. `node.known_brokers` fills it.
+inside_addresses: dict[Address, Address] = {}
 
 
 def watched_socket(place: AddrInfoType) -> socket.socket:
@@ -30,11 +36,33 @@ def outlast_cuts(line: socket.socket | None) -> None:
         line.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 0)
 
 
+async def places_of(address: Address) -> list[AddrInfoType]:
+    """Where to dial it, the best first. A name is looked up each time, so a server can move under it."""
+    loop, places = asyncio.get_running_loop(), list[AddrInfoType]()
+    for each in filter(None, (inside_addresses.get(address), address)):
+        try:
+            places += await loop.getaddrinfo(*split_address(each), type=socket.SOCK_STREAM)
+        except OSError:
+            if not places:
+                raise
+    return places
+
+
 async def dial(address: Address, source_ip: str | None) -> socket.socket:
     """A bare connection, for a caller that watches it itself."""
-    places = await asyncio.get_running_loop().getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
     return await start_connection(
-        places,
+        await places_of(address),
         local_addr_infos=addr_to_addr_infos((source_ip, 0) if source_ip else None),
         happy_eyeballs_delay=NEXT_ADDRESS_SECONDS,
     )
+
+
+class Connector(aiohttp.TCPConnector):
+    async def _resolve_host(self, host: str, port: int, traces: object = None) -> list[ResolveResult]:
+        """aiohttp's own hook, a resolver, is not asked about an IP."""
+        return [
+            ResolveResult(
+                hostname=host, host=str(place[0]), port=place[1], family=family, proto=proto, flags=0
+            )
+            for family, _, proto, _, place in await places_of(join_address(host, port))
+        ]

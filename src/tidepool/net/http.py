@@ -18,7 +18,7 @@ from tidepool.model.ids import Address
 from tidepool.net import handover
 from tidepool.net.acceptor import MAX_WAITING, Acceptor, Entrance, Listener
 from tidepool.net.addresses import split_address
-from tidepool.net.dialling import watched_socket
+from tidepool.net.dialling import Connector, watched_socket
 from tidepool.net.identity import Identity, Role, identity_in
 
 FORWARDED = "Tidepool-Forwarded"  # on each request that a follower passes to the leader
@@ -95,7 +95,7 @@ def client_session(tls: ssl.SSLContext, source_ip: str | None = None) -> aiohttp
     Connecting and each read have a default deadline. A whole request has none, since bodies may be large.
     """
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(
+        connector=Connector(
             ssl=tls,
             local_addr=(source_ip, 0) if source_ip else None,
             limit=0,

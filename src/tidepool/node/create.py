@@ -20,6 +20,7 @@ from tidepool.node.authority import Authority, new_authority, new_key, public_ke
 from tidepool.node.checked_file import write_checked
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, Enrolled
 from tidepool.node.folder import Folder, Layout, PoolKeys
+from tidepool.node.known_brokers import write_inside_addresses
 
 _SECRET_BYTES = 32
 _HIGHEST_BROKER_PORT = 65533  # its ledger member takes the next two
@@ -96,6 +97,7 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
     write_file(layout.credentials.certificate, enrolled.certificate.encode(), 0o644)
     if enrolled.pool_keys:
         write_checked(layout.pool_keys, enrolled.pool_keys)
+    write_inside_addresses(layout, enrolled.inside)
     others = tuple(broker for broker in enrolled.brokers if broker != (settings.advertise or settings.listen))
     write_settings(path, msgspec.structs.replace(settings, brokers=others))
     write_checked(layout.identity, enrolled.identity, 0o644)

@@ -26,6 +26,7 @@ class EnrolRequest(Request, frozen=True, omit_defaults=True):
     address: Address | None = None  # of a broker or a controller
     proof: bytes = b""  # the token's secret, signed with that key; it lets a used token repeat its join
     certificate: str = ""  # that it has, for a recovered ledger which has no record of its key
+    inside: Address | None = None  # see `Member`
 
 
 class Enrolled(Struct, frozen=True):
@@ -33,6 +34,7 @@ class Enrolled(Struct, frozen=True):
     certificate: str
     brokers: tuple[Address, ...]
     pool_keys: PoolKeys | None = None  # for a broker
+    inside: dict[Address, Address] = {}  # see `Welcome`
 
 
 class Renewal(Struct, frozen=True):
@@ -47,3 +49,4 @@ class Renewal(Struct, frozen=True):
 class Servers(Struct, frozen=True):
     brokers: tuple[Address, ...]
     controllers: tuple[Address, ...]  # the asker's campus first; only the leader knows any
+    inside: dict[Address, Address] = {}  # likewise; see `Welcome`

@@ -18,7 +18,7 @@ from tidepool.config.node_file import BrokerSettings, HostSettings, NodeFile
 from tidepool.config.reader import read_toml
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
-from tidepool.net.addresses import is_wildcard, join_address, source_ip, split_address
+from tidepool.net.addresses import inside_address, is_wildcard, join_address, source_ip, split_address
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
 from tidepool.node.checked_file import read_checked
@@ -39,6 +39,7 @@ class Layout:
         self.identity = keys / "identity.json"
         self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
         self.known_brokers = keys / "brokers.txt"  # hosts and controllers only
+        self.inside_addresses = keys / "inside.txt"  # likewise
         self.pool_keys = keys / "pool.json"  # brokers only
         tls = (self.credentials.authority, self.credentials.certificate, self.credentials.key)
         self.spares = Spares(keys / "spares.jsonl", self.settings, (self.identity, self.pool_keys, *tls))
@@ -127,6 +128,10 @@ class Folder:
         host, port = split_address(self.listen)
         loopback = "::1" if ":" in host else "127.0.0.1"
         return join_address(loopback, port) if is_wildcard(host) else self.listen
+
+    @property
+    def inside_address(self) -> Address | None:
+        return inside_address(self.listen, self.settings.advertise)
 
     def route_to(self, address: Address) -> Address:
         """What this machine dials to reach the node that advertises `address`."""

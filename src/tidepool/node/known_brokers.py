@@ -8,6 +8,7 @@ from tidepool.durable import read_file, write_file
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import checked_address
+from tidepool.net.dialling import inside_addresses
 from tidepool.node.folder import Folder, Layout
 
 FORMER_BROKERS = 32
@@ -26,12 +27,21 @@ def _read(path: Path) -> tuple[Address, ...]:
         return ()
 
 
+def write_inside_addresses(layout: Layout, inside: dict[Address, Address]) -> None:
+    if inside or layout.inside_addresses.exists():
+        write_file(layout.inside_addresses, "".join(f"{a} {b}\n" for a, b in inside.items()).encode(), 0o644)
+
+
 class KnownBrokers:
     def __init__(self, folder: Folder) -> None:
-        self._path = Layout(folder.path).known_brokers
+        self._layout = Layout(folder.path)
+        self._path = self._layout.known_brokers
         self._configured = (*_read(folder.data / "brokers.txt"), *folder.brokers)  # where 0.3.0 kept them
         self._learnt = _read(self._path)
         self._unsaved = asyncio.Event()
+        stored = _read(self._layout.inside_addresses)
+        self._inside = dict(zip(stored[::2], stored[1::2], strict=False))
+        inside_addresses.update(self._inside)
 
     @property
     def addresses(self) -> tuple[Address, ...]:
@@ -44,10 +54,18 @@ class KnownBrokers:
             self._learnt = learnt
             self._unsaved.set()
 
+    def learn_inside(self, inside: dict[Address, Address]) -> None:
+        if inside != self._inside:
+            self._inside = inside
+            inside_addresses.clear()
+            inside_addresses.update(inside)
+            self._unsaved.set()
+
     async def keep_saved(self) -> None:
         while await self._unsaved.wait():
             self._unsaved.clear()
             try:
                 await asyncio.to_thread(write_file, self._path, "\n".join(self._learnt).encode())
+                await asyncio.to_thread(write_inside_addresses, self._layout, self._inside)
             except OSError as error:
                 log.warning("Cannot store the brokers' addresses, so a restart will forget them: %s", error)

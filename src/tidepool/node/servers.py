@@ -10,6 +10,7 @@ import msgspec
 
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
+from tidepool.net.dialling import inside_addresses
 from tidepool.net.identity import Role, tls_name
 from tidepool.node.enrolment import NEIGHBOURS_PATH, SERVERS_PATH, Servers
 
@@ -30,6 +31,7 @@ async def ask_for_servers(session: aiohttp.ClientSession, brokers: Sequence[Addr
     for broker in to_ask:
         servers = await _ask(session, broker, SERVERS_PATH, Servers) or servers
         if servers and servers.controllers:
+            inside_addresses.update(servers.inside)
             break
         to_ask.extend(named for named in (servers.brokers if servers else ()) if named not in to_ask)
     return servers

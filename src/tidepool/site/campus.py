@@ -29,6 +29,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, CampusName, HostName, JobId
 from tidepool.model.job import Stamp
+from tidepool.model.network import NetworkReport
 from tidepool.model.site_messages import (
     Assign,
     Book,
@@ -91,6 +92,7 @@ class CampusCore:
         self._jobs_seen = 0
         self._load: Load | None = None
         self._link_use: dict[str, float] = {}
+        self._network = NetworkReport()
         self._load_stale = True
         self._chores_at = now
         # Campuses that kept in step would book the same slots elsewhere at the same moment.
@@ -374,6 +376,8 @@ class CampusCore:
         self._measure_links()
         for memory in (state.health, state.reach, state.speeds):
             memory.expire()
+        speeds = state.speeds
+        self._network = NetworkReport(state.reach.relayed(), speeds.slow_hosts(), speeds.flapping_hosts())
         self._reconciler.replicas.send_ahead(self._reconciler.queue.restores())
         self._reconciler.replicas.plan()
         self._exchange.make_room(self._reconciler.replicas.current)
@@ -433,6 +437,7 @@ class CampusCore:
             self._gauge.granted,
             queue.movers,
             tuple(job.id for job in queue.misfits),
+            network=self._network,
             slots_wanted=max(0, homeless - sum(lab.free_slots for lab in state.fleet.home_labs)),
         )
         if load != self._load:

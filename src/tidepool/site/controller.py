@@ -326,7 +326,7 @@ class ControllerCore:
             campus.begin_grace(now, is_busy=is_busy)
 
     def _take_roster(self, roster: Roster, now: float) -> None:
-        moved = _told_to_hosts(roster) != _told_to_hosts(self._roster)
+        moved = _told_to_hosts(roster) != _told_to_hosts(self._roster) or roster.inside != self._roster.inside
         replaced = {(p.campus, p.generation) for p in self._roster.postings}
         replaced -= {(p.campus, p.generation) for p in roster.postings}
         for (other, _), campus in product(sorted(replaced), self._campuses.values()):
@@ -415,7 +415,8 @@ class ControllerCore:
         within = handshake_seconds(
             sum(len(lab.hosts) for lab in self._campuses[campus].state.fleet.home_labs)
         )
-        return Welcome(generation, controllers, brokers, stamp, sparing, deputies.get(campus), near, within)
+        deputy, inside = deputies.get(campus), self._roster.inside.get(campus, {})
+        return Welcome(generation, controllers, brokers, stamp, sparing, deputy, near, within, inside)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

@@ -77,6 +77,7 @@ async def run(folder: Folder) -> None:
 class Controller:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession, tasks: asyncio.TaskGroup) -> None:
         self._source_ip = folder.source_ip
+        self._campus, self._inside = folder.identity.campus, folder.inside_address
         self._run = secrets.token_hex(8)
         self._session = session
         self._tasks = tasks
@@ -308,6 +309,7 @@ class Controller:
             self._core.greet_broker(),
             withdrawals=withdrawals,
             run=self._run,
+            inside=self._inside,
             own_sequence=own.sequence if own else 0,
         )
         channel.send(hello if self._core.stamp else replace(hello, saves=self._saves_file.stored))
@@ -324,6 +326,7 @@ class Controller:
                         self._stamp_file.keep(message.withdrawals)
                     if isinstance(message, Roster):
                         self.known.learn(message.brokers)
+                        self.known.learn_inside(message.inside.get(self._campus, {}))
                         self._dial_new_brokers()
                 self._stirred.set()
         finally:

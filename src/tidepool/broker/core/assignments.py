@@ -278,7 +278,10 @@ class Assignments:
         }
         addresses |= {name: controller.address for name, controller in self.connected.items()}
         return Roster(
-            assignments, tuple(addresses[name] for name in sorted(addresses)), self._members.brokers()
+            assignments,
+            tuple(addresses[name] for name in sorted(addresses)),
+            self._members.brokers(),
+            self._members.inside_addresses(),
         )
 
     def _assign(self, campus: CampusName) -> Assign:

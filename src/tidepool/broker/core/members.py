@@ -60,6 +60,19 @@ class Members:
         brokers = (each for each in self.of_role(Role.BROKER) if campus in (None, each.campus))
         return tuple(broker.address for broker in brokers if broker.address and not broker.revoked)
 
+    def inside_addresses(self) -> dict[CampusName, dict[Address, Address]]:
+        found: dict[CampusName, dict[Address, Address]] = {}
+        for server in (*self.of_role(Role.BROKER), *self.of_role(Role.SITE)):
+            if server.address and server.inside and not server.revoked:
+                found.setdefault(server.campus, {})[server.address] = server.inside
+        return found
+
+    def inside_brokers(self) -> dict[CampusName, tuple[Address, ...]]:
+        return {
+            campus: tuple(inside[each] for each in self.brokers(campus) if each in inside)
+            for campus, inside in self.inside_addresses().items()
+        }
+
     def plan(self, campus: CampusName) -> CampusPlan:
         drained = tuple(sorted(name for name, place in self.drained.items() if place == campus))
         return replace(self._plans.get(campus) or CampusPlan(campus), drained=drained)
@@ -118,7 +131,14 @@ class Members:
             self._meanings = self._names_in_use(self._plans.values())
 
     def enrol(
-        self, token: str, name: str, key: str, address: Address | None = None, *, owns_key: bool = False
+        self,
+        token: str,
+        name: str,
+        key: str,
+        address: Address | None = None,
+        *,
+        owns_key: bool = False,
+        inside: Address | None = None,
     ) -> Member:
         """A server's used token only repeats a join, for one who has proved that the key is theirs."""
         self._outbox.refuse_if(self._outbox.doubt.copied or self._outbox.doubt.review)
@@ -131,7 +151,7 @@ class Members:
                 f"Get another from `tidepool token {grant.role}`.",
             )
         is_new = name not in self._members
-        member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address))
+        member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address, inside=inside))
         if grant.role is not Role.HOST and is_new:  # a ledger that loses this write revokes the token
             self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
         if grant.role is Role.SITE and is_new:  # and its review waits for this controller
@@ -147,7 +167,7 @@ class Members:
             raise TidepoolError(
                 Code.CONFLICT, f"{member.name} was revoked. Join under another name, in a new folder."
             )
-        if known and replace(known, address=member.address) != member:
+        if known and replace(known, address=member.address, inside=member.inside) != member:
             raise TidepoolError(
                 Code.CONFLICT, f"Another machine has enrolled as {member.name}. Join under another name."
             )

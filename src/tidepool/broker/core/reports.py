@@ -214,6 +214,7 @@ class Reports:
             self._members.brokers(),
             self._assignments.addresses(),
             self._doubt(),
+            self._members.inside_brokers(),
         )
 
     def user(self, name: UserName) -> UserView:
@@ -272,6 +273,7 @@ class Reports:
             jobs=len(self._jobs.on_campus[plan.name]),
             waiting_restores=intake.load.waiting_restores,
             link_use=dict(intake.load.link_use),
+            network=intake.load.network,
         )
 
 

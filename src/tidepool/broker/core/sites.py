@@ -105,8 +105,8 @@ class Sites:
                 return link
             if hello.withdrawals is not None:
                 self._outbox.add_witness(link, hello.withdrawals)
-            if member.address != hello.address:
-                self._members.add(replace(member, address=hello.address))
+            if (member.address, member.inside) != (hello.address, hello.inside):
+                self._members.add(replace(member, address=hello.address, inside=hello.inside))
             now = self._clock.now
             self._assignments.arrive(
                 Controller(name, member.campus, hello.address, link, now, hello.can_deputise, hello.has_relay)

@@ -114,6 +114,7 @@ class RemoteBookings:
         way = reach.as_ordered(
             fleet.hosts[order.source.name], fleet.hosts[order.target.name], order.rendezvous
         )
+        reach.note_relayed(way)
         ours = [each for end in (way.source, way.target) if end.local for each in end.links]
         links = {link for each in ours for link in (each.outward, each.inward)}
         if way.relay and way.relay.campus == fleet.campus:

@@ -16,7 +16,7 @@ from tidepool.model.host_messages import Rendezvous
 from tidepool.model.ids import Address, CampusName, LabName
 from tidepool.policy.links import Link, path
 from tidepool.site.clock import Clock
-from tidepool.site.fleet import Fleet, Host, Lab
+from tidepool.site.fleet import Fleet, Host
 
 MEMORY_SECONDS = 1800.0  # then the direct way is tried again, which costs a transfer two seconds
 RELAY_MEMORY_SECONDS = 30.0
@@ -45,7 +45,7 @@ class Reach:
         self._failed_at: dict[_Pair, dict[Relay | None, float]] = {}  # by hosts
         self._direct_at: dict[_Pair, float] = {}  # by places
         self._blocked_at: dict[_Pair, float] = {}
-        self._relayed_at: dict[tuple[Lab, Lab], float] = {}
+        self._relayed_at: dict[tuple[LabName, CampusName], float] = {}
 
     def set_relay(self, served: CampusName, address: Address, stands_on: CampusName | None) -> bool:
         """`stands_on` is None if that controller has no relay, or has not said yet. True if this is news."""
@@ -111,13 +111,21 @@ class Reach:
         if relay is None:
             self._direct_at.update(dict.fromkeys(_places(source, target), now))
             return
-        self._relayed_at[source.lab, target.lab] = now
+        self.note_relayed(way)
         if None in failures:
             self._blocked_at.update(dict.fromkeys(_places(source, target), failures[None]))
 
-    def relayed(self) -> tuple[tuple[LabName, LabName], ...]:
-        """The pairs of labs between which a relay has lately carried something."""
-        return tuple(sorted({(min(a.name, b.name), max(a.name, b.name)) for a, b in self._relayed_at}))
+    def note_relayed(self, way: Way) -> None:
+        for end, other in ((way.source, way.target), (way.target, way.source)) if way.relay else ():
+            if end.local:
+                self._relayed_at[end.lab.name, other.lab.campus] = self._clock.now
+
+    def relayed(self) -> dict[LabName, tuple[CampusName, ...]]:
+        """See `NetworkReport`."""
+        found: dict[LabName, tuple[CampusName, ...]] = {}
+        for lab, campus in sorted(self._relayed_at):
+            found[lab] = (*found.get(lab, ()), campus)
+        return found
 
     def expire(self) -> None:
         now = self._clock.now

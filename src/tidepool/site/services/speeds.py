@@ -82,6 +82,9 @@ class Speeds:
     def slow_hosts(self) -> dict[HostName, int]:
         return {each.name: rate for each, rate in self._blamed().items() if isinstance(each, Host)}
 
+    def flapping_hosts(self) -> tuple[HostName, ...]:
+        return tuple(host.name for host in self._returns if self.flaps(host))
+
     def expire(self) -> None:
         since = self._clock.now - MEMORY_SECONDS
         self._crawls = {

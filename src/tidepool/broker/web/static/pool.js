@@ -51,29 +51,32 @@ function figures({ pool, labs, exposure }, hosts) {
 }
 
 function campusCard(campus, labs) {
-  const { name, plan, controller, link_use: use, waiting_restores: restores } = campus;
+  const { name, plan, controller, network, link_use: use, waiting_restores: restores } = campus;
   const summary = controller
     ? quiet(`${count(campus.busy_slots)} of ${counted(campus.slots, "slot")} in use`)
     : badge("no site controller", "bad");
   const budget = `of its ${rate(plan.uplink * plan.share)} budget`;
+  const slow = new Set([...Object.keys(network.slow), ...network.flapping]);
+  const tile = (lab) => labTile(lab, use[lab.name], plan, Object.hasOwn(network.relayed, lab.name));
   return card(
     name,
     [
       summary,
       restores > 0 && badge(`${counted(restores, "restore")} waiting`, "warn"),
+      slow.size > 0 && badge(counted(slow.size, "slow host"), "warn"),
       html("span", "uplink", linkLoad("Uplink", use[name]), quiet(budget)),
     ],
-    labs.length ? html("div", "labs", labs.map((lab) => labTile(lab, use[lab.name], plan))) : empty("No host has joined."),
+    labs.length ? html("div", "labs", labs.map(tile)) : empty("No host has joined."),
   );
 }
 
-const labTile = (lab, use, { drained }) =>
+const labTile = (lab, use, { drained }, isRelayed) =>
   html(
     "a",
     { class: "lab", "data-key": lab.name, href: address(`labs/${lab.name}`) },
     html("span", "name", lab.name),
     hostGrid(lettersOf(lab)),
-    html("span", "load", drained.includes(lab.name) ? badge("drained", "warn") : linkLoad("link", use)),
+    html("span", "load", drained.includes(lab.name) ? badge("drained", "warn") : linkLoad(isRelayed ? "relayed" : "link", use)),
   );
 
 function linkLoad(label, use) {
