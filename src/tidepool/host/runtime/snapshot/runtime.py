@@ -7,10 +7,12 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
 from tidepool.engine.source import NoEngine
+from tidepool.host.runtime import old_logs
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.snapshot import proof
 from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.host.runtime.snapshot.sandbox import SnapshotSandbox
+from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
@@ -36,10 +38,11 @@ class SnapshotRuntime:
 
     async def start(self, launch: Launch) -> Sandbox:
         """Any restore is over when this returns."""
+        launch, copies = await in_thread(old_logs.adopt, launch)
         sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:
             await sandbox.started()
         except BaseException:
             await sandbox.kill()
             raise
-        return sandbox
+        return old_logs.MigratedSandbox(sandbox, copies) if copies else sandbox
