@@ -9,22 +9,13 @@ import pytest
 from tidepool.client import Client, Code, JobSpec, TidepoolError
 from tidepool.client.transport import Transport
 from tidepool.client.vault import upload_inputs
-from tidepool.local.bring_up import bring_up
-from tidepool.local.plan import new_plan, regular_fleet
 
 SAFE_POINT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 
 
-@pytest.fixture(scope="module")
-def pool(tmp_path_factory):
-    pool = bring_up(tmp_path_factory.mktemp("pool"), new_plan(regular_fleet(1, 3, 1)))
-    yield pool
-    pool.kill(*(node.name for node in pool.nodes))
-
-
 @pytest.fixture
-def run(tidepool, pool, tmp_path):
-    return partial(tidepool, config=pool.client_file, cwd=tmp_path)
+def pool(shared_pool):
+    return shared_pool
 
 
 def test_a_job_file_goes_in_and_exact_output_and_results_come_back(run, tmp_path):

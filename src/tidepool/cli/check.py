@@ -4,9 +4,11 @@ import sys
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from tidepool.cli.options import DURATION
 from tidepool.cli.text import fields, note, printable
+from tidepool.client.inputs import results_named
 from tidepool.client.job_file import read_job_file
 from tidepool.client.lint import lint
 from tidepool.model.units import format_duration
@@ -35,6 +37,12 @@ def check(file: Path, within: float, task: int, kvm: bool) -> None:
     if within < SHORTEST_SECONDS:
         raise click.UsageError("Give --within at least 1s.")
     job = read_job_file(file)
+    if any(map(results_named, (*job.inputs, *job.data))):
+        raise click.UsageError(
+            "`check` uses no pool, so fetch the results that the job reads, and name those."
+        )
+    if table := job.table():
+        job = replace(job.for_row(table.rows[min(task, len(table.rows) - 1)]), array=len(table.rows))
     for problem in lint(job):
         note(f"Warning: {problem}")
     note(f"Checking it for at most {format_duration(within)}.")

@@ -8,7 +8,7 @@ from typing import Any
 import click
 
 from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_option, user_option
-from tidepool.cli.text import note, print_json
+from tidepool.cli.text import note, print_json, show_warnings
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted
 
@@ -54,18 +54,22 @@ def remove(jobs: tuple[str, ...], user: str | None) -> None:
 @click.command()
 @click.argument("job", shell_complete=complete_job)
 @click.option("--resume", is_flag=True, help="Start from the latest saved checkpoint, not from the inputs.")
-@click.option("--time-limit", type=DURATION, help="With --resume. The new job's time starts from nothing.")
-@click.option("--memory", type=SIZE, help="With --resume.")
-@click.option("--disk", type=SIZE, help="With --resume.")
+@click.option(
+    "-i", "--input", "--inputs", "inputs", multiple=True, type=click.Path(), help="Add or replace an input."
+)
+@click.option("--time-limit", type=DURATION, help="The new job's time starts from nothing.")
+@click.option("--memory", type=SIZE, help="Another memory limit.")
+@click.option("--disk", type=SIZE, help="Another disk limit.")
 @click.option("--key", help="The same key gives the same job, however often it is used.")
 @json_option
 def rerun(job: str, as_json: bool, **options: Any) -> None:
     """Run an array's failed jobs again, and print the new id.
 
-    They start from their inputs and keep their TIDEPOOL_TASK. JOB may also be a single job.
+    They start from their inputs and keep their TIDEPOOL_TASK and row. JOB may also be a single job.
 
     --resume takes cancelled jobs too, and if there are neither, those that are held or still running.
     """
+    show_warnings()
     client = connect()
     new = client.rerun(job, **options)
     with suppress(TidepoolError):  # the old job may be gone, and a remark must not cost the new id

@@ -10,6 +10,8 @@ from tidepool.model.costs import describe_cost, seconds_by_cause
 from tidepool.model.units import format_duration, format_size
 from tidepool.model.views import History, HolderView, InstanceView, JobView
 
+ROW_WIDTH = 60
+
 State = TypeVar("State", bound=str)
 
 
@@ -24,11 +26,17 @@ def headline(view: JobView) -> str:
     return f"{view.id}: {view.state}" + (f": {view.reason}" if view.reason else "")
 
 
+def row_of(view: JobView, width: int | None = None) -> str:
+    text = " ".join(f"{column}={value}" for column, value in (view.row or {}).items())
+    return text if width is None or len(text) <= width else f"{text[: width - 3]}..."
+
+
 def details(view: JobView) -> str:
     is_array = view.counts is not None
     return fields(
         [
             ("Array" if is_array else "Job", f"{view.id}  {view.name}".rstrip()),
+            ("Row", row_of(view)),
             ("State", view.state),
             ("Jobs" if is_array else "Why", view.reason),
             *([] if is_array else _progress(view)),
@@ -115,7 +123,8 @@ def _needs(view: JobView) -> str:
 def _row(view: JobView) -> tuple[object, ...]:
     remark = view.reason or view.warning if view.counts is None else tally(view.counts)
     saved = view.saved_checkpoint or None
-    return view.id, view.name, view.state, view.host, saved, _at_risk(view), _age(view.submitted_at), remark
+    name = row_of(view, ROW_WIDTH) or view.name
+    return view.id, name, view.state, view.host, saved, _at_risk(view), _age(view.submitted_at), remark
 
 
 def _instance(each: InstanceView) -> tuple[object, ...]:

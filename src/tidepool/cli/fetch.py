@@ -11,6 +11,8 @@ from tidepool.cli.options import complete_job, connect
 from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note
 from tidepool.client import Client, Code, JobState, JobView, TidepoolError
+from tidepool.client.arrays import folders_for
+from tidepool.client.inputs import as_text
 from tidepool.model.job import FINAL_STATES
 from tidepool.model.units import counted
 
@@ -20,6 +22,7 @@ NAMED_JOBS = 5
 @click.command()
 @click.argument("job", shell_complete=complete_job)
 @click.argument("directory", metavar="[DIR]", default=".", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--into", metavar="FOLDER", help="Each job's folder, such as 'out/{sample}' or 'out/{task}'.")
 @click.option("--only", multiple=True, metavar="GLOB", help="Get only these files or folders.")
 @click.option("--overwrite", is_flag=True, help="Replace different files that are in the way.")
 @click.option("--checkpoint", is_flag=True, help="Get the files of its latest saved checkpoint instead.")
@@ -28,7 +31,9 @@ NAMED_JOBS = 5
     is_flag=True,
     help="Also take the files of jobs that failed or were cut short. They may be torn.",
 )
-def fetch(job: str, directory: Path, checkpoint: bool, partial: bool, **options: Any) -> None:
+def fetch(
+    job: str, directory: Path, checkpoint: bool, partial: bool, into: str | None, **options: Any
+) -> None:
     """Download a job's results into DIR (default: here).
 
     Each job of an array that succeeded gets a folder, DIR/ID.N. A broken download resumes.
@@ -37,6 +42,10 @@ def fetch(job: str, directory: Path, checkpoint: bool, partial: bool, **options:
         raise click.UsageError("Give --checkpoint or --partial, and not both.")
     client = connect()
     whole = client.status(job)
+    if into and whole.counts is not None:
+        options["into"] = as_text(into)
+    elif into:
+        directory = folders_for([whole], directory, as_text(into))[job] if "{" in into else directory / into
     if checkpoint:
         _fetch_checkpoints(client, whole, directory, options)
     elif whole.counts is None:
@@ -91,7 +100,7 @@ def _report(view: JobView, paths: int, directory: Path, options: dict[str, Any])
     if options["only"] and not paths:
         raise TidepoolError(Code.NOT_FOUND, f"No result of {view.id} matches {' or '.join(options['only'])}.")
     note(
-        f"Fetched {counted(paths, 'result')} into {directory.absolute()}."
+        f"Fetched {counted(paths, 'result')} into {directory.absolute() / options.get('into', '')}."
         if paths
         else f"{view.id} has no results."
     )

@@ -7,7 +7,7 @@ from itertools import chain
 import click
 
 from tidepool.cli import EXIT_FAILED
-from tidepool.cli.describe import headline
+from tidepool.cli.describe import headline, row_of
 from tidepool.cli.options import DURATION, complete_job, connect, json_option, state_option
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, JobState, JobView, Stream, TidepoolError
@@ -51,7 +51,7 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
     is_whole = True
     for view, begun in ahead(beginning, _jobs_of(client, client.status(job), state, to_come=follow)):
         if view.id != job:
-            note(f"==> {view.id} <==")
+            note(f"==> {view.id} {row_of(view, 200)}".rstrip() + " <==")
         if follow and live:
             is_whole &= _follow_live(client, view.id, stream)
         else:

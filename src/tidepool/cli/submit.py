@@ -1,6 +1,7 @@
 """`tidepool submit`."""
 
 import shlex
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +42,17 @@ def _words(text: str) -> tuple[str, ...]:
         raise TidepoolError(Code.INVALID, f"{error}.") from None
 
 
+def _listed(texts: Iterable[str]) -> tuple[str, ...]:
+    return tuple(each.strip() for text in texts for each in text.split(","))
+
+
+def _codes(text: str) -> tuple[int, ...]:
+    try:
+        return tuple(map(int, _listed([text])))
+    except ValueError:
+        raise TidepoolError(Code.INVALID, "Write exit codes as in 0,10.") from None
+
+
 def _variable(text: str) -> tuple[str, str]:
     name, equals, value = _text(text).partition("=")
     if not equals:
@@ -59,11 +71,16 @@ def _variable(text: str) -> tuple[str, str]:
     "inputs",
     multiple=True,
     type=click.Path(),
-    help="A file or folder, which lands under its base name. '.' or a trailing slash means its contents.",
+    help="A file, a folder or job:ID/PATH, under its base name. '.' or a trailing slash means its contents.",
 )
 @click.option("--result", "--results", "results", multiple=True, metavar="GLOB", help="Keep only these.")
 @click.option("-e", "--env", multiple=True, type=Parsed("name=value", _variable), help="Set a variable.")
 @click.option("--array", type=int, metavar="N", help="Run N jobs, each with its own TIDEPOOL_TASK.")
+@click.option(
+    "--each", type=click.Path(), metavar="CSV", help="Run a job for each row, and fill in {column}."
+)
+@click.option("--after", multiple=True, metavar="JOB", help="Start once that job or array has succeeded.")
+@click.option("--success-codes", multiple=True, type=Parsed("n,...", _codes), help="Default: 0.")
 @click.option("--memory", type=SIZE, help="Default: 2GB.")
 @click.option("--disk", type=SIZE, help="Default: 6GB.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")
@@ -91,8 +108,8 @@ def submit(
     """
     show_warnings()
     job = _job_file(files).overridden_by(_given(flags, ctx.meta[_COMMAND]))
-    spec, software = job.spec(), job.software_folder()
-    for problem in lint(job):
+    spec, software, table = job.spec(), job.software_folder(), job.table()
+    for problem in lint(job, table.rows if table else ()):
         note(f"Warning: {problem}")
     client = connect()
     if spec.runtime == VM and software is None:
@@ -105,6 +122,7 @@ def submit(
         job_id = client.submit(
             spec,
             inputs=job.inputs,
+            each=table,
             software=software,
             data=job.data,
             guest_software=job.guest_software(),
@@ -112,7 +130,7 @@ def submit(
             progress=progress,
         )
     if as_json:
-        print_json({"id": job_id, "jobs": spec.array or 1})
+        print_json({"id": job_id, "jobs": len(table.rows) if table else spec.array or 1})
     else:
         click.echo(job_id)
 
@@ -134,12 +152,13 @@ def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
         raise click.UsageError("Give the command once: with --command, or after --.")
     if "" in flags["data"]:
         raise click.UsageError("--data is empty. Name a file or a folder.")
-    labels = tuple(label.strip() for listed in flags["labels"] for label in listed.split(","))
     gathered: dict[str, Any] = {
         "command": command or flags["command"],
         "env": dict(flags["env"]),
         "results": tuple(map(_text, flags["results"])) or None,
         "restart_files": tuple(map(_text, flags["restart_files"])) or None,
-        "labels": labels or None,
+        "labels": _listed(flags["labels"]) or None,
+        "after": _listed(flags["after"]) or None,
+        "success_codes": sum(flags["success_codes"], ()) or None,
     }
     return JobFile(**flags | gathered)

@@ -4,25 +4,25 @@ import functools
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Self, TypeVar
 
 from msgspec import structs
 
+from tidepool.client import contents
 from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig, client_file
-from tidepool.client.inputs import data_sources, input_sources
+from tidepool.client.inputs import Inputs, Rows, data_sources, input_sources
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
-from tidepool.model.ids import CampusName, JobId, UserName
+from tidepool.model.ids import CampusName, JobId, UserName, task_of
 from tidepool.model.job import JobState, Stream
-from tidepool.model.limits import MAX_PAGE, check_data_names, check_spec
+from tidepool.model.limits import MAX_PAGE
 from tidepool.model.routes import (
     HostsQuery,
     JobsQuery,
@@ -90,7 +90,8 @@ class Client:
         self,
         spec: JobSpec,
         *,
-        inputs: Sequence[Path | str] = (),
+        inputs: Inputs = (),
+        each: "Rows | None" = None,
         software: Path | str | None = None,
         data: Sequence[Path | str] = (),
         guest_software: Path | str | None = None,
@@ -99,65 +100,27 @@ class Client:
     ) -> JobId:
         """Upload the inputs, the data and the folder of software (for a VM, its image), and submit.
 
+        `inputs` may map names to paths or to bytes. `each` is a CSV or TSV file, or the rows themselves.
         A VM sees `guest_software` at /software. The same key from the same user gives the same job.
         """
         if guest_software is not None and spec.runtime != VM:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
         key = _new_key() if key is None else key
-        may_upload_again = True
+        has_files = inputs or data or any(x is not None for x in (each, spec.each, software, guest_software))
+        may_upload_again = bool(has_files)
         while True:
-            complete = self._with_uploads(
-                spec, inputs, software, data_sources(data), guest_software, progress
-            )
+            complete = spec
+            if has_files:
+                from tidepool.client.submission import uploading
+
+                with uploading(self._transport, progress) as uploads:
+                    complete = uploads.for_submission(spec, inputs, each, software, data, guest_software)
             try:
-                return self._call(routes.SUBMIT, SubmitRequest(complete, key)).id
+                return self._call(routes.SUBMIT, _submission_of(complete, key)).id
             except TidepoolError as error:
-                if not (may_upload_again and complete != spec and error.message == routes.INPUTS_ARE_GONE):
+                if not (may_upload_again and error.message == routes.INPUTS_ARE_GONE):
                     raise _with_key(error, key) from None
             may_upload_again = False
-
-    def _with_uploads(
-        self,
-        spec: JobSpec,
-        inputs: Sequence[Path | str],
-        software: Path | str | None,
-        sources: dict[str, Path],
-        guest_software: Path | str | None,
-        progress: Progress,
-    ) -> JobSpec:
-        check_data_names(spec.data | sources, spec.runtime)
-        given = set(spec.bundles())
-        if software is not None or sources or guest_software is not None:
-            from tidepool.client.vault import Batch
-
-            progress = Batch(self._transport, progress)
-        try:
-            if software is not None:
-                check_spec(spec)
-                spec = structs.replace(spec, software=self.upload_folder(software, progress=progress))
-            if spec.runtime == VM:
-                from tidepool.client.drives import drives_of
-
-                with drives_of(guest_software, sources) as drives:
-                    for name, drive in drives.items():
-                        check_spec(spec)
-                        bundle = drive.described(self.upload_data(drive.file, progress=progress))
-                        spec = structs.replace(spec, data=spec.data | {name: bundle})
-            else:
-                for name, path in sources.items():
-                    check_spec(spec)
-                    bundle = self.upload_data(path, progress=progress)
-                    spec = structs.replace(spec, data=spec.data | {name: bundle})
-            if inputs:
-                check_spec(spec)
-                spec = structs.replace(spec, inputs=self.upload(inputs, progress=progress))
-        except TidepoolError as error:
-            uploaded = tuple(bundle for bundle in spec.bundles() if bundle not in given)
-            if uploaded and error.code is not Code.UNAVAILABLE:
-                with suppress(TidepoolError):  # they would stop counting within the hour
-                    self._call(routes.ABANDON_UPLOADS, routes.UploadsRequest(uploaded))
-            raise
-        return spec
 
     def submit_many(self, specs: Iterable[JobSpec], *, key: str | None = None) -> list[JobId | TidepoolError]:
         """Each spec's id or its refusal, in order. Far quicker than `submit` in a loop.
@@ -165,7 +128,7 @@ class Client:
         The spec at index N gets the key KEY-N, so the same call with the same key gives the same jobs.
         """
         key = _new_key() if key is None else key
-        requests = [SubmitRequest(spec, f"{key}-{index}") for index, spec in enumerate(specs)]
+        requests = [_submission_of(spec, f"{key}-{index}") for index, spec in enumerate(specs)]
         refusals = [why_unsendable(request) for request in requests]
         requests = [request for request, refusal in zip(requests, refusals, strict=True) if not refusal]
         outcomes: list[JobId | TidepoolError] = []
@@ -188,8 +151,6 @@ class Client:
         """Software, or an image. The bundle also says where it was installed, for jobs to find it there."""
         from tidepool.client.vault import upload_software
 
-        if not os.path.isdir(folder):
-            raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
         return upload_software(self._transport, Path(folder), progress)
 
     def upload_data(self, path: Path | str, *, progress: Progress = ignore) -> Bundle:
@@ -343,29 +304,35 @@ class Client:
         array: JobId,
         directory: Path | str = ".",
         *,
+        into: str = "{id}",
         only: Sequence[str] = (),
         overwrite: bool = False,
         partial: bool = False,
         checkpoints: Sequence[CheckpointView] | None = None,
         progress: Progress = ignore,
     ) -> dict[JobId, list[str]]:
-        """As `fetch`, for each of its jobs that has succeeded so far, into a folder that is named by its id.
+        """As `fetch`, for each of its jobs that has succeeded so far.
 
+        `into` is each job's folder within `directory`. It may name its row's columns, `{id}` and `{task}`.
         `partial` adds the files of those that failed. Given its `checkpoints`, it fetches those instead.
         """
         from tidepool.client import arrays, downloads
+        from tidepool.client.ahead import ahead
 
-        saved = None if checkpoints is None else {view.id: view.files for view in checkpoints}
-        state = JobState.SUCCEEDED if saved is None and not partial else None
+        if checkpoints is None:
+            views = list(self.tasks(array, state=None if partial else JobState.SUCCEEDED, started=True))
+            files = {view.id: (view.results or view.partial, "") for view in views}
+        else:
+            files = {view.id: (view.files, view.folder) for view in checkpoints}
+            views = [view for _, view in ahead(self.status, files)]
+        folders = arrays.folders_for([view for view in views if files[view.id][0]], Path(directory), into)
         wanted = {
-            view.id: (files, arrays.below(Path(directory), view.id))
-            for view in self.tasks(array, state=state, started=saved is None)
-            if (files := view.results or view.partial if saved is None else saved.get(view.id))
+            job: arrays.Wanted(bundle, folders[job], downloads.Fetching(overwrite, only, inner))
+            for job, (bundle, inner) in files.items()
+            if bundle
         }
-        fetch = downloads.fetch_results if saved is None else downloads.fetch_checkpoint
-        folder = next((view.folder for view in checkpoints or () if view.files), "")  # the same for all
-        how = downloads.Fetching(overwrite, only, folder)
-        return arrays.fetch_each(wanted, functools.partial(fetch, self._transport), progress, how)
+        fetch = downloads.fetch_results if checkpoints is None else downloads.fetch_checkpoint
+        return arrays.fetch_each(wanted, functools.partial(fetch, self._transport), progress)
 
     def checkpoints(self, job: JobId) -> list[CheckpointView]:
         """Have the latest saved checkpoint of a job, or of each job of an array, brought to the vault.
@@ -441,12 +408,18 @@ class Client:
         time_limit: float | None = None,
         memory: int | None = None,
         disk: int | None = None,
+        inputs: Inputs = (),
+        progress: Progress = ignore,
     ) -> JobId:
-        """Run what failed again from its inputs, under a new id and with the same task numbers.
+        """Run what failed again from its inputs, under a new id and with the same task numbers and rows.
 
-        With `resume`, start from the latest saved checkpoints instead, and with any limit that is given.
+        Any limit that is given replaces theirs, and so does an input of the same name.
+        With `resume`, start from the latest saved checkpoints instead.
         """
         key = _new_key() if key is None else key
+        request = RerunRequest(key, resume, time_limit, memory, disk)
+        if inputs:
+            request = self._with_inputs(job, request, inputs, progress)
         for tries_left in reversed(range(RESUME_TRIES)):
             try:
                 views = exported(self._call, job, to_resume=True) if resume else []
@@ -455,13 +428,32 @@ class Client:
                     raise
                 views = []  # the key may name a job that was resumed from it before it was removed
             try:
-                return self._call(routes.RERUN, RerunRequest(key, resume, time_limit, memory, disk), job).id
+                return self._call(routes.RERUN, request, job).id
             except TidepoolError as error:
                 # A new leader does not know when this began, and wants what a running job has saved since.
                 is_behind = error.code is Code.CONFLICT and views and not any(each.pending for each in views)
                 if not (is_behind and tries_left):
                     raise _with_key(error, key) from None
         raise AssertionError("the last try raises")
+
+    def _with_inputs(
+        self, job: JobId, request: RerunRequest, inputs: Inputs, progress: Progress
+    ) -> RerunRequest:
+        from tidepool.client.arrays import table_of
+        from tidepool.client.submission import uploading
+
+        table = None
+        if self.spec(job).each:
+            failed = list(self.tasks(job, state=None if "." in job else JobState.FAILED))
+            if not failed:
+                raise TidepoolError(Code.CONFLICT, f"Nothing in {job} has failed.")
+            table, request = (
+                table_of(failed),
+                structs.replace(request, tasks=tuple(task_of(v.id) for v in failed)),
+            )
+        with uploading(self._transport, progress) as uploads:
+            request = structs.replace(request, excerpts=uploads.for_rerun(inputs, table))
+        return structs.replace(request, contents=contents.of(request, uploads.done))
 
     def hosts(self, *, campus: CampusName | None = None) -> Iterator[HostInfo]:
         query = HostsQuery(campus)
@@ -485,6 +477,10 @@ class Client:
             if page.next is None:
                 return
             query = structs.replace(query, after=page.next)
+
+
+def _submission_of(spec: JobSpec, key: str) -> SubmitRequest:
+    return SubmitRequest(spec, key, contents.of(spec, spec.uploads))
 
 
 def _new_key() -> str:

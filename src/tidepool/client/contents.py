@@ -1,12 +1,14 @@
 """Tells the pool when two submissions with one key differ only in the times of their files."""
 
 import threading
+from collections.abc import Iterable
 
 import msgspec
+from msgspec import Struct
 
 from tidepool.model.ids import Digest
 from tidepool.model.lru import LruCache
-from tidepool.model.spec import Bundle, JobSpec
+from tidepool.model.spec import Bundle
 
 _without_times = LruCache[Bundle, Digest](100_000)  # of the bundles that this process has made
 _lock = threading.Lock()
@@ -17,14 +19,14 @@ def remember(bundle: Bundle, digest_without_times: Digest) -> None:
         _without_times.put(bundle, digest_without_times)
 
 
-def of(spec: JobSpec) -> Digest | None:
-    """For `SubmitRequest.contents`."""
-    known = {bundle: digest for bundle in spec.bundles() if (digest := _without_times.get(bundle))}
+def of(request: Struct, bundles: Iterable[Bundle]) -> Digest | None:
+    """None unless this process has made some of those bundles."""
+    known = {bundle: digest for bundle in bundles if (digest := _without_times.get(bundle))}
     if not known:
         return None
     from blake3 import blake3
 
-    text = msgspec.json.encode(spec, order="deterministic")
+    text = msgspec.json.encode(request, order="deterministic")
     for bundle, digest in known.items():
         text = text.replace(msgspec.json.encode(bundle), digest.encode())
     return blake3(text).hexdigest()

@@ -1,23 +1,57 @@
 """Where each path that is given as an input lands in the job's directory."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING, TypeAlias
 
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId, submission_of
+from tidepool.model.limits import check_job_id
+from tidepool.model.spec import Excerpt, JobSpec, lands_as
 
-CONTENTS = "."
+if TYPE_CHECKING:
+    from tidepool.client.table import Table
+
+# Paths, which land under their base names, or else each name with its path or its content.
+Inputs: TypeAlias = Sequence[Path | str] | Mapping[str, Path | str | bytes]
+Rows: TypeAlias = "Path | str | Table | Sequence[Mapping[str, object]]"
 
 
 def as_file_name(text: str) -> str:
     """The name that is spelt so in UTF-8, as a job sees it, whatever this machine's locale."""
-    return os.fsdecode(text.encode())
+    return os.fsdecode(text.encode(errors="surrogateescape"))
 
 
-def lands_as(path: Path | str) -> str:
-    """Its base name, or CONTENTS for `.`, `..` or a trailing slash."""
-    name = os.path.basename(path)
-    return CONTENTS if name in ("", ".", "..") else name
+def as_text(path: str) -> str:
+    return os.fsencode(path).decode(errors="surrogateescape")
+
+
+def results_named(source: object) -> Excerpt | None:
+    """What `job:17/PATH` names. Write `./job:17` for a file of that name."""
+    if not (isinstance(source, str) and source.startswith("job:")):
+        return None
+    job, _, path = as_text(source).removeprefix("job:").partition("/")
+    if ".{" in job:  # each row names one job of that array
+        job, path = submission_of(job), f"{job}/{path}"
+    check_job_id(job)
+    return Excerpt(path, job=job)
+
+
+def jobs_in_data(data: Iterable[Path | str]) -> list[JobId]:
+    named = list(filter(None, map(results_named, data)))
+    for each in named:
+        if each.path:
+            advice = f"Write job:{each.job}, or give the path as an input."
+            raise TidepoolError(Code.INVALID, f"Data is all of a job's results. {advice}")
+    return list(dict.fromkeys(each.job for each in named if each.job))
+
+
+def templates_of(spec: JobSpec, inputs: Inputs) -> list[str]:
+    """All that may name a sweep's columns."""
+    given = [*inputs, *inputs.values()] if isinstance(inputs, Mapping) else inputs
+    paths = (as_text(os.fspath(each)) for each in given if not isinstance(each, bytes))
+    return [*spec.command, *spec.env.values(), *spec.results, *paths]
 
 
 def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
@@ -27,18 +61,20 @@ def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
         if not os.path.exists(path):
             text = os.fspath(path)
             raise TidepoolError(Code.INVALID, f"The input {text!r} does not exist. {_advice_on(text)}")
-        sources.append((lands_as(path), Path(path).absolute()))
+        sources.append((lands_as(os.fspath(path)), Path(path).absolute()))
     return sources
 
 
 def data_name(path: Path | str) -> str:
     """Its base name, as the job sees it in /data."""
-    return os.fsencode(os.path.basename(os.path.abspath(path))).decode(errors="surrogateescape")
+    return as_text(os.path.basename(os.path.abspath(path)))
 
 
 def data_sources(paths: Iterable[Path | str]) -> dict[str, Path]:
     sources: dict[str, Path] = {}
     for path in paths:
+        if results_named(path):
+            continue
         if not os.path.exists(path):
             text = os.fspath(path)
             raise TidepoolError(Code.INVALID, f"The data {text!r} does not exist. {_advice_on(text)}")
@@ -50,6 +86,8 @@ def data_sources(paths: Iterable[Path | str]) -> dict[str, Path]:
 def _advice_on(missing: str) -> str:
     if "\\" in missing:
         return "Separate folders with /."
+    if "{" in missing:
+        return "A column can be named only in an input, and only with `each`."
     if "*" in missing or "?" in missing:
         return "Inputs take no wildcards: name each file, or their folder."
     return "Paths in a job file start from its folder."

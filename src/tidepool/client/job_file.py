@@ -2,17 +2,21 @@
 
 import os
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 from msgspec import Struct, structs
 
-from tidepool.client.inputs import CONTENTS, as_file_name, data_name, lands_as
+from tidepool.client.inputs import as_file_name, as_text, data_name, results_named, templates_of
 from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
-from tidepool.model.spec import VM, JobSpec, architecture_name
+from tidepool.model.rows import Row, filled, spec_for
+from tidepool.model.spec import CONTENTS, VM, JobSpec, architecture_name, lands_as
+
+if TYPE_CHECKING:
+    from tidepool.client.table import Table
 
 _FOLDERS = ("software", "image")
 
@@ -46,6 +50,9 @@ class JobFile(Struct, frozen=True):
     software: str | None = None
     image: str | None = None
     data: tuple[str, ...] = ()
+    each: str | None = None
+    after: tuple[object, ...] | None = None
+    success_codes: tuple[int, ...] | None = None
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""
@@ -68,6 +75,25 @@ class JobFile(Struct, frozen=True):
         check_data_names(set(map(data_name, self.data)), spec.runtime)
         return spec
 
+    def table(self) -> "Table | None":
+        if self.each is None:
+            return None
+        from tidepool.client.table import read_table
+
+        return read_table(self.each, templates_of(self.spec(), self.inputs))
+
+    def for_row(self, row: Row) -> "JobFile":
+        """One job of a sweep, as if it had been written out."""
+        spec = spec_for(self.spec(), row)
+        inputs = tuple(as_file_name(filled(as_text(path), row)) for path in self.inputs)
+        own: dict[str, Any] = {
+            "command": spec.command,
+            "env": spec.env,
+            "results": spec.results,
+            "inputs": inputs,
+        }
+        return structs.replace(self, each=None, **own)
+
     def software_folder(self) -> str | None:
         """What `JobSpec.software` is made from: the job's software, or for a VM its image."""
         if self.runtime != VM and self.image is not None:
@@ -81,9 +107,10 @@ class JobFile(Struct, frozen=True):
 
     def _settings(self) -> dict[str, Any]:
         settings = {key: value for key, value in structs.asdict(self).items() if value is not None}
-        for uploaded in ("inputs", "data", *_FOLDERS):
+        for uploaded in ("inputs", "data", "each", *_FOLDERS):
             settings.pop(uploaded, None)
         settings["env"] = {variable: str(value) for variable, value in self.env.items()}
+        settings["after"] = tuple(map(str, self.after or ()))
         if self.command is not None:
             settings["command"] = tuple(map(str, self.command))
         return settings
@@ -92,7 +119,11 @@ class JobFile(Struct, frozen=True):
 class _CheckedJobFile(JobFile, frozen=True):
     def __post_init__(self) -> None:
         """One setting at a time, so that a refusal can name its line."""
-        for key, words in (("command", self.command or ()), ("env", self.env.values())):
+        for key, words in (
+            ("command", self.command or ()),
+            ("env", self.env.values()),
+            ("after", self.after or ()),
+        ):
             for word in words:
                 if type(word) not in (str, int):  # 1.10 would become "1.1"
                     raise BadValue((key,), f"`{key}`: write {word!s:.40} as text in quotes.")
@@ -115,11 +146,13 @@ def read_job_file(path: Path) -> JobFile:
     job: JobFile = read_toml(path, _CheckedJobFile)
 
     def found(given: str) -> str:
+        if results_named(given):
+            return given
         # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
         return os.path.join(path.parent, os.path.expanduser(as_file_name(given)))
 
     settings = structs.asdict(job)
     settings["inputs"] = tuple(map(found, job.inputs))
     settings["data"] = tuple(map(found, job.data))
-    settings |= {key: found(settings[key]) for key in _FOLDERS if settings[key] is not None}
+    settings |= {key: found(settings[key]) for key in (*_FOLDERS, "each") if settings[key] is not None}
     return JobFile(**settings)

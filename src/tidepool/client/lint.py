@@ -2,24 +2,30 @@
 
 import os
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path, PurePosixPath
 
-from tidepool.client.inputs import CONTENTS, as_file_name, input_sources
+from tidepool.client.inputs import as_file_name, input_sources, results_named
 from tidepool.client.job_file import JobFile
 from tidepool.model.job_paths import WORK
+from tidepool.model.rows import Row, names_in
+from tidepool.model.spec import CONTENTS
 
 _SHELL = re.compile(r"(?:^|[\s/])(?:ba|da|k|z|c|tc)?sh(?!\S)")
 _WORD = re.compile(r"[^\s\"'`;&|()<>=]+")
 _OPTION = re.compile(r"(?<=\s)-\w*o +[a-z]+(?=\s)|(?<=\s)-[\w-]*")  # as in `bash -eo pipefail run`
+_SHELL_SYNTAX = re.compile(r"[^\w@%+=:,./-]")
 _MARK = "\ufeff"
 _SCRIPT_BYTES = 64 << 10
 
 
-def lint(job: JobFile) -> Iterator[str]:
+def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     """Each with its remedy. They are warnings, since an odd job may mean it."""
+    if rows:
+        yield from _of_values_in_scripts(job, rows)
+        job = job.for_row(rows[0])
     for variable in job.env:
         if variable in JobFile.__struct_fields__:
             yield f"`{variable}` is taken as a variable. If it is a setting, move it above the line [env]."
@@ -28,15 +34,29 @@ def lint(job: JobFile) -> Iterator[str]:
 
         yield from unreachable_paths(Path(job.software))
     program, *arguments = map(str, job.command or ("",))
-    input_at = cache(partial(_input_at, input_sources(job.inputs)))
+    files = [path for path in job.inputs if not results_named(path) and os.path.exists(path)]
+    input_at = cache(partial(_input_at, input_sources(files)))
     for script in _windows_scripts(" ".join([program, *arguments]), input_at):
         yield f"{script.name} was saved in Windows's way, which a shell cannot read. Run: dos2unix {script}"
     if file := input_at(program):
         yield from _of_own_program(program, file)
     elif " " in program and not arguments:
         yield f'{program!r} is taken as one program\'s name. Give each word apart: ["python3", "run.py"].'
-    elif program.startswith("./"):
+    elif program.startswith("./") and len(files) == len(job.inputs):
         yield f"{program} is not among the inputs, and the job sees no other files of yours. Add it."
+
+
+def _of_values_in_scripts(job: JobFile, rows: Sequence[Row]) -> Iterator[str]:
+    words = [str(word) for word in job.command or ()]
+    for shell, option, script in zip(words, words[1:], words[2:], strict=False):
+        if _SHELL.search(shell) and option.startswith("-") and "c" in option:
+            used = set(names_in(script))
+            for name in rows[0]:
+                safely = f'Set VALUE={{{name}}} in `env`, and write "$VALUE".'
+                if name in used and any(_SHELL_SYNTAX.search(row[name]) for row in rows):
+                    yield f"{{{name}}} has values that {shell} would split or run. {safely}"
+                elif f"${{{name}}}" in script and name not in (*used, *job.env):
+                    yield f"${{{name}}} is a variable of {shell}, and not the column. Leave out the $."
 
 
 def _of_own_program(program: str, file: Path) -> Iterator[str]:

@@ -48,6 +48,8 @@ def upload_inputs(
 
 
 def upload_software(transport: Transport, folder: Path, progress: Progress = ignore) -> Bundle:
+    if not folder.is_dir():
+        raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
     with packed_software(folder) as packed:
         return upload(transport, packed, progress, is_software=True)
 

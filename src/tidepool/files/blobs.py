@@ -170,6 +170,13 @@ class BlobFolder:
         durable.make_directory(self.path)
         durable.write_file(self._file(digest), blob)
 
+    def put_unsynced(self, digest: Digest, blob: bytes) -> None:
+        """For one that can be fetched again. If a power cut tears it, its next reading fails."""
+        decode(digest, blob)
+        durable.make_directory(self.path)
+        (temporary := self.path / f"{durable.TEMPORARY_PREFIX}{threading.get_ident()}").write_bytes(blob)
+        temporary.replace(self._file(digest))
+
     def remove(self, digest: Digest) -> None:
         self._file(digest).unlink(missing_ok=True)
 

@@ -1,7 +1,7 @@
 """A bundle's entries, each with where its bytes lie, so that any of them can be unpacked without the rest."""
 
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import lru_cache
 from typing import TypeAlias
 
@@ -78,14 +78,15 @@ def parts_of(items: Iterable[Item]) -> list[Part]:
     return list(dict.fromkeys(span.part for item in items for span in item.spans))
 
 
-def links_in(items: Iterable[Item]) -> Links:
-    by_path = {item.path: item.entry for item in items}
-    return Links(by_path, lambda path: by_path[path].target if by_path[path].kind is Kind.SYMLINK else None)
+def links_in(items: Mapping[bytes, Item]) -> Links:
+    return Links(
+        items, lambda path: entry.target if (entry := items[path].entry).kind is Kind.SYMLINK else None
+    )
 
 
 def matching(items: list[Item], patterns: Iterable[str]) -> list[Item]:
     """What the globs would choose as a job's `results`."""
-    paths = {item.path for item in items}
-    chosen, behind, _ = choose(links_in(items), paths, tuple(patterns))
+    by_path = {item.path: item for item in items}
+    chosen, behind, _ = choose(links_in(by_path), by_path, tuple(patterns))
     wanted = with_parents(chosen | behind)
     return [item for item in items if item.path in wanted]

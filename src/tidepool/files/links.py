@@ -51,7 +51,10 @@ class Links:
         return self._read(path) is not None
 
     def way_from(self, link: bytes) -> Way:
-        at, ahead, hops = parent_of(link), [link.rpartition(b"/")[2]], 0
+        return self.way_to(link.rpartition(b"/")[2], parent_of(link))
+
+    def way_to(self, relative_path: bytes, at: bytes = b"") -> Way:
+        ahead, hops = relative_path.split(b"/")[::-1], 0
         passed: list[bytes] = []
         while ahead:
             name = ahead.pop()

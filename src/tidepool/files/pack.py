@@ -71,29 +71,36 @@ class _Cutter:
             if self._size == PART_BYTES:
                 self.cut()
 
-    def cut(self) -> None:
-        if self._size:
+    def cut(self, least: int = 1) -> None:
+        if self._size >= least:
             digest = blobs.digest_of(b"".join(self._runs))
             self.parts.append(Part(digest, self._size))
             self.recipes[digest] = self._pieces
             self._runs, self._pieces, self._size = [], [], 0
 
 
-class Packed:
+class Description:
+    """A bundle's manifest and index. `contents` has those blobs, not yet encoded."""
+
+    def __init__(self, entries: list[Entry], data: list[Part]) -> None:
+        index = msgspec.msgpack.encode(entries)
+        pages = [index[start : start + PART_BYTES] for start in range(0, len(index), PART_BYTES)]
+        if len(index) > MAX_INDEX_BYTES or len(pages) + len(data) > MAX_PARTS:
+            raise too_large(f"a bundle has at most {MAX_PARTS:,} parts of {PART_BYTES >> 20} MB")
+        index_parts = tuple(Part(blobs.digest_of(page), len(page)) for page in pages)
+        self.manifest = BundleManifest(Format.BUNDLE.version, index_parts, tuple(data))
+        root = msgspec.msgpack.encode(self.manifest)
+        self.bundle = Bundle(blobs.digest_of(root), self.manifest.size)
+        self.contents = {part.digest: page for part, page in zip(index_parts, pages, strict=True)}
+        self.contents[self.bundle.digest] = root
+
+
+class Packed(Description):
     """A bundle whose parts are made on demand from the files, which must stay as they are."""
 
     def __init__(self, entries: list[Entry], cutter: _Cutter, found: Iterable[Found], force: bool) -> None:
         self.entries, self.found = entries, list(found)
-        index = msgspec.msgpack.encode(entries)
-        pages = [index[start : start + PART_BYTES] for start in range(0, len(index), PART_BYTES)]
-        if len(index) > MAX_INDEX_BYTES or len(pages) + len(cutter.parts) > MAX_PARTS:
-            raise too_large(f"a bundle has at most {MAX_PARTS:,} parts of {PART_BYTES >> 20} MB")
-        index_parts = tuple(Part(blobs.digest_of(page), len(page)) for page in pages)
-        self.manifest = BundleManifest(Format.BUNDLE.version, index_parts, tuple(cutter.parts))
-        root = msgspec.msgpack.encode(self.manifest)
-        self.bundle = Bundle(blobs.digest_of(root), self.manifest.size)
-        self._in_memory = {part.digest: page for part, page in zip(index_parts, pages, strict=True)}
-        self._in_memory[self.bundle.digest] = root
+        super().__init__(entries, cutter.parts)
         self._recipes = cutter.recipes
         self._force = force
         self._one_reader = threading.Lock()  # two forcing cursors would undo each other's modes
@@ -106,7 +113,7 @@ class Packed:
 
     def blob(self, digest: Digest) -> bytes:
         """The manifest or a part. Threads may call this at once."""
-        content = self._in_memory.get(digest) or self._reread(self._recipes[digest])
+        content = self.contents.get(digest) or self._reread(self._recipes[digest])
         made, blob = blobs.encode(content)
         if made != digest:
             raise TidepoolError(
@@ -141,10 +148,12 @@ def pack(
     force: bool = False,
     is_whole: bool = False,
     targets: Mapping[bytes, bytes] = {},
+    cut_at: int = PART_BYTES,
 ) -> Packed:
     """Pack what was found, each under its key. Directories that only the keys imply are made up.
 
     `targets` stand in for those of the links that they name. `is_whole` is for a checkpoint.
+    A part ends with the file that brings it to `cut_at` bytes.
     """
     mode_bits = PERMISSIONS | STICKY if is_whole else PERMISSIONS
     entries: dict[bytes, Entry] = {}
@@ -170,6 +179,7 @@ def pack(
                 else:
                     size, extents, digest = _cut_file(cursor, cutter, chosen[path])
                     entries[path] = entry(Kind.FILE, size=size, extents=extents, content_hash=digest)
+                    cutter.cut(cut_at)
     if len(entries) > MAX_ENTRIES:
         raise too_large(f"there are more than {MAX_ENTRIES:,} files")
     cutter.cut()

@@ -7,6 +7,7 @@ from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from math import inf
 from pathlib import Path
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 import aiohttp
 from aiohttp import web
+from msgspec.structs import replace
 
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
@@ -22,11 +24,13 @@ from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.own_inputs import OwnInputs
+from tidepool.host.partial_bundles import PartialBundle
 from tidepool.host.retry import with_retries
 from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.shared_inputs import SharedInputs
 from tidepool.host.tasks import Spawn, in_thread
-from tidepool.host.unpacked import Unpacked, disk_for
+from tidepool.host.unpacked import Unpacked, disk_for, disk_of
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
@@ -34,7 +38,9 @@ from tidepool.model.formats import Format
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
 from tidepool.model.ids import Digest, HostName, JobId
 from tidepool.model.job_paths import WORK
+from tidepool.model.rows import spec_for
 from tidepool.model.spec import DATA_ENTRY, Bundle
+from tidepool.model.units import format_size
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role, tls_name
 
@@ -63,6 +69,7 @@ class Mounts(NamedTuple):
 class _Cached:
     size: int
     blobs: BlobFolder
+    partial: PartialBundle
     users: int = 0
     kept_until: float = 0.0
     files: Unpacked | None = None  # software or data, once it has been unpacked whole
@@ -98,7 +105,9 @@ class Inputs:
         self._permitted = asyncio.Event()
 
     async def unpack(self, order: Prepare, directory: Path) -> None:
-        if bundle := order.spec.first_files:
+        if order.spec.excerpts and not order.spec.resume:
+            await self._unpack_with_excerpts(order, directory)
+        elif bundle := order.spec.first_files:
             async with self._using(bundle) as cached:
                 await self._download(order, bundle, cached)
                 if not order.spec.resume:  # which has fitted before, and may be an end that never starts
@@ -112,6 +121,23 @@ class Inputs:
                     await in_thread(unpack, bundle, cached.blobs.get, directory)
         if (links := order.spec.software_links) and not order.spec.resume:
             await in_thread(lay_links, links, directory, WORK)
+
+    async def _unpack_with_excerpts(self, order: Prepare, directory: Path) -> None:
+        async with OwnInputs(order, self._vault, self._using_part) as own:
+            if shared := order.spec.inputs:  # which nearby hosts may have
+                await self._download(order, shared, await own.enter_async_context(self._using(shared)))
+            items = await own.items()
+            taken, limit = disk_of(item.entry for item in items), order.record.needs.disk
+            if taken > limit:
+                raise OverDiskLimit(Code.TOO_LARGE, f"its inputs take {format_size(taken)}")
+            await own.unpack(items, directory)
+
+    async def with_row(self, order: Prepare) -> Prepare:
+        """For a job of a sweep, with the values of its row filled in."""
+        if order.spec.table is None:
+            return order
+        async with OwnInputs(order, self._vault, self._using_part) as own:
+            return replace(order, spec=spec_for(order.spec, await own.row(order.spec.table)))
 
     @asynccontextmanager
     async def snapshot(self, order: Prepare, bundle: Bundle, directory: Path) -> AsyncIterator[BundledFiles]:
@@ -131,6 +157,7 @@ class Inputs:
                 folders[bundle] = await self._unpacked(order, bundle, cached, excess)
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
+            data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
             software = folders[spec.software].folder if spec.software else None
             yield Mounts(software, data, excess, tuple(folders.items()))
 
@@ -159,12 +186,12 @@ class Inputs:
                     cached.files = None
             if cached.files is None:
                 await self._download(order, bundle, cached)
-                taken = await in_thread(disk_for, bundle, cached.blobs.get)
+                taken = await in_thread(disk_for, cached.partial.bundle, cached.blobs.get)
                 cached.excess = max(taken + await in_thread(_packed_bytes, cached.blobs) - 2 * bundle.size, 0)
             _require_room(order, excess + cached.excess, "software and data")
             if cached.files is None:
                 folder = cached.blobs.path / f"files{cached.unpacked or ''}"
-                cached.files = await in_thread(Unpacked, bundle, cached.blobs.get, folder)
+                cached.files = await in_thread(Unpacked, cached.partial.bundle, cached.blobs.get, folder)
                 cached.unpacked += 1
                 cached.size = bundle.size + cached.unpacked * (bundle.size + cached.excess)
             cached.mounted_by.add(order.job)
@@ -177,6 +204,9 @@ class Inputs:
         return [*laid_entries(order.spec.software_links, WORK), *await self._index_of_inputs(order)]
 
     async def _index_of_inputs(self, order: Prepare) -> list[Entry]:
+        if order.spec.excerpts:
+            async with OwnInputs(order, self._vault, self._using_part) as own:
+                return [item.entry for item in await own.items()]
         bundle = order.spec.inputs
         if bundle is None:
             return []
@@ -234,11 +264,21 @@ class Inputs:
         raise web.HTTPNotFound(text="This host shares no such blob with you.")
 
     @asynccontextmanager
-    async def _using(self, bundle: Bundle) -> AsyncIterator[_Cached]:
+    async def _using_part(self, bundle: Bundle) -> AsyncIterator[PartialBundle]:
+        async with self._using(bundle, is_whole=False) as cached:
+            try:
+                yield cached.partial
+            finally:
+                cached.size = max(cached.size, cached.partial.kept_bytes)
+
+    @asynccontextmanager
+    async def _using(self, bundle: Bundle, is_whole: bool = True) -> AsyncIterator[_Cached]:
         if bundle.digest not in self._cached:
-            self._cached[bundle.digest] = _Cached(bundle.size, BlobFolder(next(self._folders)))
+            blobs = BlobFolder(next(self._folders))
+            self._cached[bundle.digest] = _Cached(0, blobs, PartialBundle(bundle, blobs, self._vault))
         self._cached.move_to_end(bundle.digest)
         cached = self._cached[bundle.digest]
+        cached.size = max(cached.size, bundle.size * is_whole)
         cached.users += 1
         try:
             yield cached
@@ -265,17 +305,16 @@ class Inputs:
             return None
 
         async with cached.filling:
-            await with_retries(
-                order.job,
-                lambda: self._vault.download_inputs(
+            if parent := next((job for job, each in order.spec.gathered.items() if each == bundle), None):
+                await cached.partial.describe_results(order, parent, nearby=from_nearby)
+                if not only_index:
+                    await cached.partial.keep(order, (await cached.partial.manifest()).data, from_nearby)
+            else:
+                download = partial(self._vault.download_inputs, order.job, bundle, cached.blobs)
+                await with_retries(
                     order.job,
-                    bundle,
-                    cached.blobs,
-                    nearby=from_nearby,
-                    rate=order.input_rate,
-                    only_index=only_index,
-                ),
-            )
+                    lambda: download(nearby=from_nearby, rate=order.input_rate, only_index=only_index),
+                )
             if await in_thread(_discard_damaged, cached.blobs):
                 self._on_damage(f"the cached files of job {order.job}")
         if self._shared and not only_index:

@@ -3,6 +3,7 @@
 import os
 import stat
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -87,7 +88,11 @@ class Unpacked:
 
 def disk_for(bundle: Bundle, source: BlobSource) -> int:
     """What its files will take. Each takes whole blocks, which a bundle's size leaves out."""
-    return BLOCK_BYTES * sum(map(_blocks_of, read_index(bundle, source)))
+    return disk_of(read_index(bundle, source))
+
+
+def disk_of(entries: Iterable[Entry]) -> int:
+    return BLOCK_BYTES * sum(map(_blocks_of, entries))
 
 
 def _blocks_of(entry: Entry) -> int:

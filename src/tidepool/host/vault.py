@@ -6,26 +6,30 @@ import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 import aiohttp
 import msgspec
 
 from tidepool.files import segments, wire
 from tidepool.files.blobs import BlobFolder, DamagedBlob
-from tidepool.files.bundle import read_manifest
+from tidepool.files.bundle import BundleManifest, Part, read_manifest
 from tidepool.files.pack import Packed
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.vault_line import VaultLine
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import Address, Digest, JobId
+from tidepool.model.ids import Address, Digest, JobId, task_of
 from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Stream
+from tidepool.model.limits import MAX_PAGE
+from tidepool.model.parents import JobResults
 from tidepool.model.spec import Bundle
 from tidepool.net.pacer import Pacer
 
 PATIENCE_SECONDS = 30.0
 
 NearbySource: TypeAlias = Callable[[Digest], Awaitable[bytes | None]]
+
+T = TypeVar("T")
 
 _NO_OUTPUT = Output()
 
@@ -115,7 +119,7 @@ class VaultClient:
             wanted = wire.parse(await self.line.request("PUT", path + query, manifest), wire.Wanted)
             if not wanted.parts:
                 return wanted
-            await _for_each(wanted.parts, send)
+            await for_each(wanted.parts, send)
         raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the upload.")
 
     async def download_inputs(
@@ -128,31 +132,80 @@ class VaultClient:
         rate: int | None = None,
         only_index: bool = False,
     ) -> None:
-        """Bring whatever the folder lacks. `nearby` is asked first, until it gives nothing or a bad blob."""
-        began, received = time.monotonic(), 0
-
-        async def keep(digest: Digest) -> None:
-            nonlocal nearby, received
-            if await asyncio.to_thread(folder.holds_intact, digest):
-                return
-            if rate:
-                await asyncio.sleep(began + received / rate - time.monotonic())
-            blob = await nearby(digest) if nearby else None
-            if blob is None or not await asyncio.to_thread(_kept, folder, digest, blob):
-                nearby = None
-                blob = await self.line.request(
-                    "GET", f"/vault/jobs/{job}/inputs/{digest}?bundle={bundle.digest}&rate={rate or 0}"
-                )
-                await asyncio.to_thread(folder.put, digest, blob)
-            received += len(blob)
-
-        await keep(bundle.digest)
-        manifest = await asyncio.to_thread(read_manifest, bundle, folder.get)
+        download = Download(self.line, job, folder, nearby, rate)
         # One after the other, so that inputs of one part need one connection.
-        for parts in (manifest.index,) if only_index else (manifest.index, manifest.data):
-            await _for_each(
-                dict.fromkeys(part.digest for part in parts), keep, 1 if rate else wire.PARTS_IN_FLIGHT
+        manifest = await download.index(bundle)
+        if not only_index:
+            await download.parts(manifest.data, lambda _: bundle)
+
+    async def list_results(self, job: JobId, parent: JobId, only_task: int | None = None) -> list[JobResults]:
+        listing: list[JobResults] = []
+        first, limit = (0, MAX_PAGE) if only_task is None else (only_task, 1)
+        while True:
+            path = f"/vault/jobs/{job}/parents/{parent}?first={first}&limit={limit}"
+            listing += (page := wire.parse(await self.line.request("GET", path), list[JobResults]))
+            if len(page) < MAX_PAGE:
+                return listing
+            first = task_of(page[-1].folder) + 1
+
+
+class Download:
+    """Brings what a folder lacks. `nearby` is asked first, until it gives nothing or a bad blob."""
+
+    def __init__(
+        self, line: VaultLine, job: JobId, folder: BlobFolder, nearby: NearbySource | None, rate: int | None
+    ) -> None:
+        self._line, self._job, self.folder, self._nearby, self._rate = line, job, folder, nearby, rate or 0
+        self._began, self._received = time.monotonic(), 0
+
+    async def index(self, bundle: Bundle, maker: JobId | None = None) -> BundleManifest:
+        await self.blob(bundle.digest, maker or bundle)
+        manifest = await asyncio.to_thread(read_manifest, bundle, self.folder.get)
+        await self.parts(manifest.index, lambda _: maker or bundle)
+        return manifest
+
+    async def parts(self, parts: Iterable[Part], owner: Callable[[Digest], Bundle | JobId]) -> None:
+        digests = dict.fromkeys(part.digest for part in parts)
+        await for_each(
+            digests, lambda each: self.blob(each, owner(each)), 1 if self._rate else wire.PARTS_IN_FLIGHT
+        )
+
+    async def blob(self, digest: Digest, owner: Bundle | JobId) -> None:
+        """Of one of the job's bundles, or of the results of one of its parents."""
+        if await asyncio.to_thread(self.folder.holds_intact, digest):
+            return
+        await self._keep_pace()
+        blob = await self._nearby(digest) if self._nearby else None
+        if blob is None or not await asyncio.to_thread(_kept, self.folder, digest, blob):
+            self._nearby = None
+            query = f"bundle={owner.digest}" if isinstance(owner, Bundle) else f"of={owner}"
+            blob = await self._line.request(
+                "GET", f"/vault/jobs/{self._job}/inputs/{digest}?{query}&rate={self._rate}"
             )
+            await asyncio.to_thread(self.folder.put, digest, blob)
+        self._received += len(blob)
+
+    async def small_results(self, bundle: Bundle, maker: JobId) -> bool:
+        """In one request. False if they must come blob by blob."""
+        if bundle.size > wire.SMALL_BUNDLE_BYTES or self.folder.has(bundle.digest):
+            return False
+        await self._keep_pace()
+        answer = await self._line.request(
+            "GET", f"/vault/jobs/{self._job}/small-inputs/{maker}?rate={self._rate}"
+        )
+        self._received += len(answer)
+        blobs = wire.parse_binary(answer, dict[Digest, bytes])
+
+        def keep() -> None:
+            for digest, blob in blobs.items():
+                self.folder.put_unsynced(digest, blob)
+
+        await asyncio.to_thread(keep)
+        return bool(blobs)
+
+    async def _keep_pace(self) -> None:
+        if self._rate:
+            await asyncio.sleep(self._began + self._received / self._rate - time.monotonic())
 
 
 def _segment(
@@ -178,14 +231,14 @@ def _kept(folder: BlobFolder, digest: Digest, blob: bytes) -> bool:
     return False
 
 
-async def _for_each(
-    digests: Iterable[Digest], move: Callable[[Digest], Awaitable[None]], at_once: int = wire.PARTS_IN_FLIGHT
+async def for_each(
+    things: Iterable[T], move: Callable[[T], Awaitable[None]], at_once: int = wire.PARTS_IN_FLIGHT
 ) -> None:
-    waiting = iter(digests)
+    waiting = iter(things)
 
     async def work() -> None:
-        for digest in waiting:
-            await move(digest)
+        for each in waiting:
+            await move(each)
 
     try:
         async with asyncio.TaskGroup() as workers:

@@ -62,6 +62,7 @@ def disk_to_start(record: JobRecord, spec: JobSpec, copy: int, lent: int) -> int
     """
     least = disk_with_copy(record.needs.disk, copy, lent)
     unpacking = first.size if (first := spec.first_files) and not record.saved else 0
+    unpacking += spec.excerpted.size if spec.excerpted and not record.saved else 0
     return max(least, min(least + spec.extra_disk + unpacking, lent))
 
 
@@ -113,7 +114,7 @@ class Offer(Struct, frozen=True):
             and (spec.flavour is None or spec.flavour in self.flavours)
             and all(label in self.labels for label in spec.labels)
             and self.has(spec.features)
-            and (not spec.data or spec.disk + spec.data_disk <= self.total.disk)
+            and (not (spec.data or spec.job_data) or spec.disk + spec.data_disk <= self.total.disk)
         )
 
 

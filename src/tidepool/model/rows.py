@@ -6,6 +6,8 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.limits import MAX_SPEC_BYTES, check_spec
 from tidepool.model.spec import JobSpec
 
 Row: TypeAlias = dict[str, str]
@@ -32,7 +34,12 @@ def filled(template: str, row: Mapping[str, str]) -> str:
 
 
 def spec_for(spec: JobSpec, row: Row) -> JobSpec:
-    return replace(
+    """Raises if the row's values make it one that could not have been submitted."""
+    paths = (each.path + each.name for each in spec.excerpts)
+    templates = (*spec.command, *spec.env.values(), *spec.results, *paths)
+    if sum(len(row.get(name, "")) for each in templates for name in names_in(each)) > MAX_SPEC_BYTES:
+        raise TidepoolError(Code.INVALID, "The row's values are too long. Put them in input files.")
+    own = replace(
         spec,
         command=tuple(filled(word, row) for word in spec.command),
         env={name: filled(value, row) for name, value in spec.env.items()},
@@ -41,3 +48,5 @@ def spec_for(spec: JobSpec, row: Row) -> JobSpec:
             replace(each, path=filled(each.path, row), name=filled(each.name, row)) for each in spec.excerpts
         ),
     )
+    check_spec(JobSpec(own.command, results=own.results, env=own.env))
+    return own

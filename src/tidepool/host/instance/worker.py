@@ -143,6 +143,7 @@ class Worker:
         place, services = self.place, self._services
         await services.adapter.open_for(place.job)
         await place.make_directory(memory_room)
+        place.order = await services.inputs.with_row(place.order)
         with self._keeping_refusal():
             place.mounts = await place.borrowed.enter_async_context(services.inputs.mounts(place.order))
         if place.order.record.saved:
@@ -197,6 +198,7 @@ class Worker:
                 break
             if isinstance(event, Outcome):
                 self.place.require_intact()
+                event = event.judged_by(self.place.order.spec.success_codes)
                 if is_trial and event.is_success and self.place.order.spec.results:
                     event = await unless_a_result_is_missing(self.place, epoch, event)
                 self._stop(unless_outgrown(self.place, event))

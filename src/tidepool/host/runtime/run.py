@@ -214,9 +214,10 @@ class Run(ABC):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
         if kind == "ended" and (disturbance := self.disturbance()):
             return disturbance
-        if self._unfinished and report in ("ended 0", f"ended {CHECKPOINT_EXIT_CODE}"):
+        would_succeed = kind == "ended" and int(detail) in (self._launch.spec.success_codes or (0,))
+        if self._unfinished and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
             return Outcome(Cause.EXITED, 1, self._unfinished)
-        if report == "ended 0" and self.objection:
+        if would_succeed and self.objection:
             return Outcome(Cause.EXITED, 1, self.objection)
         if kind == "ended":
             return _ending(int(detail), self._launch.spec.checkpoint_signal)

@@ -117,6 +117,7 @@ class Job:
         self.processes = processes
         self._command, self._stdout, self._stderr, self._drive = order["command"], stdout, stderr, drive
         pipes = " ".join(f"pipe:[{os.fstat(pipe).st_ino}]" for pipe in (stdout, stderr))
+        self._success_codes = order.get("success_codes") or [0]
         self._environment = order["environment"] | {"TIDEPOOL_OUTPUT": pipes}  # for the job's `tee`
         self._logs = logs.Logs(Path(WORK), Path(MOUNT), 0, lambda folder: hand_over(folder, JOB_USER))
         self._logs.disown_inputs()
@@ -180,9 +181,9 @@ class Job:
         return verdicts[0] if verdicts else "the guest could not tell whether its filters had finished"
 
     def _judge(self, code: int, unfinished: str) -> News:
-        if code not in (0, RESTART_CODE):
+        if code not in (*self._success_codes, RESTART_CODE):
             return ["exited", code]
-        if objection := unfinished or (self._exits.objection() if code == 0 else ""):
+        if objection := unfinished or (self._exits.objection() if code != RESTART_CODE else ""):
             return ["left_off", objection]
         if lost := self._logs.lost([]):
             return ["left_off", lost[0]]

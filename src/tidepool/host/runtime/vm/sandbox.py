@@ -76,6 +76,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
     }
     guests_order = {
         "command": launch.spec.command,
+        "success_codes": launch.spec.success_codes,
         "environment": _guests_environment(launch),
         "drives": targets,
         "links": launch.spec.software_links,

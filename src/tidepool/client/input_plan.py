@@ -1,0 +1,102 @@
+"""Sorts a submission's inputs into those that all its jobs share, each row's own, and other jobs' results."""
+
+import os
+from collections import Counter
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tidepool.client.inputs import Inputs, as_file_name, as_text, input_sources, results_named
+from tidepool.client.table import Table
+from tidepool.files.excerpts import entry_name
+from tidepool.files.pack import Packed, pack
+from tidepool.files.sources import clash, gather
+from tidepool.files.tables import pages_of
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.rows import Row, filled, names_in
+from tidepool.model.spec import CONTENTS, Bundle, Excerpt, lands_as
+
+ROW_PART_BYTES = 512 << 10  # a host downloads whole parts, so a small row costs it about this much
+_MADE_AT = 946_684_800  # of a file that is given as bytes: fixed, and late enough for a zip archive
+
+Upload = Callable[[Packed], Bundle]
+
+
+class InputPlan:
+    """Making one finds every mistake that it can, and sends nothing. `scratch` is an empty folder.
+
+    A rerun has no `shared` inputs, since each of its own is laid over those that the job has.
+    """
+
+    def __init__(self, inputs: Inputs, table: Table | None, scratch: Path, *, is_rerun: bool = False) -> None:
+        self.shared: list[tuple[str, Path]] = []
+        self._table, self._scratch = table, scratch
+        self._excerpts: list[tuple[Excerpt, dict[str, Path]]] = []  # with the sources of its bundle
+        pairs = inputs.items() if isinstance(inputs, Mapping) else (("", source) for source in inputs)
+        for number, (name, source) in enumerate(pairs):
+            text = os.fspath(self._file(f"input{number}", source) if isinstance(source, bytes) else source)
+            columns = table.require_columns([as_text(text), name]) if table else []
+            if isinstance(source, str) and (excerpt := results_named(source)):
+                self._excerpts.append((replace(excerpt, name=name), {}))
+            elif columns or is_rerun:
+                self._add_files(as_text(text), name, columns)
+            else:
+                [(own_name, path)] = input_sources([self._filled(text, {})])
+                self.shared.append((self._filled(name, {}) or own_name, path))
+        if table and self._excerpts:
+            shared = dict(self.shared)
+            for place, row in table:
+                self._check_row(place, row, shared)
+
+    def upload_excerpts(self, upload: Upload) -> tuple[Excerpt, ...]:
+        excerpts = []
+        for excerpt, sources in self._excerpts:
+            if sources:
+                packed, sizes = pack(gather(sources.items()), cut_at=ROW_PART_BYTES), Counter[bytes]()
+                for entry in packed.entries:
+                    sizes[entry.path.partition(b"/")[0]] += entry.data_bytes
+                excerpt = replace(excerpt, bundle=upload(packed), size=max(sizes.values()))
+            excerpts.append(excerpt)
+        return tuple(excerpts)
+
+    def packed_table(self, table: Table) -> Packed:
+        pages = [self._file(f"{number:06}.json", page) for number, page in enumerate(pages_of(table.rows))]
+        return pack(gather((page.name, page) for page in pages), cut_at=1)
+
+    def _add_files(self, template: str, name: str, columns: list[str]) -> None:
+        """Hosts are told only the end of the path, from the first name that differs between rows."""
+        varies_at = min((at for each in columns if (at := template.find(f"{{{each}}}")) >= 0), default=None)
+        excerpt, sources = Excerpt(template[template[:varies_at].rfind("/") + 1 :], name), {}
+        for place, row in self._table if self._table and columns else [("", {})]:
+            if (entry := entry_name(self._filled(excerpt.path, row))) not in sources:
+                try:
+                    [(_, sources[entry])] = input_sources([as_file_name(self._filled(template, row))])
+                except TidepoolError as error:
+                    raise TidepoolError(error.code, f"{place}: {error}".removeprefix(": ")) from None
+        self._excerpts.append((excerpt, sources))
+
+    def _check_row(self, place: str, row: Row, shared: Mapping[str, Path]) -> None:
+        own: dict[str, object] = {}
+        for excerpt, sources in self._excerpts:
+            for column in names_in(excerpt.path + excerpt.name):
+                if row.get(column) == "":  # or `in/{sample}` would be all of `in`
+                    raise TidepoolError(
+                        Code.INVALID, f"{place} has nothing in {column!r}, which names an input."
+                    )
+            path = filled(excerpt.path, row)
+            name, source = (
+                filled(excerpt.name, row) or lands_as(path),
+                sources.get(entry_name(path), (excerpt.job, path)),
+            )
+            if name != CONTENTS and own.setdefault(name, shared.get(name, source)) != source:
+                raise TidepoolError(Code.INVALID, f"{place}: {clash(name.encode())}")
+
+    def _filled(self, template: str, row: Row) -> str:
+        return filled(template, row) if self._table else template
+
+    def _file(self, name: str, content: bytes) -> Path:
+        (path := self._scratch / name).write_bytes(content)
+        path.chmod(0o644)
+        os.utime(path, (_MADE_AT, _MADE_AT))
+        return path

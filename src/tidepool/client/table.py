@@ -1,0 +1,140 @@
+"""A sweep's table, read from a CSV or TSV file as spreadsheets save them. Every value stays text."""
+
+import csv
+import io
+import logging
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from difflib import get_close_matches
+from itertools import islice
+from pathlib import Path
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.limits import MAX_ARRAY
+from tidepool.model.rows import Row, is_name, names_in
+
+MAX_FILE_BYTES = 256 << 20
+SEPARATORS = ",\t;"
+MOST_TITLE_ROWS = 20
+_OWN_SEPARATOR = re.compile(r'"?sep=([^"\r\n])"?[\r\n]')  # a first line that Excel obeys
+_DECIMAL_COMMA = re.compile(r"[-+]?\d+,\d+([eE][-+]?\d+)?")
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Table:
+    rows: list[Row]
+    places: list[str]  # of each row, for messages
+    name: str = "The table"
+
+    @classmethod
+    def of(cls, rows: Iterable[Mapping[str, object]]) -> "Table":
+        texts = [{str(name): str(value) for name, value in row.items() if value is not None} for row in rows]
+        return cls(texts, [f"Row {number}" for number in range(1, len(texts) + 1)])
+
+    def __iter__(self) -> Iterator[tuple[str, Row]]:
+        return zip(self.places, self.rows, strict=True)
+
+    def require_columns(self, templates: Iterable[str]) -> list[str]:
+        """Returns those that are used. What else stands in braces must not look like a column's name."""
+        if not 0 < len(self.rows) <= MAX_ARRAY:
+            raise _invalid(f"{self.name} needs a header and from 1 to {MAX_ARRAY:,} rows below it.")
+        columns = list(dict.fromkeys(name for row in self.rows for name in row))
+        names = dict.fromkeys(name for template in templates for name in names_in(template))
+        for name in names:
+            if name not in columns and (is_name(name) or _close(name, columns)):
+                known = ", ".join(map(repr, columns[:30]))
+                hint = f"Did you mean {{{close}}}? " if (close := _close(name, columns)) else ""
+                raise _invalid(
+                    f"{self.name} has no column {name[:80]!r}, only {known}. {hint}"
+                    f"For the braces themselves, write {{{{{name[:80]}}}}}."
+                )
+        used = [name for name in names if name in columns]
+        for place, row in self:
+            for name in used:
+                if name not in row or "\0" in row[name]:
+                    raise _invalid(f"{place} has no text in the column {name!r}.")
+        return used
+
+
+def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
+    """The columns that `templates` name tell the header from any title above it, and so the separator too."""
+    text = _text_of(path)
+    wanted = {name for template in templates for name in names_in(template)}
+    own = _OWN_SEPARATOR.match(text)
+    candidates = [
+        (len(wanted.intersection(map(str.strip, cells))), -line, len(cells), separator)
+        for separator in (own[1] if own else SEPARATORS)
+        for line, cells in islice(_records(text, separator, path, strict=False), bool(own), MOST_TITLE_ROWS)
+    ]
+    _, above, _, separator = max(candidates, key=lambda each: each[:3], default=(0, 0, 0, ","))
+    records = ((line, cells) for line, cells in _records(text, separator, path) if line >= -above)
+    _, header = next(records, (0, []))
+    columns = [name.strip() for name in header]
+    for name, count in Counter(filter(None, columns)).items():
+        if count > 1:
+            raise _invalid(f"{path}, line {-above}: {count} columns are called {name[:80]!r}. Rename them.")
+    table = Table([], [], str(path))
+    for line, cells in islice(records, MAX_ARRAY + 1):
+        table.places.append(place := f"{path}, line {line} (row {len(table.rows) + 1})")
+        if any(map(str.strip, cells[len(columns) :])):
+            raise _invalid(
+                f"{place} has more values than the header. Put quotes around one that has {separator!r}."
+            )
+        if len(columns) > 1 and [cell.strip() for cell in cells] == columns:
+            raise _invalid(f"{place} repeats the header. Delete it.")
+        table.rows.append(
+            {name: cell.strip(" \xa0") for name, cell in zip(columns, cells, strict=False) if name}
+        )
+    for name in table.require_columns(templates):
+        for place, row in islice((each for each in table if _DECIMAL_COMMA.fullmatch(each[1][name])), 1):
+            log.warning(
+                "%s: the job gets %r as it stands, and few programs take that comma.", place, row[name]
+            )
+    return table
+
+
+def _text_of(path: Path | str) -> str:
+    try:
+        with open(path, "rb") as file:
+            content = file.read(MAX_FILE_BYTES + 1)
+        if len(content) > MAX_FILE_BYTES:
+            raise TidepoolError(
+                Code.TOO_LARGE, f"{path} is over {MAX_FILE_BYTES >> 20} MB. Is it the right file?"
+            )
+        return content.decode("utf-8-sig")
+    except OSError as error:
+        raise _invalid(f"Cannot read {path}: {error.strerror}.") from None
+    except UnicodeDecodeError as error:
+        line = content.count(b"\n", 0, error.start) + 1
+        raise _invalid(f'{path}, line {line}: not UTF-8. Save the sheet as "CSV UTF-8".') from None
+
+
+def _records(
+    text: str, separator: str, path: Path | str, strict: bool = True
+) -> Iterator[tuple[int, list[str]]]:
+    """Those that are not blank, each with the line that it starts on."""
+    reader = csv.reader(
+        io.StringIO(text, newline=None), delimiter=separator, skipinitialspace=True, strict=strict
+    )
+    line = 1
+    try:
+        for cells in reader:
+            if any(map(str.strip, cells)):
+                yield line, cells
+            line = reader.line_num + 1
+    except csv.Error as error:
+        if strict:
+            raise _invalid(f"{path}, line {line}: {error}. Check its quotes.") from None
+
+
+def _close(name: str, columns: list[str]) -> str:
+    folded = {column.casefold(): column for column in columns}
+    return next((folded[each] for each in get_close_matches(name[:200].casefold(), folded, 1, 0.8)), "")
+
+
+def _invalid(message: str) -> TidepoolError:
+    return TidepoolError(Code.INVALID, message)

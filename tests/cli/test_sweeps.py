@@ -1,0 +1,76 @@
+"""One job for each row of a table, on a real pool."""
+
+import json
+import os
+
+import pytest
+
+from tests.files.test_bundles import write
+from tidepool.client import JobSpec
+
+
+def test_rows_get_their_own_values_and_files_and_a_failure_is_mended_in_place(run, submit, tmp_path):
+    table = '\ufeffsample,note\r\na,"one, two"\r\nb,$(touch x) {sample}\r\nc,é\r\n'
+    script = b'ls; echo "$2|$NOTE"; grep good $1.dat >$1.out'
+    write(
+        tmp_path,
+        {
+            "t.csv": table.encode(),
+            "fit": script,
+            "in/a.dat": b"good a",
+            "in/b.dat": b"bad",
+            "in/c.dat": b"good c",
+        },
+    )
+    flags = ("-i", "fit", "-i", "in/{sample}.dat", "-e", "NOTE={{note}}={note}", "--results", "{sample}.out")
+    array = submit("--each", "t.csv", *flags, "--", "sh", "fit", "{sample}", "{note}")
+    assert run("wait", array, check=False).returncode == 1
+    assert run("logs", f"{array}.0").stdout == "a.dat\nfit\none, two|{note}=one, two\n"
+    failed = run("logs", array, "--state", "failed")
+    assert failed.stdout == "b.dat\nfit\n$(touch x) {sample}|{note}=$(touch x) {sample}\n"
+    assert "sample=b" in failed.stderr and "sample=b" in run("status", array).stdout
+    assert json.loads(run("status", f"{array}.2", "--json").stdout)["row"] == {"sample": "c", "note": "é"}
+    assert run("fetch", array, "--into", "out/{sample}", check=False).returncode == 1
+
+    os.unlink(tmp_path / "in/a.dat")
+    write(tmp_path, {"in/b.dat": b"good b"})
+    again = run("rerun", array, "-i", "in/{sample}.dat", "--memory", "1GB").stdout.strip()
+    run("wait", again)
+    run("fetch", again, "--into", "out/{sample}")
+    got = {str(file.relative_to(tmp_path)): file.read_text() for file in tmp_path.glob("out/*/*")}
+    assert got == {f"out/{name}/{name}.out": f"good {name}\n" for name in "abc"}
+
+
+def test_a_rerun_replaces_one_shared_input_and_keeps_the_others(run, submit, client, tmp_path):
+    write(tmp_path, {"lib/bad": b"", "kept": b"1"})
+    job = submit("-i", "lib", "-i", "kept", "--", "sh", "-c", "find . -type f | sort; test ! -e lib/bad")
+    assert client.wait(job, timeout=120).state == "failed"
+    os.rename(tmp_path / "lib/bad", tmp_path / "lib/good")
+    run("wait", again := run("rerun", job, "-i", "lib").stdout.strip())
+    assert run("logs", again).stdout == "./kept\n./lib/good\n"
+    assert client.fetch(again, tmp_path / "out") == []
+
+
+def test_python_gives_rows_itself_and_inputs_by_name_or_as_bytes(client, tmp_path):
+    write(tmp_path, {"s1/x": b"first ", "s2/x": b"second "})
+    inputs = {"in/own": tmp_path / "s{n}/x", "common": b"for all"}
+    array = client.submit(
+        JobSpec(("sh", "-c", "cat in/own common >out")), inputs=inputs, each=[{"n": 1}, {"n": 2}]
+    )
+    assert client.wait(array, timeout=120).state == "succeeded"
+    assert client.fetch_array(array, tmp_path, into="r{n}") == {f"{array}.{task}": ["out"] for task in (0, 1)}
+    assert [(tmp_path / f"r{n}/out").read_text() for n in (1, 2)] == ["first for all", "second for all"]
+
+
+@pytest.mark.parametrize(("codes", "code", "state"), [("0,10", 10, "succeeded"), ("10", 0, "failed")])
+def test_success_codes_decide_and_the_jobs_own_code_is_shown(submit, client, codes, code, state):
+    view = client.wait(submit("--success-codes", codes, "--", "sh", "-c", f"exit {code}"), timeout=120)
+    assert (view.state, view.exit_code) == (state, code)
+    assert len(client.history(view.id).instances) == 1 or state == "failed"
+
+
+@pytest.mark.parametrize(
+    "words", [("--results", "absent", "--", "false"), ("--", "sh", "-c", "sh -c 'exit 85'; exit 1")]
+)
+def test_a_success_code_excuses_no_missing_result_and_no_hidden_exit_85(submit, client, words):
+    assert client.wait(submit("--success-codes", "0,1", *words), timeout=120).state == "failed"

@@ -1,0 +1,50 @@
+"""Jobs that wait for others and read their results, on a real pool."""
+
+from tests.files.test_bundles import write
+
+
+def until(client, job, state):
+    return next(view for view in client.watch(job, timeout=120) if view.state == state)
+
+
+def test_three_stages_pass_results_on_and_a_rerun_lets_the_last_go_on(run, submit, client, tmp_path):
+    write(tmp_path, {"parts.csv": b"n\n0\n1\n2\n", "bad": b"1"})
+    make = "mkdir parts; for n in 0 1 2; do yes $n | head -c 3M >parts/$n; done"
+    first = submit("--", "sh", "-c", make)
+    work = "ls >seen; test {n} != $(cat bad) && head -c $((2 + {n} * 400000)) {n} >out"
+    second = submit(
+        "--each", "parts.csv", "-i", "bad", "-i", f"job:{first}/parts/{{n}}", "--", "sh", "-c", work
+    )
+    last = submit(
+        "--data", f"job:{second}", "--", "sh", "-c", f"cd /data/{second}; cat */seen; ls; cat */out | uniq -c"
+    )
+    assert client.status(last).reason_code in ("waiting_for_jobs", "dependency_failed")
+    assert f"{second}.1" in until(client, last, "held").reason
+    client.wait(second, timeout=120)
+    for needed in (second, f"{second}.0"):
+        assert f"{last} still needs" in run("remove", needed, check=False).stderr
+
+    write(tmp_path, {"bad": b"none"})
+    run("rerun", second, "-i", "bad")
+    run("wait", last)
+    expected = f"0 bad seen 1 bad seen 2 bad seen {second}.0 {second}.1 {second}.2 1 0 200001 1 400001 2"
+    assert run("logs", last).stdout.split() == expected.split()
+    assert len(client.history(last).instances) == 1
+    run("remove", first, second)
+
+
+def test_a_result_is_an_input_like_any_other_even_if_it_is_a_link(run, submit, client, tmp_path):
+    make = "mkdir out; echo model >v7; ln -s v7 best; ln -s ../v7 out/far; echo x >out/a; ln -s a out/near"
+    array = submit("--array", 2, "--", "sh", "-c", make)
+    inputs = ("-i", f"job:{array}.0/best", "-i", f"job:{array}/{array}.1/out")
+    child = submit(*inputs, "--", "sh", "-c", "cat best out/far; readlink out/near; ls; echo more >>best")
+    run("wait", child)
+    assert run("logs", child).stdout == "model\nmodel\na\nbest\nout\n"
+    assert client.fetch(child, tmp_path) == ["best"]
+
+
+def test_a_path_that_the_parent_did_not_make_fails_the_child_by_name(run, submit, client):
+    parent = submit("--", "touch", "right")
+    view = client.wait(submit("-i", f"job:{parent}/wrong", "--", "true"), timeout=120)
+    assert view.state == "failed" and f"'wrong' is not among the results of {parent}" in view.reason
+    assert {host.state for host in client.hosts()} == {"ready"}
