@@ -3,7 +3,9 @@
 import re
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager, AsyncExitStack
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from tidepool.files import tables
 from tidepool.files.blobs import BlobFolder
@@ -14,11 +16,18 @@ from tidepool.host.partial_bundles import PartialBundle
 from tidepool.host.retry import with_retries
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
+from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Digest, task_of
 from tidepool.model.parents import summed
 from tidepool.model.rows import Row
 from tidepool.model.spec import Bundle, Excerpt
+
+T = TypeVar("T")
+
+
+class UnusableInputs(TidepoolError):
+    """One is not among a parent's results, or two have one name. No other host would do better."""
 
 
 class OwnInputs(AsyncExitStack):
@@ -50,10 +59,10 @@ class OwnInputs(AsyncExitStack):
             self._sources.append((source, shared := (await source.tree()).items))
         for excerpt in spec.excerpts:
             source = await (self._uploaded(excerpt.bundle) if excerpt.bundle else self._results(excerpt))
-            items = await in_thread((await source.tree()).excerpt, excerpt)
+            items = await _arranged(partial((await source.tree()).excerpt, excerpt))
             self._sources.append((source, items))
             excerpts.append((excerpt, items))
-        return await in_thread(merged, shared, excerpts)
+        return await _arranged(partial(merged, shared, excerpts))
 
     async def unpack(self, items: list[Item], directory: Path) -> None:
         needed, folders = set(parts_of(items)), dict[Digest, BlobFolder]()
@@ -77,3 +86,10 @@ class OwnInputs(AsyncExitStack):
         source = await self.enter_async_context(self._borrow(name))
         await source.describe_results(self._order, parent, listing)
         return source
+
+
+async def _arranged(arrange: Callable[[], T]) -> T:
+    try:
+        return await in_thread(arrange)
+    except TidepoolError as error:
+        raise UnusableInputs(error.code, error.message) from None

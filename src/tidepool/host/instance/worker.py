@@ -23,6 +23,7 @@ from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_
 from tidepool.host.instance.restoring import restore, resume
 from tidepool.host.instance.saving import SaveAttempt, end_tracking, get_ready
 from tidepool.host.instance.workplace import Workplace
+from tidepool.host.own_inputs import UnusableInputs
 from tidepool.host.runtime.interface import Declined, Gauge, SafePoint, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
@@ -162,11 +163,13 @@ class Worker:
 
     @contextmanager
     def _keeping_refusal(self) -> Iterator[None]:
-        """For the start, since only an instance that has started can have its job held."""
+        """For the start, since only an instance that has started can have its job held or failed."""
         try:
             yield
         except OverDiskLimit as error:
             self._refusal = Outcome(Cause.DISK_LIMIT, detail=error.message)
+        except UnusableInputs as error:
+            self._refusal = Outcome(Cause.CANNOT_START, detail=error.message)
 
     async def _track(self) -> Tracker:
         self._tracker = await in_thread(Tracker, self.place.job, self.place.directory, self.place.folder)
