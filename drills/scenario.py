@@ -133,6 +133,7 @@ class JobClass(Struct, frozen=True):
     step: Duration = 0.25  # between safe points
     computes: str | None = None  # a program of drills.computing, which it runs in place of its steps
     saves: Literal["exit", "restart-files", "background", "vm"] | None = None  # in place of safe points
+    checkpoint: Literal["files", "snapshot"] = "files"  # under snapshots the job has no checkpoint code
     # What the program itself spends, which only a simulation can impose.
     save_time: Duration = 0.0  # to write its state, when a checkpoint is due
     start_time: Duration = 0.0  # to resume
@@ -151,6 +152,8 @@ class JobClass(Struct, frozen=True):
             raise BadValue(
                 ("computes",), "`computes` names a style of drills/computing/job.c, as mapped does."
             )
+        if self.computes and self.checkpoint == "snapshot":
+            raise BadValue(("computes",), "A job that `computes` saves itself, and so needs files.")
         if 0 in (self.step, self.change_time):
             raise BadValue((), "`step` and `change_time` must be longer than 0s.")
 
@@ -191,6 +194,7 @@ class Scenario(Struct, frozen=True):
     brokers: Literal[1, 3] = 1
     caps: bool = True  # whether the fleet's link rates are enforced
     lab_link: Rate | None = None  # replaces every lab's link
+    checkpoint: Literal["files", "snapshot"] | None = None  # replaces every class's
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
     hosts: Hosts = Hosts()
     shared_power: tuple[tuple[Name, ...], ...] = ()  # groups of labs, as `power` names them in a fleet file
@@ -257,11 +261,16 @@ def _read_with_bases(path: Path, extended_by: tuple[Path, ...]) -> Scenario:
     )
     own = structs.replace(own, jobs=tuple(jobs))
     if own.extends is None:
-        return own
+        return _with_its_checkpoint(own)
     base = _read_with_bases((path.parent / own.extends).resolve(), (*extended_by, path))
     keys = tomllib.loads(path.read_text("utf-8-sig"))
     given = {each.name: getattr(own, each.name) for each in structs.fields(own) if each.encode_name in keys}
-    return structs.replace(base, **given | {"faults": base.faults + own.faults})
+    return _with_its_checkpoint(structs.replace(base, **given | {"faults": base.faults + own.faults}))
+
+
+def _with_its_checkpoint(scenario: Scenario) -> Scenario:
+    jobs = (structs.replace(job, checkpoint=scenario.checkpoint or job.checkpoint) for job in scenario.jobs)
+    return structs.replace(scenario, jobs=tuple(jobs))
 
 
 def _problem_with(scenario: Scenario) -> str | None:

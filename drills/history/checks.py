@@ -1,6 +1,18 @@
 """Every check, under the promise that it guards."""
 
-from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, usage, vault
+from drills.history import (
+    admission,
+    disruption,
+    links,
+    output,
+    reach,
+    resume,
+    saved,
+    unchanged,
+    upkeep,
+    usage,
+    vault,
+)
 from drills.history.evidence import Check, Evidence
 
 PROMISES: dict[str, list[Check]] = {
@@ -15,6 +27,7 @@ PROMISES: dict[str, list[Check]] = {
         resume.instances_resume_from_the_latest_save,
         resume.only_a_save_is_resumed_from,
         resume.jobs_see_the_checkpoint_that_was_shown,
+        unchanged.saved_work_is_never_done_again,
         resume.jobs_get_the_right_answer,
         resume.a_signalled_job_is_restored,
         resume.a_cancelled_job_keeps_its_latest_save,
@@ -22,6 +35,8 @@ PROMISES: dict[str, list[Check]] = {
     "P3 Output": [
         output.output_is_one_unbroken_chain,
         output.epochs_take_turns,
+        unchanged.work_is_committed_by_the_instance_of_its_time,
+        output.a_save_is_made_by_its_runner,
         output.an_epoch_has_one_runner,
         output.a_held_job_commits_nothing,
         output.readers_see_the_final_bytes,

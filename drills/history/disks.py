@@ -20,7 +20,7 @@ import zstandard
 from blake3 import blake3
 
 from drills.history.testimony import Copy, Heads, Survey
-from drills.jobs.standard import STATE
+from drills.jobs.standard import HEAD_MARK, STATE
 
 PAGE = 4096
 _NAME, _SLOTS = struct.Struct("<32sH"), struct.Struct("<16I")
@@ -64,16 +64,24 @@ def _read_copy(folder: Path, name: str, record: bytes) -> Copy:
         manifest, slots, *homes = msgspec.msgpack.decode(record[32:])
         if not homes:  # format 2
             slots = np.frombuffer(zstandard.decompress(slots), "<u4").cumsum(dtype="<u4").tobytes()
-        _, job, epoch, own_number, heads, entries, _, names = msgspec.msgpack.decode(manifest)
+        _, job, epoch, own_number, extra, entries, _, names = msgspec.msgpack.decode(manifest)
         if (job, f"{epoch}-{own_number}-{blake3(manifest).hexdigest()}") != (folder.name, name):
             raise Damage("its manifest is not the one that its name promises")
-        first_pages = list(_verified_first_pages(folder / "pages", names, slots))
+        first_pages, marked = [], list[bytes]()
+        for block in _verified_blocks(folder / "pages", names, slots):
+            first_pages.append(block[:PAGE])
+            marked += _marked_heads(block)
     except (Damage, FileNotFoundError) as damage:
         return Copy(folder.name, number, str(damage))
-    return Copy(job, number, "", msgspec.msgpack.decode(heads, type=Heads), _chain(entries, first_pages))
+    stdout, stderr, *platform = msgspec.msgpack.decode(extra)
+    if any(entry[:2] == [1, b"memory"] for entry in entries) and platform:
+        chain = next((head.hex() for head in marked if any(head)), None)
+    else:  # after exit 85 a snapshot has no memory, and its state is in work/
+        chain = _chain(entries, first_pages, 2 if platform else 1)
+    return Copy(job, number, "", msgspec.convert((stdout, stderr), Heads), chain, epoch)
 
 
-def _verified_first_pages(file: Path, names: bytes, slots: bytes) -> Iterator[bytes]:
+def _verified_blocks(file: Path, names: bytes, slots: bytes) -> Iterator[bytes]:
     if len(names) // _NAME.size != len(slots) // _SLOTS.size:
         raise Damage("its table does not fit its manifest")
     rows = zip(_NAME.iter_unpack(names), _SLOTS.iter_unpack(slots), strict=True)
@@ -84,7 +92,7 @@ def _verified_first_pages(file: Path, names: bytes, slots: bytes) -> Iterator[by
             content = b"".join(os.pread(pages.fileno(), size, offset) for offset, size in _extents(places))
             if blake3(content).digest() != digest:
                 raise Damage(f"block {row} fails its hash")
-            yield content[:PAGE]
+            yield content
 
 
 def _extents(places: tuple[int, ...]) -> Iterator[tuple[int, int]]:
@@ -94,10 +102,16 @@ def _extents(places: tuple[int, ...]) -> Iterator[tuple[int, int]]:
         yield slots[0] * PAGE, len(slots) * PAGE
 
 
-def _chain(entries: list[list[Any]], first_pages: list[bytes]) -> str | None:
+def _marked_heads(block: bytes) -> Iterator[bytes]:
+    for at in range(0, len(block), PAGE):
+        if block[at : at + 8] == HEAD_MARK == block[at + PAGE - 8 : at + PAGE]:
+            yield block[at + 8 : at + 16]
+
+
+def _chain(entries: list[list[Any]], first_pages: list[bytes], at_depth: int) -> str | None:
     row = 0
     for depth, name, _, _, _, _, rows, *_ in entries:
-        if (depth, name) == (1, STATE.name.encode()):
+        if (depth, name) == (at_depth, STATE.name.encode()):
             return str(json.loads(first_pages[row])[1])
         row += rows
     return None

@@ -1,6 +1,7 @@
 """Everything that is known of one run, arranged for the checks."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -166,6 +167,28 @@ class Evidence:
         """When the job did each step, by its place in the output."""
         facts = ((line.offset, line.facts) for line in self.lines.get(job, ()))
         return {offset: float(each["time"]) for offset, each in facts if each["kind"] == "step"}
+
+    def printed_by(self, job: str) -> dict[int, list[Line]]:
+        """By epoch. Lines that name none are those between an instance's origin and the next one's."""
+        lines, instances = self.lines.get(job, []), self.instances.get(job, [])
+        found = defaultdict(list)
+        if lines and "epoch" not in lines[0].facts and instances:
+            edges = [self._first_byte(job, each) for each in instances[1:]]
+            for line in lines:
+                found[instances[bisect_right(edges, line.offset)]["epoch"]].append(line)
+        else:
+            for line in lines:
+                found[int(line.facts.get("epoch", 0))].append(line)
+        return dict(found)
+
+    def _first_byte(self, job: str, instance: Json) -> float:
+        """The length of its origin's output. If no status showed that, the job's own clock must say."""
+        if not instance["resumed_from"]:
+            return 0
+        if origin := self.saves.get(job, {}).get(instance["resumed_from"]):
+            return heads_of(origin.view)[0][0]
+        later = (offset for offset, at in self.steps(job).items() if at >= instance["started_at"])
+        return min(later, default=math.inf)
 
     def when(self, moment: float) -> str:
         return f"{moment - self.begin.at:.2f} s"

@@ -1,8 +1,9 @@
 """P3: a job has one output, which grows with its checkpoints and is the same for every reader."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
-from drills.history.evidence import Evidence, grouped, regressions
+from drills.history.evidence import Evidence, grouped, heads_of, regressions
 from drills.history.testimony import Hold, Survey
 from drills.jobs import standard
 from drills.real.researcher import OVER
@@ -36,6 +37,20 @@ def an_epoch_has_one_runner(run: Evidence) -> Iterator[str]:
         for epoch, same in grouped(sorted(runners), lambda runner: str(runner[0])).items():
             if len(same) > 1:
                 yield f"job {job} ran epoch {epoch} on {' and '.join(host for _, host in same)}"
+
+
+def a_save_is_made_by_its_runner(run: Evidence) -> Iterator[str]:
+    """By the epoch that its root hash covers. Two epochs that printed nothing have the same output."""
+    makers = defaultdict(set)
+    for copy in (copy for survey in run.every(Survey) for copy in survey.copies):
+        if copy.epoch:
+            makers[copy.job, copy.number, copy.heads].add(copy.epoch)
+    for job in run.instances:
+        for number, save in (saves := run.saves.get(job, {})).items():
+            heads, (_, runner) = heads_of(save.view), run.saver(job, number)
+            is_new = heads[0][0] and all(heads_of(saves[n].view) != heads for n in saves if n < number)
+            if (epochs := makers[job, number, heads]) and runner not in epochs and is_new:
+                yield f"checkpoint {number} of job {job} is of epoch {min(epochs)}, when {runner} had the job"
 
 
 def a_held_job_commits_nothing(run: Evidence) -> Iterator[str]:

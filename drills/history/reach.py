@@ -1,7 +1,7 @@
 """A scenario that never meets the feature that it is for would pass on nothing."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
@@ -23,7 +23,8 @@ from drills.history.testimony import (
 from drills.history.upkeep import restarted
 from drills.scenario import Action
 
-_SAVERS = ("exit", "restart-files", "background", "vm")
+_SAVERS = ("exit", "background", "exit-snapshots", "restart-files-snapshots", "background-snapshots", "vm")
+_SNAPSHOTS = ["snapshots whose last link was read from a disk", "restores from a snapshot"]
 _WANTED = {
     "promises-rescues": ["gaps in saved numbers", "drafts saved after their runner's death"],
     "promises-large-copies": ["restores on a holder"],
@@ -39,6 +40,9 @@ _WANTED = {
     "promises-bases": ["restores from a save after both holders were wiped"],
     "promises-savers": [f"restores from a save of a job of class {kind}" for kind in _SAVERS[:-1]],
     "promises-vms": ["restores from a save of a job of class vm"],
+    "promises-storm-snapshots": [_SNAPSHOTS[0]],
+    "promises-power-off-snapshots": _SNAPSHOTS,
+    "promises-stampede-snapshots": _SNAPSHOTS,
     "promises-holds": ["holds"],
     "promises-resume": ["cancelled jobs resumed"],
     "promises-decay": ["restores of a job with a damaged copy"],
@@ -51,6 +55,7 @@ _COPY_SEEN_SECONDS = 15.0
 
 
 def reached(run: Evidence) -> dict[str, int]:
+    snapshots = {job for job, each in run.statuses.items() if each[0].view.get("checkpoint") == "snapshot"}
     return {
         "gaps in saved numbers": sum(_gaps(run)),
         "drafts saved after their runner's death": sum(_rescues(run)),
@@ -58,7 +63,14 @@ def reached(run: Evidence) -> dict[str, int]:
         "saves held up in flight": sum(_held_up(run)),
         "saves in flight at a holder's death": sum(_past_a_holders_death(run)),
         "restores from a save after both holders were wiped": sum(_restores_after_wipes(run)),
-        **{f"restores from a save of a job of class {kind}": sum(_restores(run, kind)) for kind in _SAVERS},
+        **{
+            f"restores from a save of a job of class {kind}": sum(_restores(run, run.jobs_of(kind)))
+            for kind in _SAVERS
+        },
+        _SNAPSHOTS[0]: sum(
+            copy.job in snapshots and bool(copy.chain) for each in run.every(Survey) for copy in each.copies
+        ),
+        _SNAPSHOTS[1]: sum(_restores(run, snapshots)),
         "cancelled jobs resumed": len(run.every(Resumed)),
         "holds": len(run.every(Hold)),
         "restores of a job with a damaged copy": sum(_restores_past_damage(run)),
@@ -122,8 +134,8 @@ def _past_a_holders_death(run: Evidence) -> Iterator[bool]:
         yield any(_holders_at(run, job, each.begins).intersection(each.nodes) for each in deaths)
 
 
-def _restores(run: Evidence, kind: str) -> Iterator[bool]:
-    for job in run.jobs_of(kind):
+def _restores(run: Evidence, jobs: Iterable[str]) -> Iterator[bool]:
+    for job in jobs:
         yield from (each["resumed_from"] > 0 for each in run.instances.get(job, ()))
 
 

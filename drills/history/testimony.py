@@ -66,6 +66,7 @@ class Copy(Struct, frozen=True):
     problem: str = ""
     heads: Heads | None = None
     chain: str | None = None  # the last link of output that the standard job's state remembers
+    epoch: int | None = None  # that made it
 
 
 class Survey(Entry, frozen=True):

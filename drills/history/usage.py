@@ -36,11 +36,10 @@ def _leeway(spans: list[float]) -> float:
 
 def _watched_work(run: Evidence, job: str) -> Iterator[float]:
     """From an instance's first kept step to its last, but for when the pool may not have seen it."""
-    steps = grouped(
-        (line for line in run.lines.get(job, ()) if "time" in line.facts), lambda s: s.facts["epoch"]
-    )
+    printed = run.printed_by(job)
     for instance in run.instances[job]:
-        if times := [float(line.facts["time"]) for line in steps.get(str(instance["epoch"]), ())]:
+        facts = (line.facts for line in printed.get(instance["epoch"], ()))
+        if times := [float(each["time"]) for each in facts if "time" in each]:
             since, until = max(times[0], instance["started_at"]), times[-1]
             faults = [*on_servers(run), *run.outages_of(instance["host"])]
             for fault in sorted(faults, key=lambda fault: fault.begins):

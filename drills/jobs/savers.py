@@ -1,6 +1,7 @@
 """The standard job's chain of output, from a program that keeps its state in memory: savers.py PLAN.
 
 It is saved in one of the ways that need no plain safe point, and writes the standard job's state file whole.
+Under snapshots it cannot tell that it was restored, and so prints as unchanged.py does.
 """
 
 import json
@@ -10,14 +11,15 @@ import time
 import zlib
 from pathlib import Path
 
-from standard import PAGE, RESULT, STATE, link, result_of, steps_in  # type: ignore[import-not-found]
+from standard import PAGE, RESULT, STATE, link, result_of, steps_in, text_of  # type: ignore[import-not-found]
+from unchanged import Chain  # type: ignore[import-not-found]
 
-SAVE_SECONDS = 2.0  # longer than a first set of restart files takes to settle
+SAVE_SECONDS = 2.0
 WRITE_SECONDS = 0.3  # with half of the file written, so that a fault or a capture can meet it so
 
 
 class State:
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, has_snapshots: bool) -> None:
         self.step, self.chain, self.epoch, self.body = 0, "", "", bytearray(os.urandom(size))
         if STATE.exists():
             saved = STATE.read_bytes()
@@ -25,11 +27,14 @@ class State:
             self.body = bytearray(saved[PAGE:])
             if checksum != zlib.crc32(self.body):
                 sys.exit(f"The state is not the one that step {self.step} left.")
+        self._unchanged = Chain(self.chain) if has_snapshots else None
 
     def say(self, kind: str, **facts: object) -> None:
-        facts |= {"epoch": self.epoch, "step": self.step, "time": f"{time.time():.3f}"}
-        text = " ".join([kind, *(f"{name}={value}" for name, value in facts.items())])
-        text += f" nonce={os.urandom(4).hex()}"
+        if self._unchanged:
+            self._unchanged.say(kind, job=os.environ["TIDEPOOL_JOB"], step=self.step)
+            self.chain = self._unchanged.head
+            return
+        text = text_of(kind, facts | {"epoch": self.epoch, "step": self.step})
         self.chain = link(self.chain, text)
         print(text, self.chain)  # each way of saving promises to see to the buffer
 
@@ -50,8 +55,9 @@ class State:
 def main() -> None:
     plan = json.loads(sys.argv[1])
     length, size = plan["tasks"][int(os.environ["TIDEPOOL_TASK"])]
-    state, way, steps = State(size), plan["saves"], steps_in(length, plan["step"])
-    if state.epoch != (epoch := os.environ["TIDEPOOL_EPOCH"]):  # which exit 85 leaves as it is
+    state, way, steps = State(size, plan["snapshots"]), plan["saves"], steps_in(length, plan["step"])
+    epoch = os.environ["TIDEPOOL_EPOCH"]  # which exit 85 leaves as it is
+    if state.epoch != epoch and not plan["snapshots"]:
         state.epoch = epoch
         state.say("start", job=os.environ["TIDEPOOL_JOB"], checkpoint=os.environ["TIDEPOOL_CHECKPOINT"])
     written_at = time.monotonic()

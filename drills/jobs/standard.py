@@ -18,12 +18,18 @@ from pathlib import Path
 
 PAGE = 4096
 STATE, INPUT, RESULT = Path("state.bin"), Path("input.bin"), Path("result.bin")
+HEAD_MARK = b"its-head"  # at both ends of the page of memory on which unchanged.py keeps its last link
 OVERSLEEP_SECONDS = 0.005  # the most by which a late step shortens the next; any more counts as lost
 SET_UP_SECONDS = 2.0  # likewise for making the state, which is the job's own work
 
 
 def link(previous: str, text: str) -> str:
     return hashlib.sha256(f"{previous} {text}".encode()).hexdigest()[:16]
+
+
+def text_of(kind: str, facts: dict[str, object]) -> str:
+    facts = facts | {"time": f"{time.time():.3f}", "nonce": os.urandom(4).hex()}
+    return " ".join([kind, *(f"{name}={value}" for name, value in facts.items())])
 
 
 def result_of(chain: str, size: int) -> bytes:
@@ -65,8 +71,7 @@ class State:
             self._sums[page] = checksum
 
     def say(self, kind: str, **facts: object) -> None:
-        facts |= {"step": self.step, "time": f"{time.time():.3f}", "nonce": os.urandom(4).hex()}
-        text = " ".join([kind, *(f"{name}={value}" for name, value in facts.items())])
+        text = text_of(kind, facts | {"step": self.step})
         self.chain = link(self.chain, text)
         print(text, self.chain, flush=True)
         self._map[:PAGE] = json.dumps([self.step, self.chain, self._total]).encode().ljust(PAGE)

@@ -26,17 +26,19 @@ def check_standard(
     starts: dict[int, float] = {}
     done = in_time = 0
     for number, line in enumerate(lines, 1):
-        epoch = int(line["epoch"])
+        epoch = 0 if kind.checkpoint == "snapshot" else int(line["epoch"])
+        if line.get("job", job) != job:
+            raise WrongAnswer(f"line {number} is from another job")
         if line["kind"] == "start":
-            if line["job"] != job or epoch <= max(starts, default=0):
-                raise WrongAnswer(f"line {number} is from another job, or from an epoch that had its turn")
+            if epoch <= max(starts, default=0):
+                raise WrongAnswer(f"line {number} is from an epoch that had its turn")
             if resumed_from.get(epoch) != int(line["checkpoint"]):
                 raise WrongAnswer(f"line {number} is from an instance that the history does not show")
             starts[epoch] = float(line["time"])
         else:
             done += 1
             in_time += float(line["time"]) <= cutoff
-        if int(line["step"]) != done or epoch != max(starts, default=None):
+        if int(line["step"]) != done or epoch != max(starts, default=0):
             raise WrongAnswer(f"line {number} is out of order")
     steps = 1 if kind.computes else standard.steps_in(task.length, kind.step)
     if done != steps:

@@ -19,6 +19,7 @@ from drills.record import Answer, History, Json, Output, Probe, Recorder, Status
 from drills.trace import Batch, Task
 
 OVER = ("succeeded", "failed", "cancelled")
+_JOBS = Path(standard.__file__).parent
 _SAMPLE_SECONDS = 0.25
 _JOB_SAMPLES_A_SECOND = 500  # over the whole run, so that watching does not become the load
 _FOLLOW_SECONDS, _LARGE_RUN_FOLLOW_SECONDS = 5, 20
@@ -206,6 +207,8 @@ def submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
         flags.append(f"--array={len(batch.tasks)}")
     if kind.checkpoint_every:
         flags.append(f"--checkpoint-every={kind.checkpoint_every:f}s")
+    if kind.saves != "vm":
+        flags.append(f"--checkpoint={kind.checkpoint}")
     if kind.command:
         return [*flags, *(f"--input={path}" for path in kind.inputs), "--", *kind.command]
     content = Random(key).randbytes(kind.input_size)
@@ -226,11 +229,21 @@ def submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
         f"--input={scratch / standard.INPUT}",
         f"--result={standard.RESULT}",
     ]
+    has_snapshots = kind.checkpoint == "snapshot"
+    if kind.saves or has_snapshots:
+        flags.append(f"--input={_JOBS / 'unchanged.py'}")
     if kind.saves:
-        flags += [f"--input={Path(standard.__file__).with_name('savers.py')}", *_flags_to_save(kind.saves)]
+        flags += [f"--input={_JOBS / 'savers.py'}", *_flags_to_save(kind.saves)]
         wrapped = ["sh", "-c", 'timeout 1h python3 savers.py "$0"; exit $?']
-        return [*flags, "--", *wrapped, json.dumps(plan | {"saves": kind.saves})]
-    return [*flags, "--", "python3", "-S", "standard.py", json.dumps(plan)]
+        return [*flags, "--", *wrapped, json.dumps(plan | {"saves": kind.saves, "snapshots": has_snapshots})]
+    return [
+        *flags,
+        "--",
+        "python3",
+        "-S",
+        "unchanged.py" if has_snapshots else "standard.py",
+        json.dumps(plan),
+    ]
 
 
 def _flags_to_save(way: str) -> list[str]:

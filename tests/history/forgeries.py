@@ -13,6 +13,10 @@ from drills.history.testimony import (
     Survey,
     Unanswered,
 )
+from drills.history.unchanged import (
+    saved_work_is_never_done_again,
+    work_is_committed_by_the_instance_of_its_time,
+)
 from drills.record import (
     Answer,
     Crash,
@@ -28,9 +32,11 @@ from tests.history.sound_run import (
     LINES,
     LONG_AT_WORK,
     NO_MORE_SAVES,
+    OLDER_MEMORY_AND_OUTPUT,
     ONE_MACHINE,
     RUNNER_AS_HOLDER,
     SECOND_SAVE_ROTTEN,
+    STALE_COMMIT,
     STDOUT,
     TEXTS,
     UPKEEP,
@@ -64,6 +70,7 @@ from tests.history.sound_run import (
     sound_run,
     status,
     stock,
+    unchanged,
     vault_hit,
     with_sentinels,
 )
@@ -264,7 +271,11 @@ FORGERIES = {
         vault_hit(Action.PAUSE_VAULT, 22),
         vault_hit(Action.PAUSE_VAULT, 5, exit_at=44),
     ],
+    saved_work_is_never_done_again: [OLDER_MEMORY_AND_OUTPUT],
+    work_is_committed_by_the_instance_of_its_time: [STALE_COMMIT, unchanged(1.1, 1.2, 1.4, 21.5, 22, 31)],
+    output.a_save_is_made_by_its_runner: [on_disk(structs.replace(copy(3), epoch=1), at=24)],
     reach.the_run_met_what_it_is_for: [
+        *(called(f"promises-{name}-snapshots") for name in ("storm", "power-off", "stampede")),
         *(called(f"promises-{name}") for name in ("vaults", "frozen", "holds", "decay", "long-cut")),
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),

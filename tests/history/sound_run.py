@@ -276,3 +276,28 @@ ONE_MACHINE = {
 }
 LONG_AT_WORK = printed(*TEXTS[:5], "step epoch=2 time=29.5")
 HELD = {"answer": None, "end": status(30, 3, epoch=2, state="held", reason="Every copy is gone.")}
+
+
+def unchanged(*times):
+    """The same run by a job under snapshots. Its lines are as long as ever, so the statuses still fit."""
+    texts = [f"step time={at} nonce=".ljust(len(text), "0") for at, text in zip(times, TEXTS, strict=True)]
+    lines = chained(texts)
+    stdout = b"".join(lines)
+    reads = {
+        name: structs.replace(entry, data=stdout[entry.offset : entry.length])
+        for name, entry in sound_run().items()
+        if isinstance(entry, Output)
+    }
+    first = structs.replace(copy(1), chain=lines[1].split()[-1].decode(), epoch=1)
+    return reads | {"stdout": stdout} | on_disk(first)
+
+
+UNCHANGED = unchanged(1.1, 1.2, 1.4, 21.5, 22, 22.2)
+UNREAD = {"first read": None, "second read": None}
+# The history names checkpoint 2, and the job goes on from the memory of checkpoint 1.
+_FIRST_LINES = UNCHANGED["stdout"].splitlines(keepends=True)
+_REDONE = unchanged(1.1, 1.2, 21.3, 21.5, 22, 22.2)
+OLDER_MEMORY = UNCHANGED | {"stdout": b"".join(_FIRST_LINES[:3] + _REDONE["stdout"].splitlines(True)[2:])}
+OLDER_MEMORY_AND_OUTPUT = _REDONE | UNREAD
+# Epoch 1 runs on after checkpoint 2, and its work is committed once epoch 2 has the job. The chain is whole.
+STALE_COMMIT = unchanged(1.1, 1.2, 1.4, 6.0, 6.2, 22.2)

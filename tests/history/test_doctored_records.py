@@ -32,10 +32,15 @@ from tests.history.sound_run import (
     DAMAGED,
     HELD,
     LATE_SAVE,
+    OLDER_MEMORY,
+    OLDER_MEMORY_AND_OUTPUT,
     ONE_MACHINE,
     RUNNER_AS_HOLDER,
     SECOND_SAVE_ROTTEN,
+    STALE_COMMIT,
     STDOUT,
+    UNCHANGED,
+    UNREAD,
     UPKEEP,
     called,
     campus_cut,
@@ -59,6 +64,7 @@ from tests.history.sound_run import (
     shelved,
     status,
     stock,
+    unchanged,
     vault_hit,
 )
 from tidepool.host.core.instance import MOVING_INTO_MEMORY
@@ -112,6 +118,23 @@ INNOCENT = {
 @pytest.mark.parametrize("changes", INNOCENT.values(), ids=INNOCENT)
 def test_a_sound_run_passes(changes):
     assert breaches(evidence(changes)) == {}
+
+
+@pytest.mark.parametrize(
+    ("changes", "caught_by"),
+    [
+        (UNCHANGED, None),
+        (UNCHANGED | UNREAD, None),
+        (UNCHANGED | {"second save": None, "leader dies": None}, None),
+        (unchanged(1.1, 1.2, 1.4, 1.6, 22, 22.2), None),  # it was saved between the clock and the print
+        (OLDER_MEMORY, "output_is_one_unbroken_chain"),
+        (OLDER_MEMORY_AND_OUTPUT, "saved_work_is_never_done_again"),
+        (STALE_COMMIT, "work_is_committed_by_the_instance_of_its_time"),
+    ],
+)
+def test_a_job_that_prints_no_sign_of_a_restore_is_judged_though_its_history_looks_sound(changes, caught_by):
+    found = {check.__name__ for check in breaches(evidence(changes))}
+    assert caught_by in found if caught_by else not found
 
 
 def test_every_check_has_a_forgery():

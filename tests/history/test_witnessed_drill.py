@@ -11,7 +11,7 @@ from drills.history.checks import PROMISES
 from drills.history.disks import survey
 from drills.history.evidence import Evidence
 from drills.history.saved import claims
-from drills.history.testimony import Attempt
+from drills.history.testimony import Attempt, Survey
 
 TIMED = ("Progress", "At risk")
 SCENARIO = """
@@ -56,10 +56,10 @@ def hook(event):
 """
 
 
-@pytest.fixture(scope="module")
-def folder(tmp_path_factory):
+@pytest.fixture(scope="module", params=["files", "snapshot"])
+def folder(tmp_path_factory, request):
     folder = tmp_path_factory.mktemp("witnessed")
-    (folder / "small.toml").write_text(SCENARIO)
+    (folder / "small.toml").write_text(f'checkpoint = "{request.param}"{SCENARIO}')
     (folder / "keeper.py").write_text(HOOK)
     start = f"import sys; sys.path.append({str(folder)!r}); from drills.run import main; main()"
     options = [folder / "small.toml", "--seed=1", "--out", folder / "run", "--hook=keeper:hook"]
@@ -88,6 +88,7 @@ def test_a_real_run_keeps_the_promises_and_damage_to_its_copies_is_seen(folder, 
     checks = [check for promise, checks in PROMISES.items() if promise not in TIMED for check in checks]
     assert [finding for check in checks for finding in check(run)] == []
     assert run.outputs and list(claims(run))
+    assert any(copy.chain for each in run.every(Survey) for copy in each.copies)
     assert any(attempt.code == "overloaded" for attempt in run.every(Attempt))
 
     for number, (pattern, damage, problem) in enumerate(DAMAGE):
