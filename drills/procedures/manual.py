@@ -163,6 +163,7 @@ def restore(pool: Machines, users: Users, *, salvages: bool, saves_return: bool 
     salvage = [f"--salvage={pool.set_aside(broker)}" for broker in list(pool.brokers)]
     users.accept_loss(since, is_salvaged=salvages, saves_return=saves_return)
     pool.step("backup", "restore", backup, folder, *salvage * salvages)
+    pool.hand_out((folder / "admin.toml").read_text())
     pool.brokers = ["broker1"]
     pool.start("broker1")
     with pool.kills():

@@ -6,6 +6,7 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
+from tests.server.conftest import use_new_admin_token
 from tidepool.client import Client
 from tidepool.client.deployment import join_pool
 from tidepool.local.plan import regular_fleet
@@ -16,6 +17,7 @@ from tidepool.node.folder import Folder
 from tidepool.node.tokens import JoinToken
 
 BROKER, SITE = "broker1", "campus1-site"
+DEMOTED = "no longer an administrator's"
 
 
 def back_up(world):
@@ -26,6 +28,7 @@ def restore(world):
     world.pool.kill(BROKER)
     shutil.rmtree(world.node(BROKER))
     world.run("backup", "restore", world.folder / "backup", world.node(BROKER))
+    use_new_admin_token(world.pool)
     world.pool.start(BROKER)
 
 
@@ -66,21 +69,29 @@ def test_an_administrator_who_was_revoked_unheard_cannot_end_the_review(up, tide
     world.until((rescue := world.node(BROKER) / "admin.toml").exists)
     tidepool("revoke", "--user", "eve", config=rescue)
     world.run("broker", "recover", world.node(BROKER))
-    world.until(lambda: not refusal(bob))
+    world.until(lambda: DEMOTED in refusal(bob))
     assert "revoked" in refusal(eve)
 
 
-@pytest.mark.parametrize("heirs", [["bob"], ["bob", "eve"]], ids=["one", "two"])
-def test_the_review_of_a_pool_without_admin_ends_as_it_says(up, tidepool, heirs):
+@pytest.mark.parametrize("is_heard", [False, True])
+def test_a_restore_gives_a_revoked_admin_no_rights_and_ends_as_it_says(up, tidepool, is_heard):
     world = up(labs=1)
-    files = retire_admin(world, tidepool, *heirs)
+    old = shutil.copy(world.pool.client_file, world.folder / "old.toml")
+    if is_heard:
+        [bob] = retire_admin(world, tidepool, "bob")
+    else:
+        (bob := world.folder / "bob.toml").write_text(world.run("token", "user", "bob", "--admin").stdout)
+        back_up(world)
+        world.pool.kill(SITE)
+        tidepool("revoke", "--user", "admin", config=bob)
     restore(world)
     world.pool.start(SITE)
-    if len(heirs) > 1:
-        world.until(lambda: all("admin.toml" in refusal(file) for file in files))
-        world.until((rescue := world.node(BROKER) / "admin.toml").exists)
-        tidepool("brokers", config=rescue)
-    world.until(lambda: not refusal(files[0]))
+    world.until(lambda: "were away" in (said := refusal(old)) or not said)
+    assert "were away" in refusal(old)
+    world.run("brokers", "--wait")
+    assert ("revoked" if is_heard else DEMOTED) in refusal(old)
+    (new := world.folder / "new.toml").write_text(world.run("token", "user", "bob").stdout)
+    assert not refusal(new)
 
 
 def test_revoking_a_name_that_no_machine_has_fails(up):

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.server.conftest import use_new_admin_token
 from tidepool.site.saves_file import SavesFile
 
 
@@ -23,11 +24,12 @@ def test_a_job_does_not_go_on_from_an_older_state_while_its_holders_are_off(up, 
     world.pool.kill(broker, *holders, *[site] * (controller == "restarted"))
     shutil.rmtree(world.node(broker))
     world.run("backup", "restore", tmp_path / "backup", world.node(broker))
+    use_new_admin_token(world.pool)
     world.pool.start(broker, *[site] * (controller == "restarted"))
     world.run("brokers", "--wait")
     world.run("undrain", *world.hosts)
-    waiting = world.status(job, lambda view: view.state in ("stranded", "running"))
-    assert waiting.state == "stranded" and waiting.saved_checkpoint
+    waiting = world.status(job, lambda view: view.state in ("stranded", "held", "running"))
+    assert waiting.state == ("held" if controller == "restarted" else "stranded") and waiting.saved_checkpoint
     world.pool.start(*holders)
     world.status(job, lambda view: view.saved_checkpoint > latest.saved_checkpoint)
     assert world.instances(job)[-1].resumed_from >= latest.saved_checkpoint

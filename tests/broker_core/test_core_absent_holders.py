@@ -2,10 +2,13 @@
 
 import pytest
 
-from tests.broker_core.harness import Pool
-from tests.broker_core.test_core_trust import give_back, lose_saves
+from tests.broker_core.harness import SIGNER, Pool
+from tests.broker_core.test_core_trust import Witnessed, give_back, lose_saves
+from tidepool.broker.backup.restore import _recovered
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
+from tidepool.model.job import CommittedSave
+from tidepool.model.reasons import Reason
 
 
 def test_a_job_waits_for_the_holders_of_a_lost_save_that_a_controller_knows_of():
@@ -32,15 +35,62 @@ def test_holders_that_joined_since_the_backup_are_waited_for_unless_they_were_re
     assert pool.core.members.get("new2").campus == "east"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 314: no controller knows of the save")
-def test_a_job_does_not_start_afresh_before_the_holders_of_a_lost_save_are_heard():
-    pool = Pool()
-    job = f"{pool.submit(array=1)}.0"
-    *_, save = lose_saves(pool, job, 3)
-    pool.report("north", "north-a1")
-    if pool.open("north", 1) == [job] and not pool.claim(job, "north-a1"):
-        pool.save(job)
-    assert give_back(pool, job, save, "south-b1").saved == save.saved
+HOSTS = {campus: [f"{campus}-{lab}{n}" for lab in "abc" for n in "12"] for campus in ("north", "south")}
+
+
+def restore_with_north(fate):
+    """A job has been saved since the backup. All but its holders are back, and south has every withdrawal."""
+    pool = Witnessed()
+    backup, array = list(pool.ledger.items()), pool.array
+    job = pool.open("north", 3)[-1]
+    assert not pool.claim(job, "north-a1") and not pool.save(job)
+    save, stamp = CommittedSave(pool.record(job).saved, pool.record(job).output), pool.core.stamp()
+    pool.ledger = dict(_recovered(backup, [], 0))
+    pool.restart()
+    hello = site.SiteHello("north:1", None if fate == "wiped" else stamp, withdrawals=(), was_away=True)
+    if fate == "revoked":
+        pool.core.members.revoke("north-site")
+    elif fate == "served by another restore":
+        pool.connect("north", stamp=SIGNER.stamp(pool.core._outbox.floors.sequence, "another"))
+    elif fate != "not waited for":
+        pool.core.sites.connect("north-site", hello)
+    pool.connect("south", stamp=stamp)
+    pool.core.trust.accept()
+    pool.restart()
+    pool.connect("south", *["north"] * (fate == "not waited for"), stamp=stamp)
+    for _ in range(3):
+        pool.wait(60)
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *(each for each in hosts if each not in ("north-b1", "north-c1")))
+    assert job == f"{array}.0"
+    return pool, job, save
+
+
+@pytest.mark.parametrize(
+    "fate", ["wiped", "restarted", "revoked", "not waited for", "served by another restore"]
+)
+def test_a_job_does_not_start_afresh_before_the_holders_of_a_lost_save_are_heard(fate):
+    pool, job, save = restore_with_north(fate)
+    assert pool.open("north", 9) == []
+    assert (pool.status(job).state, pool.status(job).reason_code) == ("held", Reason.LATER_SAVE_POSSIBLE)
+    give_back(pool, job, save)
+    pool.report("north", "north-b1")
+    assert pool.record(job).state == "held"
+    pool.report("north", "north-c1")
+    assert (pool.record(job).state, pool.record(job).saved) == ("restoring", save.saved)
+    assert not pool.core._jobs.counts["held"]
+
+
+def test_owners_can_release_such_a_job_or_keep_it_held():
+    pool, *_ = restore_with_north("wiped")
+    assert pool.core.control.release("ada", pool.wanted).jobs == 1
+    assert pool.core.control.hold("ada", pool.array).jobs == 3
+    assert pool.open("north", 9) == [pool.wanted]
+    for host in ("north-b1", "north-c1"):
+        pool.core.members.revoke(host)
+    pool.wait(1)
+    assert pool.record(pool.unwanted).state == "queued"
+    assert pool.status(pool.array).counts == {"held": 3}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 854: 0.3.0 kept no record with a copy")

@@ -2,10 +2,12 @@
 
 import pytest
 
-from tests.broker_core.harness import Pool, commit, refused
+from tests.broker_core.harness import SIGNER, Pool, commit, refused
 from tests.broker_core.test_core_trust import Witnessed
-from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.backup.restore import _recovered, _with_new_token
+from tidepool.broker.core import recover
 from tidepool.broker.core.sites import VACANT_SECONDS
+from tidepool.broker.core.trust import review_of
 from tidepool.broker.enrolment import _servers, hand_over_rescue_token
 from tidepool.client import ClientConfig
 from tidepool.config.node_file import NodeFile
@@ -119,37 +121,60 @@ def test_a_client_that_knows_no_more_than_the_controllers_ends_the_review():
     assert not pool.core.trust.explain()
 
 
-def test_a_review_hears_another_administrator_only_where_admin_was_retired():
-    for is_retired in (False, True):
-        pool = Witnessed()
-        if is_retired:
-            pool.core.accounts.revoke("admin")
-        pool.flush()
-        stamp, pool.ledger = pool.core.stamp(), dict(_recovered(list(pool.ledger.items()), [], 0))
-        pool.restart()
-        for campus in ("north", "south"):
-            pool.wait(1)
-            assert is_admin(pool, pool.core.accounts.rescue_token or "admin-token")
-            assert not pool.core.accounts.is_witness("bob-token")
-            hello = SiteHello(f"{campus}:1", stamp, withdrawals=tuple(pool.kept[campus]), was_away=True)
-            pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
-        assert pool.core.trust.explain()
-        assert pool.core.accounts.is_witness("bob-token") == is_retired
-        assert not pool.core.accounts.is_witness("ada-token")
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_review_hears_old_administrators_after_the_controllers_and_serves_only_a_new_token(is_retired):
+    pool = Witnessed()
+    if is_retired:
+        pool.core.accounts.revoke("admin")
+    pool.flush()
+    stamp, pool.ledger = pool.core.stamp(), dict(_recovered(list(pool.ledger.items()), [], 0))
+    pool.restart()
+    accounts = pool.core.accounts
+    for campus in ("north", "south"):
+        pool.wait(1)
+        assert is_admin(pool, accounts.rescue_token) and not accounts.may_report_withdrawals("bob-token")
+        hello = SiteHello(f"{campus}:1", stamp, withdrawals=tuple(pool.kept[campus]), was_away=True)
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+    assert accounts.may_report_withdrawals("bob-token") and not accounts.may_report_withdrawals("ada-token")
+    for token in ("admin-token", "bob-token"):
+        pool.core.trust.hear_administrator(None, 0, may_end=accounts.may_end_review(token))
+        refused(Code.UNAVAILABLE, accounts.authenticate, token)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 706: a revocation with no witness is lost")
-def test_a_revocation_that_no_controller_or_client_knows_of_outlives_a_restore():
-    pool, _ = revoke_unheard_and_restore(was_away=True)
-    pool.core.trust.hear_administrator(None, 0)
-    assert pool.core.trust.explain() or not is_admin(pool, "bob-token")
+@pytest.mark.parametrize("revokes_tokens", [False, True])
+def test_a_revocation_that_nobody_knows_of_costs_no_administrators_rights_or_with_new_tokens_any(
+    revokes_tokens,
+):
+    pool = Witnessed()
+    backup, stamp = list(pool.ledger.items()), pool.core.stamp()  # the controllers are cut off from here on
+    records, new_token = _with_new_token(_recovered(backup, [], 0), SIGNER, revokes_tokens)
+    pool.ledger = dict(records)
+    pool.restart()
+    pool.connect("north", "south", stamp=stamp)
+    pool.wait(5)
+    assert is_admin(pool, new_token) and not pool.core.trust.explain()
+    for user in ("admin", "bob", "ada"):
+        code = Code.UNAUTHENTICATED if revokes_tokens else Code.FORBIDDEN
+        refused(code, pool.core.accounts.acting_user, f"{user}-token", None, needs_admin=not revokes_tokens)
+    if revokes_tokens:
+        refused(Code.UNAUTHENTICATED, pool.core.members.grant_of, "join")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1090: nobody vouches for admin")
-def test_admin_cannot_end_a_review_before_the_administrator_who_may_have_revoked_it_is_heard():
-    pool, _ = revoke_unheard_and_restore(was_away=True)
-    pool.core.trust.hear_administrator(None, 0, may_end=pool.core.accounts.may_end_review("admin-token"))
-    assert pool.core.trust.explain()
+@pytest.mark.parametrize("was_away", [False, True])
+def test_after_a_halt_old_administrators_go_on_only_if_a_running_controller_vouches(was_away):
+    pool = Witnessed()
+    pool.core.sites.witness(stamp := SIGNER.stamp(10**6, "lost"))
+    pool.flush()
+    records = list(pool.ledger.items())
+    for writes in (*recover(records), review_of(records, is_logged=True, is_after_halt=True)):
+        commit(pool.ledger, writes)
+    pool.restart()
+    for campus in ("north", "south"):
+        hello = SiteHello(f"{campus}:1", stamp, withdrawals=(), was_away=was_away)
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+    pool.core.trust.accept()
+    assert is_admin(pool, "bob-token") != was_away
+    assert is_admin(pool, pool.core.accounts.rescue_token)
 
 
 def test_revoking_an_unknown_join_token_is_refused_and_a_repeat_is_not():

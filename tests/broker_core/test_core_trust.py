@@ -83,7 +83,7 @@ def test_with_no_witness_nothing_runs_and_nobody_is_let_in_without_the_administr
     pool.wait(60)
     assert "broker recover" in refused(Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token")
     refused(Code.UNAVAILABLE, pool.core.members.enrol, "join", "stranger", "key")
-    assert pool.core.accounts.authenticate("admin-token").admin
+    assert pool.core.accounts.authenticate(pool.core.accounts.rescue_token).admin
     pool.core.trust.accept()
     pool.connect("north", "south")
     assert pool.open("north", 9) == []

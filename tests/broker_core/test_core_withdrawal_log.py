@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import SIGNER, refused
-from tests.broker_core.test_core_access import is_admin, restore, revoke_unheard_and_restore
+from tests.broker_core.test_core_access import restore, revoke_unheard_and_restore
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
@@ -40,7 +40,10 @@ def test_numbers_that_were_skipped_since_the_backup_are_not_taken_for_lost_withd
     restore(pool, backup)
     pool.core.trust.hear_administrator(*given)
     assert not pool.core.trust.explain()
-    assert is_admin(pool, "bob-token") != then_revokes
+    if then_revokes:
+        refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "bob-token")
+    else:
+        assert pool.core.accounts.authenticate("bob-token").name == "bob"
 
 
 def test_a_revocation_on_a_disk_that_turns_out_to_be_old_takes_no_lost_ones_number():

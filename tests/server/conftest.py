@@ -14,8 +14,14 @@ from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
-from tidepool.node.folder import Folder
+from tidepool.node.folder import ADMIN_FILE, Folder
 from tidepool.node.tokens import JoinToken
+
+
+def use_new_admin_token(pool, broker="broker1"):
+    """As the administrator of that local pool must after a restore."""
+    token = ClientConfig.load(pool.path / "nodes" / broker / ADMIN_FILE).token
+    pool.client_file.write_text(replace(ClientConfig.load(pool.client_file), token=token).to_toml())
 
 
 class Brokers:

@@ -12,6 +12,7 @@ from functools import partial
 
 import pytest
 
+from tests.server.conftest import use_new_admin_token
 from tests.server.test_broker_faults import assert_refuses
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.take import take_backup
@@ -273,6 +274,7 @@ def test_rehearsing_a_restore_with_the_live_client_file_halts_nothing(
     shutil.copytree(tmp_path / f"live-{names[1]}", live[names[1]])
     admin("backup", "restore", tmp_path / "backup", live["broker1"])
     admin("broker", "recover", live["broker1"])
+    use_new_admin_token(pool.pool)
     pool.pool.start(*names[: 1 + with_controller])
     pool.wait_until_ready()
     stamp = pool.pool.client_file.with_name(".client.toml.stamp")
@@ -281,6 +283,7 @@ def test_rehearsing_a_restore_with_the_live_client_file_halts_nothing(
     for name, path in live.items():
         shutil.rmtree(path)
         (tmp_path / f"live-{name}").rename(path)
+    use_new_admin_token(pool.pool)
     pool.pool.start(*names)
     pool.wait_until_ready()
     if with_controller:  # as far as this broker can tell, that was the real pool, and it is the old one

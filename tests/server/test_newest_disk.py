@@ -9,7 +9,7 @@ import pytest
 
 from tests.broker_core.harness import Pool
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
-from tests.server.test_ledger_open_bugs import accepted, open_bug
+from tests.server.test_ledger_open_bugs import accepted
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import verify_backup
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
@@ -53,6 +53,12 @@ def set_aside(pool):
     return list((pool.folder("broker1").data / "ledger").glob("set-aside-*"))
 
 
+def wait_for_every_job(pool, *names):
+    with pool.client(*names) as client:
+        pool.eventually(lambda: len(list(client.jobs())) >= len(pool.acknowledged))
+    pool.check_nothing_is_lost(*names)
+
+
 @pytest.mark.parametrize("returns", ["after the halt", "before the halt", "to a cold start"])
 @pytest.mark.parametrize("count", [2, 3])
 def test_the_newest_disk_is_put_back(brokers, count, returns):
@@ -74,21 +80,20 @@ def test_the_newest_disk_is_put_back(brokers, count, returns):
     pool.check_nothing_is_lost()
 
 
-def test_a_disk_that_returns_after_its_loss_was_accepted_is_kept_and_undoes_nothing(brokers):
+def test_a_disk_that_returns_after_its_loss_was_accepted_brings_its_jobs_and_undoes_nothing(brokers):
     pool = brokers(2)
     lose_the_newest_disk(pool, ["broker2"])
     pool.pool.start("broker2")
     pool.wait_until_it_says("broker2", "lost writes")
     recover(pool.folder("broker2"))
     pool.eventually(lambda: not (pool.folder("broker2").data / "recover").exists())
-    pool.acknowledged = {"job-0": pool.acknowledged["job-0"]}
     pool.submit(1, "broker2")
     pool.pool.start("broker1")
     pool.eventually(lambda: set_aside(pool))
     pool.pool.kill(*pool.names)
     pool.pool.start(*pool.names)
     pool.wait_until_ready()
-    pool.check_nothing_is_lost()
+    wait_for_every_job(pool)
     assert set_aside(pool)
 
 
@@ -180,17 +185,20 @@ def test_the_newest_disk_is_put_back_after_only_a_client_knew_of_its_jobs(broker
 
 
 @pytest.mark.parametrize("is_revoked", [False, True], ids=["given up", "revoked too"])
-def test_a_ledger_that_took_a_job_stays_and_the_other_can_be_backed_up(brokers, tmp_path, is_revoked):
+def test_a_ledger_that_took_a_job_stays_and_takes_in_the_others(brokers, tmp_path, is_revoked):
     pool = brokers(2)
     with pool.client() as client:
-        lost = lose_a_job_that_only_its_client_knows_of(pool, client, tmp_path / "in")
+        lost = pool.acknowledged["job-0"] = lose_a_job_that_only_its_client_knows_of(
+            pool, client, tmp_path / "in"
+        )
     pool.submit(1, "broker2")
     if is_revoked:
         with pool.client("broker2") as client:
             client.admin.revoke_member("broker1")
     pool.pool.start("broker1")
     [file] = pool.eventually(lambda: set_aside(pool))
-    pool.check_nothing_is_lost("broker2")
+    if not is_revoked:
+        wait_for_every_job(pool)
     backup = BackupFolder(tmp_path / "backup")
     with pytest.raises(TidepoolError, match="Stop it first"):
         commands.take.callback(pool.folder("broker1").path, backup.path, file)
@@ -199,6 +207,12 @@ def test_a_ledger_that_took_a_job_stays_and_the_other_can_be_backed_up(brokers, 
     summary = asyncio.run(verify_backup(backup))
     assert (summary.jobs, summary.lost, summary.vault_bytes > 0) == (1, [], True)
     assert Table.SUBMISSION.key(lost) in dict(backup.read().records)
+    if is_revoked:
+        pool.pool.kill("broker2")
+        commands.merge.callback(backup.path, pool.folder("broker2").path)
+        pool.pool.start("broker2")
+        wait_for_every_job(pool, "broker2")
+        commands.take.callback(pool.folder("broker2").path, tmp_path / "whole")  # so it has the inputs too
 
 
 def founded_from(pool):
@@ -249,19 +263,3 @@ def test_a_believed_ledger_has_no_file_deleted_that_a_given_up_broker_numbered()
     )
     verdicts = AskVerdicts(namespaces).put_to(pool.core).verdicts
     assert [each.gone for each in verdicts] == [True, False, False]
-
-
-@open_bug("bug 921: two ledgers that have each taken a job are not merged")
-def test_no_job_is_lost_when_both_ledgers_took_one():
-    pool = Pool()
-    old = pool.ledger.copy()
-    jobs = [pool.submit()]
-    newer, stamp, pool.ledger = list(pool.ledger.items()), pool.core.stamp(), old
-    founded_from(pool)
-    jobs.append(pool.submit())
-    pool.core.sites.witness(stamp)
-    pool.flush()
-    if lineage.supersedes(newer, halted := list(pool.ledger.items())):
-        pool.ledger = dict(lineage.give_way(halted, newer))
-        pool.restart()
-    assert all(map(pool.record, jobs))

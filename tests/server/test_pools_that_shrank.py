@@ -9,7 +9,7 @@ import time
 import pytest
 
 from tests.server.test_damaged_and_copied_folders import database_of, flip, warnings_of
-from tests.server.test_ledger_open_bugs import accepted, open_bug
+from tests.server.test_ledger_open_bugs import accepted
 from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import recover
 from tidepool.broker.replication.process import client_endpoint
@@ -99,9 +99,17 @@ def test_a_broker_that_has_never_voted_does_not_take_the_lead_from_the_only_vote
         assert spares(pool)
 
 
-@open_bug("bug 922: two brokers on etcd stop when either does")
 def test_the_first_of_two_goes_on_alone_after_a_move(brokers):
     pool = with_a_second(brokers)
     pool.pool.kill("broker3")
     with pool.client("broker2", patience=15) as client:
-        assert accepted(lambda: client.submit(JobSpec(("true",))))
+        pool.acknowledged["alone"] = client.submit(JobSpec(("true",), name="alone"), inputs=[__file__])
+    pool.pool.start("broker3")
+    pool.wait_until_ready()
+    pool.check_nothing_is_lost()
+
+    pool.pool.kill("broker2")  # which may only be cut off, and going on alone
+    time.sleep(5)
+    with pool.client("broker3", patience=3) as client:
+        assert not accepted(lambda: client.submit(JobSpec(("true",))))
+    assert "waits for broker2" in pool.status("broker3")["state"]

@@ -12,6 +12,7 @@ from tests.server.test_damaged_and_copied_folders import controllers, roll_back_
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.ledger.sqlite import create, unlink
 from tidepool.broker.ledger.sqlite import files_of as files_of_ledger
+from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import start_without
 from tidepool.broker.replication.storage import SQLITE
 from tidepool.model.errors import TidepoolError
@@ -65,7 +66,6 @@ def test_two_brokers_outlive_the_first_ones_disk(brokers, tmp_path, fate):
     pool.check_nothing_is_lost()
 
 
-@pytest.mark.xfail(strict=True, raises=TidepoolError, reason="bug 1092: the vault counts one given up")
 def test_the_second_broker_takes_uploads_once_the_first_is_given_up(brokers, tmp_path):
     pool = brokers(2)
     pool.wait_until_ready()
@@ -76,6 +76,9 @@ def test_the_second_broker_takes_uploads_once_the_first_is_given_up(brokers, tmp
     (tmp_path / "data").write_text("precious")
     with pool.client("broker2", patience=10) as client:
         client.upload([tmp_path / "data"])
+    pool.eventually(lambda: "on broker2 alone" in warnings_of(pool, "broker2"))
+    pool.pool.start("broker1")
+    pool.eventually(lambda: not read_roster(pool.folder("broker2")).newcomers)  # so it counts again
 
 
 @pytest.mark.parametrize("fault", ["paused", "wiped"])

@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
+from tests.server.conftest import use_new_admin_token
 from tests.server.test_damaged_and_copied_folders import controllers
 from tests.server.test_group_commit import leading
 from tidepool.broker.api.mount import api_routes
@@ -99,6 +100,7 @@ def test_only_the_node_that_a_restore_took_back_can_repeat_its_join(brokers, tid
     pool.pool.kill("broker1")
     shutil.rmtree(folder)
     tidepool("backup", "restore", tmp_path / "backup", folder)
+    use_new_admin_token(pool.pool)
     pool.pool.start("broker1")
     with pool.client() as client:
         pool.eventually(lambda: list(client.hosts()))

@@ -59,6 +59,8 @@ class Health:
             warnings += (f"The ledger stays on {self._folder.name} alone {obstacle}.",)
         elif self._ledger.is_in_sqlite and leading and (behind := self._mirrors_behind()):
             warnings += (f"New writes are on {self._folder.name} alone until {behind[0]} has caught up.",)
+        elif leading and len(self._ledger.voters()) == 1 and (absent := self._peers.newcomers()):
+            warnings += (f"New writes are on {self._folder.name} alone until {min(absent)} has caught up.",)
         if ready and doubt:  # which can last as long as most desktops are off
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         name, address = self._folder.name, self._folder.address

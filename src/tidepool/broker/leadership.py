@@ -13,9 +13,11 @@ from tidepool.broker.chores import ChoreFailed, Chores
 from tidepool.broker.cold_files import CoreLeader
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, recover
+from tidepool.broker.core.merging import merge
+from tidepool.broker.core.schema import ONLY, Table
 from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
-from tidepool.broker.ledger.cold import ColdTerm, Store
+from tidepool.broker.ledger.cold import ColdTerm, Store, whole
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
 from tidepool.broker.recovery import Notes
 from tidepool.broker.tasks import first_of, until
@@ -52,6 +54,8 @@ class Leadership:
         self.chores = Chores()
         self._patience = DESERTED_SECONDS
         self._commit_loop: CommitLoop | None = None
+        self._to_merge: dict[str, list[Record]] = {}  # set-aside ledgers, for the next term to begin with
+        self._unfit_to_merge: set[str] = set()
         self._began = asyncio.Event()  # set while there is a commit loop
 
     @property
@@ -124,6 +128,46 @@ class Leadership:
         finally:
             del commit_loop.tails[question]
 
+    def would_merge(self, name: str) -> bool:
+        if not self._commit_loop or self.halted or self.doubt or name in self._unfit_to_merge:
+            return False
+        with suppress(TidepoolError):
+            return self._commit_loop.apply(lambda core: name not in core.merged)
+        return False
+
+    async def merge(self, name: str, records: list[Record]) -> None:
+        """Ends this term, since a core cannot take in jobs once it is built."""
+        self._to_merge[name] = await whole(records, self._store.read)
+
+    async def _merge_into(self, term: Term) -> None:
+        merging, self._to_merge = self._to_merge, {}
+        for name, theirs in merging.items():
+            ours = await read_all(term)
+            try:
+                batches = await asyncio.to_thread(self._checked_merge, ours, theirs, name)
+            except Exception:
+                log.exception("The jobs in %s cannot be brought back", name)
+                self._unfit_to_merge.add(name)
+                continue
+            for writes in batches:
+                await term.write(writes)
+            if batches:
+                log.warning("Any jobs that only %s had are back in the pool", name)
+
+    def _checked_merge(
+        self, ours: list[Record], theirs: list[Record], name: str
+    ) -> list[dict[str, bytes | None]]:
+        """A ledger that no core can be built from would stop every leader."""
+        merged: dict[str, bytes | None] = dict(ours)
+        if Table.HALT.key(ONLY) in merged or Table.DOUBT.key(ONLY) in merged:
+            return []  # it is offered again
+        for writes in (batches := merge(ours, theirs, name)):
+            merged.update(writes)
+        self._build_core(
+            [(key, value) for key, value in merged.items() if value is not None], "merged"
+        ).drain()
+        return batches
+
     async def run(
         self,
         ledger: Ledger,
@@ -155,6 +199,7 @@ class Leadership:
             loaded.apply(prepare)
             return loaded
 
+        await self._merge_into(term)
         was_asked = self._notes.wants_recovery()
         commit_loop = await load()
         if was_asked:
@@ -179,7 +224,7 @@ class Leadership:
                 self._yield_if_deserted(commit_loop),
                 _trim_heap(),
                 term.keep_tending(CoreLeader(commit_loop)),
-                until(self._notes.wants_recovery),
+                until(lambda: self._notes.wants_recovery() or self._to_merge),
             )
         finally:
             self._commit_loop = None
@@ -199,7 +244,7 @@ async def _recover(term: Term, *, has_halted: bool) -> None:
     records = await read_all(term)
     batches = await asyncio.to_thread(recover, records, even_if_running=True)
     if has_halted:
-        batches[-1].update(review_of(records, is_logged=last_term_was_checked(records)))
+        batches[-1].update(review_of(records, is_logged=last_term_was_checked(records), is_after_halt=True))
     for writes in batches:
         await term.write(writes)
     log.warning("Recovered: no number that a lost write may have used will be given out")

@@ -24,6 +24,7 @@ from tidepool.broker.recovery import Notes
 from tidepool.broker.replication import handover
 from tidepool.broker.replication.cluster import Cluster
 from tidepool.broker.replication.keeper import Keeper
+from tidepool.broker.replication.merger import keep_merging
 from tidepool.broker.replication.ports import PortCheck
 from tidepool.broker.replication.process import NEEDS_ETCD, client_endpoint, has_etcd, make_credentials
 from tidepool.broker.replication.sole import SparedLedger
@@ -63,7 +64,7 @@ class LedgerService:
         self._vault = vault
         self._storage = Storage(folder.data, folder.name)
         self._storage.on_damage = brokers.note_damage
-        self.handover = handover.Handover(brokers, session)
+        self.handover = handover.Handover(brokers, session, folder.data)
         self.lone = LoneLeader(folder, self._storage, brokers, leadership, Line(session, brokers))
         self.mirror = holder.Holder(self._storage.sqlite, brokers, is_wanted=bool(folder.brokers))
         self.ports = PortCheck(folder, brokers)
@@ -97,7 +98,12 @@ class LedgerService:
                 self._peers.refuses_connections,
             )
             spared = SparedLedger(ledger, self._storage, self._peers, self._is_the_only_voter)
-            await first_of(keeper.run(), spared.keep_tidy(), self._lead_while_enrolled(spared, keeper))
+            await first_of(
+                keeper.run(),
+                spared.keep_tidy(),
+                keep_merging(self._folder, self._peers, self.handover, self._leadership),
+                self._lead_while_enrolled(spared, keeper),
+            )
 
     async def _until_replicated(self) -> None:
         if not self._folder.brokers and not self._peers.roster.replicated:

@@ -5,6 +5,7 @@ import logging
 import secrets
 import time
 from collections import Counter
+from collections.abc import Set
 from functools import partial
 from typing import NoReturn
 
@@ -51,7 +52,7 @@ class Roster(Struct, frozen=True):
     version: int = 0
     brokers: dict[str, Address] = {}
     replicated: bool = False  # once true, no broker ever leads from SQLite again
-    newcomers: tuple[str, ...] = ()  # they joined a ledger in etcd, and have not yet voted
+    newcomers: tuple[str, ...] = ()  # they have not voted since they joined etcd, or were given up
 
     @property
     def is_for_etcd(self) -> bool:
@@ -71,6 +72,7 @@ class Standing(Struct, frozen=True):
     too_old_for: int = (
         0  # a generation that must be founded again, for this broker's etcd or its later ledger
     )
+    set_aside: tuple[str, ...] = ()  # ledgers on its disk whose jobs the leader should take in
 
 
 class Report(Struct, frozen=True):
@@ -252,9 +254,9 @@ class BrokerPeers:
             log.warning("%s", waiting)
         self.amend(waiting=waiting)
 
-    def announce(self, brokers: dict[str, Address]) -> None:
+    def announce(self, brokers: dict[str, Address], given_up: Set[str] = frozenset()) -> None:
         """For the leader, with what the ledger says."""
-        roster, newcomers = self.roster, self.newcomers()
+        roster, newcomers = self.roster, self.newcomers() | given_up
         if roster.replicated and roster.brokers:
             newcomers |= brokers.keys() - roster.brokers.keys()
         if (brokers, kept := tuple(sorted(newcomers & brokers.keys()))) != (roster.brokers, roster.newcomers):
@@ -270,6 +272,15 @@ class BrokerPeers:
         newcomers = set(self.roster.newcomers)
         is_new = self._folder.name in newcomers and not self.standing.voting
         return is_new and bool(self.roster.brokers.keys() - newcomers)
+
+    def partner_to_give_up(self, members: Set[Address]) -> str | None:
+        """Of two members, each has every acknowledged write. The first by name goes on alone, as the first of
+        two does from SQLite. The other never does, since neither can tell a death from a partition.
+        """
+        names = sorted(self.roster.brokers)
+        if len(names) == 2 and names[0] == self._folder.name and members == set(self.roster.brokers.values()):
+            return names[1] if self.is_dead(self.roster.brokers[names[1]]) else None
+        return None
 
     def plan_move(self) -> None:
         self._plans_move_until = time.monotonic() + MOVE_PLANNED_SECONDS

@@ -81,5 +81,5 @@ def start_without(folder: Folder, names: Iterable[str]) -> str:
     Notes(folder).give_up(names)
     return (
         f"The ledger will not wait for {' or '.join(names)}. A write that no other broker has is lost. "
-        "Revoke any broker that is gone for good: uploads and saves need most of those that are not revoked."
+        "Revoke any broker that is gone for good."
     )

@@ -58,6 +58,7 @@ class Routes:
         app.router.add_post(peers.PATH, self._answer_peer)
         app.router.add_post(peers.DIAL_BACK_PATH, self._peers.dial_back)
         app.router.add_get(handover.PATH, self._hand_over_ledger)
+        app.router.add_get(handover.SET_ASIDE_PATH, self._ledger.handover.give_set_aside)
         app.router.add_post(holder.PATH, self._ledger.mirror.take)
         app.router.add_get(holder.PATH, self._ledger.mirror.give)
         return app

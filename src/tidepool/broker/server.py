@@ -155,7 +155,11 @@ class Broker:
         if roster.is_for_etcd and self._ledger.is_in_sqlite:
             commit_loop.apply(lambda core: core.trust.witness_brokers(roster.brokers))
         has_voted = self._peers.newcomers() != set(roster.newcomers)
-        if commit_loop.is_trusted and (has_voted or commit_loop.apply(brokers_in) != roster.brokers):
-            brokers = await self._leadership.call(brokers_in)
+        given_up = frozenset() if commit_loop.doubt else commit_loop.apply(lambda core: core.members.given_up)
+        if commit_loop.is_trusted and (
+            has_voted or given_up or commit_loop.apply(brokers_in) != roster.brokers
+        ):
+            brokers = await commit_loop.call(brokers_in)
             if self._peers.roster == roster:
-                self._peers.announce(brokers)
+                self._peers.announce(brokers, given_up)
+                commit_loop.apply(lambda core: core.members.forget_given_up())

@@ -12,7 +12,7 @@ from tidepool.cli.text import note
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, format_size
 from tidepool.model.views import Role
-from tidepool.node.folder import Folder, writing_in
+from tidepool.node.folder import ADMIN_FILE, Folder, writing_in
 
 if TYPE_CHECKING:
     from tidepool.broker.backup.summary import Summary
@@ -79,8 +79,15 @@ def verify(place: Path) -> None:
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="Take unfinished jobs' later output from an old broker's folder. Repeat it for each.",
 )
+@click.option(
+    "--revoke-tokens",
+    is_flag=True,
+    help="Revoke all users' and join tokens, in case any has leaked.",
+)
 @service_option
-def restore(place: Path, directory: Path, salvage: tuple[Path, ...], service: bool) -> None:
+def restore(
+    place: Path, directory: Path, salvage: tuple[Path, ...], revoke_tokens: bool, service: bool
+) -> None:
     """Make DIR a lone broker's folder from a backup.
 
     Stop every broker first. What happened after the backup is lost, except saves that hosts give back,
@@ -91,14 +98,41 @@ def restore(place: Path, directory: Path, salvage: tuple[Path, ...], service: bo
     from tidepool.client.deployment import write_admin_file
 
     with making(Role.BROKER, directory, service):
-        summary = _run(restore_backup(BackupFolder(place), directory.absolute(), salvage))
+        summary = _run(
+            restore_backup(BackupFolder(place), directory.absolute(), salvage, revokes_tokens=revoke_tokens)
+        )
         click.echo(f"Restored {_described(summary)}.")
         broker = Folder.load(directory)
         write_admin_file(broker)
         click.echo(f"The pool's nodes and users will look for it at {broker.address}.")
+    click.echo(f"Administer it with the new token: export TIDEPOOL_CONFIG={broker.path / ADMIN_FILE}")
+    click.echo(
+        "Every other token is revoked. Make new ones with `tidepool token`."
+        if revoke_tokens
+        else "Administrators' old tokens are now ordinary users'. A revocation that no controller heard of "
+        "is undone: repeat it, or restore with --revoke-tokens."
+    )
     click.echo(
         "Erase the other brokers' folders. `tidepool brokers` says what the pool waits for, if anything."
     )
+
+
+@backup.command()
+@_backup
+@directory_argument
+def merge(place: Path, directory: Path) -> None:
+    """Bring back the jobs of a broker that was given up and revoked.
+
+    BACKUP is from `take --set-aside` on that broker. DIR is a current broker's folder. Stop it first.
+    """
+    from tidepool.broker.backup.folder import BackupFolder
+    from tidepool.broker.backup.restore import merge_backup
+    from tidepool.node.running import locked
+
+    broker = Folder.load(directory, Role.BROKER)
+    with locked(directory, "The broker"):
+        summary = _run(merge_backup(BackupFolder(place), broker))
+    click.echo(f"Read {_described(summary)}. Start {broker.name}, and the pool takes in those that it lost.")
 
 
 def _run(work: Coroutine[Any, Any, "Summary"]) -> "Summary":

@@ -48,6 +48,7 @@ class Reason(StrEnum):
 
     # Held or cancelled
     ALL_COPIES_GONE = "all_copies_gone"
+    LATER_SAVE_POSSIBLE = "later_save_possible"
     CANNOT_SET_UP = "cannot_set_up"
     DEPENDENCY_FAILED = "dependency_failed"
     POOL_ERROR = "pool_error"

@@ -53,11 +53,12 @@ class PoolKeys(msgspec.Struct, frozen=True):
     authority_key: str
     retired: tuple[str, ...] = ()  # brokers from before a restore, whose ledgers must never be heard of
     restored_at: float = 0.0  # tells those that joined after the backup from those that joined since
+    restored_token: str = ""  # that the last restore gave the user admin
 
     @property
     def admin_token(self) -> str:
         """Derived, so that every broker knows it even when the ledger is empty or lost."""
-        return hmac.digest(self.secret, b"admin token", "sha256").hex()
+        return self.restored_token or hmac.digest(self.secret, b"admin token", "sha256").hex()
 
 
 @dataclass(frozen=True)

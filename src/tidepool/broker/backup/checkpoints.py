@@ -1,14 +1,12 @@
 """Salvages the checkpoints that were exported since a backup, from old brokers' vaults, by their labels."""
 
-import time
 from contextlib import suppress
 from functools import cached_property
 
 import msgspec
 
-from tidepool.broker.core import BrokerCore
+from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.core.labels import Label
-from tidepool.broker.core.schema import Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
@@ -17,8 +15,6 @@ from tidepool.files import blobs
 from tidepool.files.bundle import parse_manifest
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
-
-_TERM = "salvage"
 
 
 class SalvagedCheckpoints:
@@ -29,8 +25,8 @@ class SalvagedCheckpoints:
         self._labels: dict[Namespace, dict[Label, None]] = {}
 
     @cached_property
-    def _core(self) -> BrokerCore:
-        return BrokerCore(self._records, _TERM, self._signer, now=0.0, wall=time.time())
+    def _editor(self) -> LedgerEditor:
+        return LedgerEditor(self._records, self._signer)
 
     def copy_from(self, old: Disk) -> None:
         for namespace in old.namespaces():
@@ -40,7 +36,9 @@ class SalvagedCheckpoints:
             # Without its manifest, any blob may be a label.
             others = digests - (_blobs_of(namespace, old) or _blobs_of(namespace, self._vault))
             labels = filter(None, (self._label(old, namespace, digest) for digest in sorted(others)))
-            if wanted := [each for each in labels if self._core.labels.is_wanted(each, namespace.user)]:
+            if wanted := [
+                each for each in labels if self._editor.core.labels.is_wanted(each, namespace.user)
+            ]:
                 self._labels.setdefault(namespace, {}).update(dict.fromkeys(wanted))
         for namespace in self._labels:
             for digest in self._vault.lacking(namespace, old.in_sight(namespace)[0]):
@@ -58,12 +56,8 @@ class SalvagedCheckpoints:
                 missed.append(namespace)
                 continue
             for label in labels:
-                self._core.labels.take_back(label, namespace.upload[1])
-        ledger: dict[str, bytes | None] = dict(self._records)
-        for batch in self._core.drain():
-            ledger.update(batch.writes)
-        del ledger[Table.TERM.key(_TERM)]  # no stamp of it has been given out
-        return [(key, value) for key, value in ledger.items() if value is not None], missed
+                self._editor.core.labels.take_back(label, namespace.upload[1])
+        return self._editor.finish(), missed
 
     def _label(self, old: Disk, namespace: Namespace, digest: Digest) -> Label | None:
         with suppress(TidepoolError, msgspec.DecodeError, UnicodeError, RecursionError):

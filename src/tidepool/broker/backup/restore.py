@@ -5,6 +5,7 @@ brokers are retired, because a cold start would prefer their disks to it. The po
 """
 
 import asyncio
+import os
 import secrets
 import time
 from collections.abc import Sequence
@@ -16,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.backup.checkpoints import SalvagedCheckpoints
+from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder, given_back
 from tidepool.broker.backup.summary import Summary, summarise
@@ -28,7 +30,9 @@ from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
-from tidepool.broker.replication.storage import Storage
+from tidepool.broker.peers import read_roster
+from tidepool.broker.replication import cold_start
+from tidepool.broker.replication.storage import Salvage, Storage
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Section
@@ -42,7 +46,7 @@ from tidepool.model.views import Member, Role
 from tidepool.net.addresses import split_address
 from tidepool.node.create import complete, has_files, write_key
 from tidepool.node.enrolment import Enrolled
-from tidepool.node.folder import Layout
+from tidepool.node.folder import Folder, Layout
 
 KNOCK_SECONDS = 3.0
 
@@ -59,7 +63,9 @@ async def verify_backup(source: BackupFolder) -> Summary:
             return await _read_whole(source, backup, Inventory(backup.records, backup.pool_keys))
 
 
-async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Path] = ()) -> Summary:
+async def restore_backup(
+    source: BackupFolder, path: Path, salvage: Sequence[Path] = (), *, revokes_tokens: bool = False
+) -> Summary:
     """`path` is no node's folder until the last step, so a restore that fails starts nothing.
 
     `salvage` are old brokers' folders.
@@ -74,11 +80,36 @@ async def restore_backup(source: BackupFolder, path: Path, salvage: Sequence[Pat
     brokers = inventory.core.members.of_role(Role.BROKER)
     await asyncio.gather(*(_require_stopped(broker) for broker in brokers if not broker.revoked))
     with source.left_to_its_owner():
-        return await _restore(source, backup, inventory, path, salvage)
+        return await _restore(source, backup, inventory, path, salvage, revokes_tokens)
+
+
+async def merge_backup(source: BackupFolder, broker: Folder) -> Summary:
+    """Gives a stopped broker the backup's files, and its ledger as one that was set aside."""
+    backup = source.read()
+    if backup.pool_keys.secret != broker.pool_keys().secret:
+        raise TidepoolError(Code.CONFLICT, f"{source.path} is a backup of another pool.")
+    if not read_roster(broker).replicated:
+        raise TidepoolError(
+            Code.CONFLICT, "This pool has given up no broker, so it has no jobs to bring back."
+        )
+    if broker.path.stat().st_uid != os.geteuid():
+        raise TidepoolError(Code.FORBIDDEN, f"{broker.path} belongs to another user. Run this as them.")
+    with source.left_to_its_owner():
+        inventory = Inventory(backup.records, backup.pool_keys)
+        summary = await _read_whole(source, backup, inventory, copy_to=Disk(broker.data / "vault"))
+    Storage(broker.data).put_aside(
+        Salvage(cold_start.Disk(0, 0, {}, opened=False), with_checksum(backup.records))
+    )
+    return summary
 
 
 async def _restore(
-    source: BackupFolder, backup: Backup, inventory: Inventory, path: Path, salvage: Sequence[Path]
+    source: BackupFolder,
+    backup: Backup,
+    inventory: Inventory,
+    path: Path,
+    salvage: Sequence[Path],
+    revokes_tokens: bool,
 ) -> Summary:
     await _read_whole(source, backup, inventory)
     brokers = inventory.core.members.of_role(Role.BROKER)
@@ -103,10 +134,11 @@ async def _restore(
     summary.unsalvaged.extend(map(str, missed))
     if salvage and summary.lost:
         summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
+    records, token = _with_new_token(records, Signer(backup.pool_keys.secret), revokes_tokens)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
-    keys = replace(backup.pool_keys, retired=retired, restored_at=time.time())
+    keys = replace(backup.pool_keys, retired=retired, restored_at=time.time(), restored_token=token)
     enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
     complete(path, read_toml(layout.settings, NodeFile), keys.authority, enrolled)
     return summary
@@ -208,6 +240,15 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
         ledger.update(writes)
     ledger.update(review_of(records, is_logged=last_term_was_checked(records)))
     return [(key, value) for key, value in ledger.items() if value is not None]
+
+
+def _with_new_token(records: list[Record], signer: Signer, revokes_others: bool) -> tuple[list[Record], str]:
+    core = (editor := LedgerEditor(records, signer)).core
+    core.trust.issue_admin_token()
+    if revokes_others:
+        core.trust.revoke_all_tokens()
+    assert core.accounts.rescue_token
+    return editor.finish(), core.accounts.rescue_token
 
 
 def _with_skip(records: list[Record]) -> list[Record]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Account, Snapshot, Table
@@ -40,48 +41,69 @@ class Accounts:
         self._tokens: dict[UserName, list[str]] = {name: [] for name in self._accounts}
         for digest, user in self._bearers.items():
             self._tokens[user].append(digest)
+        self._demoted = dict(snapshot.rows(Table.DEMOTED, int))
         for account in self._accounts.values():
             set_shares(account.name, account.shares)
 
     @property
     def rescue_token(self) -> str | None:
-        """ADMIN's, if it was given a new one by `keep_an_admin`. Only a broker's operator can learn it."""
+        """ADMIN's, if it was given a new one by `_rescue`. Only a broker's operator can learn it."""
         number = self._outbox.last_issued(RESCUE_COUNTER)
         token = self._signer.rescue_token(number)
         return token if number and hash_token(token) in self._bearers else None
 
     def authenticate(self, token: str) -> Account:
-        user = self._bearers.get(hash_token(token))
+        user = self._bearers.get(digest := hash_token(token))
         doubt = self._outbox.doubt
-        self._outbox.refuse_if(doubt.copied or (doubt.review and user != ADMIN))
+        self._outbox.refuse_if(doubt.copied or (doubt.review and not self.may_end_review(token)))
         if user is None:
             raise TidepoolError(
                 Code.UNAUTHENTICATED,
                 "This pool does not know your token, or it was revoked. Ask an administrator for a new one.",
             )
-        return self._accounts[user]
+        return replace(self._accounts[user], admin=False) if digest in self._demoted else self._accounts[user]
 
-    def is_witness(self, token: str) -> bool:
-        """Whether its client's word on withdrawals counts. In a review, another's may have been revoked.
-
-        But if ADMIN has only a rescue token, the client file that was used last is another's.
-        """
+    def may_report_withdrawals(self, token: str) -> bool:
+        """An administrator's client is heard, but in a review not before the controllers' revocations."""
         user, doubt = self._bearers.get(hash_token(token)), self._outbox.doubt
         if user is None or doubt.copied or not self._accounts[user].admin:
             return False
-        if not doubt.review or user == ADMIN:
-            return True
-        return doubt.review.is_covered and not doubt.review.awaited and self.rescue_token is not None
+        return not (doubt.review and doubt.review.awaited) or self.may_end_review(token)
 
     def may_end_review(self, token: str) -> bool:
-        """Of a witness. One who is not ADMIN may have been revoked by another, whose client alone knows."""
-        user = self._bearers[hash_token(token)]
-        return user == ADMIN or self._admins() <= {ADMIN, user}
+        """Only one that is newer than the lost writes, and so cannot have been revoked in them."""
+        digest, review = hash_token(token), self._outbox.doubt.review
+        is_new = bool(review and review.has_new_token) and digest not in self._demoted
+        return is_new and self._bearers.get(digest) == ADMIN
+
+    def demote_admin_tokens(self) -> None:
+        """They keep an ordinary user's rights. ADMIN gets a new one."""
+        era = self._outbox.floors.sequence
+        for digest, user in self._bearers.items():
+            if self._accounts[user].admin and digest not in self._demoted:
+                self._outbox.boundary()
+                self._demoted[digest] = era
+                self._outbox.put(Table.DEMOTED.key(digest), era)
+        self.keep_an_admin()
+
+    def reinstate_admin_tokens(self) -> None:
+        """Those that the last recovery demoted."""
+        for digest in [each for each, era in self._demoted.items() if era == self._outbox.floors.sequence]:
+            self._outbox.boundary()
+            del self._demoted[digest]
+            self._outbox.delete(Table.DEMOTED.key(digest))
 
     def acting_user(self, token: str, as_user: UserName | None, needs_admin: bool = False) -> UserName:
         """The token's user, or the one for whom an administrator acts."""
         account = self.authenticate(token)
         if needs_admin or as_user is not None:
+            if self._accounts[account.name].admin and not account.admin:
+                raise TidepoolError(
+                    Code.FORBIDDEN,
+                    "This token is from before the pool was restored or recovered, so it is no longer an "
+                    "administrator's. Use `admin.toml` in the leading broker's folder, or get a new client "
+                    f"file by running `tidepool token user {account.name}` with that.",
+                )
             account.require_admin()
         return account.name if as_user is None else self.get(as_user).name
 
@@ -134,6 +156,9 @@ class Accounts:
                 Code.TOO_LARGE, f"{user} has {MAX_TOKENS_PER_USER} tokens, the limit. Revoke them first."
             )
         self._outbox.boundary()
+        self._store_token(user, digest)
+
+    def _store_token(self, user: UserName, digest: str) -> None:
         self._bearers[digest] = user
         self._tokens[user].append(digest)
         self._outbox.put(Table.TOKEN.key(digest), user)
@@ -151,25 +176,34 @@ class Accounts:
         for digest in self._tokens[user]:
             del self._bearers[digest]
             self._outbox.delete(Table.TOKEN.key(digest))
+            if self._demoted.pop(digest, None):
+                self._outbox.delete(Table.DEMOTED.key(digest))
         self._tokens[user] = []
 
     def keep_an_admin(self) -> None:
-        """A repeated withdrawal can leave none, as the ledger has lost the one who took over.
-
-        A review serves only ADMIN, so no other will do then.
-        """
-        if ADMIN not in (admins := self._admins()) and (not admins or self._outbox.doubt.review):
-            self._outbox.skip(RESCUE_COUNTER, self._outbox.next_position)
-            self._tokens.setdefault(ADMIN, [])
+        """A repeated withdrawal can leave none, as the ledger has lost the one who took over."""
+        admins, review = self._admins(), self._outbox.doubt.review
+        if ADMIN in admins or (admins and not review):
+            return
+        floors, last = self._outbox.floors, self._outbox.last_issued(RESCUE_COUNTER)
+        if not (review and review.has_new_token):  # whose holder is repeating revocations of older ones
+            self._outbox.skip(RESCUE_COUNTER, max(1, self._outbox.next_position + floors.skip - last))
+        if ADMIN in self._accounts and not self._accounts[ADMIN].admin:
             self._drop_tokens(ADMIN)
-            self.set_user(UserRequest(ADMIN, admin=True))
-            self.add_token(ADMIN, self._signer.rescue_token(self._outbox.last_issued(RESCUE_COUNTER)))
+        self.set_user(UserRequest(ADMIN, admin=True))
+        token = self._signer.rescue_token(self._outbox.last_issued(RESCUE_COUNTER))
+        self._store_token(ADMIN, hash_token(token))
 
     def _admins(self) -> set[UserName]:
-        return {name for name, account in self._accounts.items() if account.admin and self._tokens[name]}
+        admins = (name for name, account in self._accounts.items() if account.admin)
+        return {name for name in admins if any(each not in self._demoted for each in self._tokens[name])}
 
     def _require_another_admin(self, leaving: Account) -> None:
-        if leaving.admin and not self._admins() - {leaving.name} and not self._outbox.is_repeating:
+        if (
+            leaving.admin
+            and not self._admins() - {leaving.name}
+            and not (self._outbox.is_repeating or self._outbox.doubt.review)
+        ):
             raise TidepoolError(
                 Code.CONFLICT, f"{leaving.name} is the only administrator. Give another one a token first."
             )

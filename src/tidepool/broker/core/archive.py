@@ -203,6 +203,12 @@ class Archive:
         return self._open(entry)[task].history if isinstance(entry, Volume) else None
 
 
+def rows_in(volume: Volume) -> Iterator[tuple[str, bytes]]:
+    """The records that it stands for."""
+    for member, rows in _open(volume).items():
+        yield from rows.keyed(volume.group.job_id(member))
+
+
 def _compress(rows: bytes) -> bytes:
     return bytes(memoryview(zstandard.compress(rows)))  # a copy, which sheds the compressor's spare room
 

@@ -106,17 +106,13 @@ class Control:
         if account.is_last:
             self.cancel(user, job)
 
-    def hold_all(self, reason: str) -> None:
-        """Every job that is not over. The tasks of an array that never had a turn keep the usual reason."""
+    def sweep_all(self, sweep: Sweep) -> None:
+        """Holds or releases every job that is not over."""
         for portfolio in list(self._jobs.portfolios.values()):
             for number in list(portfolio.numbers):
                 if any(self._jobs.has_any(number, state) for state in JobState if state not in FINAL_STATES):
                     family = self._jobs.numbered(number)
-                    self._apply(
-                        family,
-                        None if family.is_array else self._jobs.record(family, 0),
-                        Sweep(JobState.HELD, reason=reason),
-                    )
+                    self._apply(family, None if family.is_array else self._jobs.record(family, 0), sweep)
 
     def release(self, user: UserName, job: JobId, request: ReleaseRequest = _NO_LARGER) -> Affected:
         family, record = self._jobs.owned(user, job)
@@ -196,17 +192,21 @@ class Control:
             if count := self._change(family, record, sweep):
                 on_begun(count)
             return Affected(record.id, count)
-        count = sum(jobs for state, jobs in family.counts.items() if _applies(sweep, state))
-        count += sum(
-            _holds_too(sweep, each) for each in family.records.values() if isinstance(each, JobRecord)
-        )
-        holds_rest_too = sweep.state is JobState.HELD and family.submission.held_for is not None
-        if count := count + holds_rest_too * family.rest_count:
+        count = sum(_applies(sweep, each) for each in family.records.values() if isinstance(each, JobRecord))
+        one_of_rest = self._jobs.record(family, family.next_of_rest()) if family.rest_count else None
+        changes_rest = one_of_rest is not None and _applies(sweep, one_of_rest)
+        if count := count + changes_rest * family.rest_count:
             submission = replace(family.submission, sweep=sweep)
-            if holds_rest_too or _applies(sweep, submission.rest):
+            if changes_rest:
                 needs, time_limit = raised(*family.rest_limits, sweep.limits)
                 kept = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
-                submission = replace(submission, rest=sweep.state, limits=kept, held_for=None)
+                submission = replace(
+                    submission,
+                    rest=sweep.state,
+                    limits=kept,
+                    held_for=None,
+                    rest_hold=sweep if sweep.reason else None,
+                )
             self._outbox.boundary()
             self._jobs.amend(family, submission)
             self._answer_early(Affected(str(family.number), count))
@@ -226,13 +226,11 @@ class Control:
         self._jobs.amend(family, replace(family.submission, sweep=None))
 
     def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
-        if _holds_too(sweep, old) and old.waits_for_a_copy:  # it is known by its reason, which stays
-            new = transitions.held(old, old.reason, code=Reason.HELD_BY_OWNER)
-        elif not (_applies(sweep, old.state) or _holds_too(sweep, old)):
+        if not _applies(sweep, old):
             return 0
-        elif sweep.state is JobState.HELD:
-            code = Reason.LEDGER_RECOVERED if sweep.reason else Reason.HELD_BY_OWNER
-            new = transitions.held(old, sweep.reason or transitions.HELD_BY_OWNER, code=code)
+        if sweep.state is JobState.HELD:
+            reason = old.reason if old.waits_for_a_copy else sweep.reason  # by which it is known to have none
+            new = transitions.held(old, reason or transitions.HELD_BY_OWNER, code=sweep.code)
         elif sweep.state is JobState.CANCELLED:
             new = transitions.cancelled(old)
         else:
@@ -243,15 +241,15 @@ class Control:
         return 1
 
 
-def _applies(sweep: Sweep, state: JobState) -> bool:
+def _applies(sweep: Sweep, record: JobRecord) -> bool:
+    if record.state is not JobState.HELD or sweep.state is JobState.CANCELLED:
+        return sweep.state is not JobState.QUEUED and record.state not in FINAL_STATES
+    is_provisional = record.reason_code == Reason.LATER_SAVE_POSSIBLE
     if sweep.state is JobState.QUEUED:
-        return state is JobState.HELD
-    return state is not sweep.state and state not in FINAL_STATES
-
-
-def _holds_too(sweep: Sweep, record: JobRecord) -> bool:
-    """The pool's hold would end when a copy turns up or a parent is rerun, and the owner's must not."""
-    would_end = record.reason_code == Reason.DEPENDENCY_FAILED or (
-        not sweep.reason and record.waits_for_a_copy
+        return is_provisional or not sweep.is_provisional
+    # These holds would end by themselves, and the new one must not.
+    return (
+        record.reason_code == Reason.DEPENDENCY_FAILED
+        or (is_provisional and not sweep.is_provisional)
+        or (record.waits_for_a_copy and not sweep.reason)
     )
-    return sweep.state is JobState.HELD and would_end

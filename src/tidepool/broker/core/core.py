@@ -27,6 +27,7 @@ from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
 from tidepool.broker.core.trust import LedgerTrust
+from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.uplinks import UplinkDivider
 from tidepool.broker.core.usage import Meter, month_of
 from tidepool.broker.core.witnesses import Witnesses
@@ -84,7 +85,11 @@ class BrokerCore:
         )
         self.control = Control(outbox, jobs, histories, directory, storage, exports, dependencies)
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
-        trust = self.trust = LedgerTrust(outbox, accounts, members, self.control, witnesses, signer, clock)
+        unheard = UnheardHosts(snapshot, outbox, members, self.control)
+        self.merged = frozenset(snapshot.raw(Table.MERGED))
+        trust = self.trust = LedgerTrust(
+            outbox, accounts, members, self.control, witnesses, unheard, signer, clock
+        )
         lost_saves = LostSaves(outbox, jobs, histories, signer)
         self.labels = Labels(jobs, lost_saves, exports)
         self.sites = Sites(

@@ -149,15 +149,19 @@ class Jobs:
             entry = family.records[task]
             return self.archive.record(entry, task) if isinstance(entry, Volume) else entry
         submission, floors = family.submission, self._outbox.floors
-        failed = submission.held_for
+        reason, code = _REASON_OF_REST.get(submission.rest, ""), ""
+        if failed := submission.held_for:
+            reason, code = dependency_failed(failed), Reason.DEPENDENCY_FAILED
+        elif hold := submission.rest_hold:
+            reason, code = hold.reason, hold.code
         return JobRecord(
             family.job_id(task),
             submission.user,
             floors.version,
             submission.rest,
             *family.rest_limits,
-            reason=dependency_failed(failed) if failed else _REASON_OF_REST.get(submission.rest, ""),
-            reason_code=Reason.DEPENDENCY_FAILED if failed else "",
+            reason=reason,
+            reason_code=code,
             last_epoch=floors.epoch,
         )
 

@@ -27,6 +27,7 @@ class Members:
         self._unused = set(snapshot.raw(Table.UNUSED))
         self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
         self.drained = dict(snapshot.rows(Table.DRAIN, CampusName))  # labs and hosts, with their campuses
+        self.given_up = frozenset(snapshot.raw(Table.GIVEN_UP))
         self._barred = set(snapshot.raw(Table.BARRED))
         self._members: dict[str, Member] = {}
         self._by_role: dict[Role, dict[str, Member]] = {role: {} for role in Role}
@@ -115,6 +116,15 @@ class Members:
                 "another pool's, or was revoked long ago.",
             )
         self.revoke_join_digest(digest)
+
+    def revoke_join_tokens(self) -> None:
+        for digest in list(self._grants):
+            self.revoke_join_digest(digest)
+
+    def forget_given_up(self) -> None:
+        for name in self.given_up:
+            self._outbox.delete(Table.GIVEN_UP.key(name))
+        self.given_up = frozenset()
 
     def revoke_unused_server_tokens(self) -> None:
         """For a ledger that may have lost their use."""

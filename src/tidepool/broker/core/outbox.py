@@ -140,14 +140,19 @@ class Outbox:
     @contextmanager
     def repeating(self, withdrawal: Withdrawal) -> Iterator[None]:
         """For carrying out one that the ledger has lost. It keeps its number, and is logged once done."""
+        with self.unlogged():
+            yield
+        self.boundary()
+        self.skip(WITHDRAWAL_COUNTER, max(0, withdrawal.number - self.last_issued(WITHDRAWAL_COUNTER)))
+        self._log(withdrawal)
+
+    @contextmanager
+    def unlogged(self) -> Iterator[None]:
         self.is_repeating = True
         try:
             yield
         finally:
             self.is_repeating = False
-        self.boundary()
-        self.skip(WITHDRAWAL_COUNTER, max(0, withdrawal.number - self.last_issued(WITHDRAWAL_COUNTER)))
-        self._log(withdrawal)
 
     def add_witness(self, link: LinkId, has: tuple[Withdrawal, ...]) -> None:
         self.witnesses.add(link)
@@ -222,10 +227,16 @@ class Outbox:
 
     def witness(self, stamp: Stamp) -> None:
         """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""
-        known = max(self._terms.get(stamp.term, 0), self.floors.sequence)
-        if stamp.sequence > known and self._signer.made_stamp(stamp):
+        if (
+            stamp.sequence > self.floors.sequence
+            and self.lacks_write(stamp)
+            and self._signer.made_stamp(stamp)
+        ):
             evidence = f"it was shown write {stamp.sequence} of term {stamp.term}, which the ledger lacks"
             self.stop(stamp.sequence, evidence)
+
+    def lacks_write(self, stamp: Stamp) -> bool:
+        return stamp.sequence > self._terms.get(stamp.term, 0)
 
     @property
     def has_recovered(self) -> bool:

@@ -15,6 +15,7 @@ from tidepool.model.formats import Format
 from tidepool.model.ids import Address, JobId, UserName
 from tidepool.model.job import JobState
 from tidepool.model.problem import Problem
+from tidepool.model.reasons import Reason
 from tidepool.model.spec import RESUME, RESUME_END, Bundle, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest
 
@@ -36,8 +37,12 @@ class Table(StrEnum):
     TAB = "tab"  # the usage that is not yet in its own table
     COUNTER = "counter"  # what is counted: the last number issued
     SKIPPED = "skipped"  # counter/first: the last of some numbers that a given-up broker may have issued
+    MERGED = "merged"  # a set-aside ledger's name, or the counter/number of what came back from one: True
+    GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
+    UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
+    DEMOTED = "demoted"  # the hash of an administrator's token from before a recovery: `Floors.sequence`
     CALLER = "caller"  # user/caller: LastChange
     JOIN = "join"  # a join token's hash: JoinGrant
     UNUSED = "unused"  # the hash of a server's join token that has admitted nobody yet: True
@@ -86,6 +91,9 @@ class Review(Struct, frozen=True):
     wants_admin: bool = False  # all such have been away since, so the ledger may have gone on without them
     shown_by_admin: int | None = None  # the last withdrawal that an administrator's client knows of
     skipped: tuple[int, ...] = ()  # numbers that the ledger knew to be nobody's, though one may follow them
+    is_after_halt: bool = False  # and not after a restore
+    has_new_token: bool = False  # the user admin has been given one
+    lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
 
 
 class Attendance(Struct, frozen=True):
@@ -119,14 +127,14 @@ class Doubt(Struct, frozen=True):
             if self.review.is_covered and not wanted:
                 return (
                     "The ledger has gone back in time, and may lack cancellations and revocations that were "
-                    "made while its controllers were away. Run `tidepool brokers` as the user admin, with "
-                    "the client file that was used last. If admin was retired, run it with each "
-                    "administrator's file, and then with `admin.toml` from the leading broker's folder."
+                    "made while its controllers were away. Run `tidepool brokers` with each administrator's "
+                    "old client file, and then with the new `admin.toml` in the leading broker's folder."
                 )
             held = "" if self.review.is_covered else " Unfinished jobs are then held for their owners."
             return (
                 f"The ledger has gone back in time, and may lack cancellations and revocations. {why}. "
-                f"To go on without that, repeat any lost `revoke` as the user admin, then {accept}.{held}"
+                f"To go on without that, repeat any lost `revoke` with the new `admin.toml` in the leading "
+                f"broker's folder, then {accept}.{held}"
             )
         if self.unwitnessed:
             missing = [*self.missing_controllers]
@@ -195,6 +203,14 @@ class Sweep(Struct, frozen=True):
     state: JobState  # held, cancelled or queued
     limits: ReleaseRequest = ReleaseRequest()
     reason: str = ""  # for a hold that is not the owner's
+    is_provisional: bool = False  # a hold until hosts have been heard, or the release of only such holds
+
+    @property
+    def code(self) -> Reason:
+        """Of a hold."""
+        if self.is_provisional:
+            return Reason.LATER_SAVE_POSSIBLE
+        return Reason.LEDGER_RECOVERED if self.reason else Reason.HELD_BY_OWNER
 
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -207,6 +223,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     rerun_of: JobId | None = None
     only: bytes | None = None  # a bitmap of the array's tasks that exist, if not all do
     rest: JobState = JobState.QUEUED  # of the jobs without a record
+    rest_hold: Sweep | None = None  # if a recovery has held them
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
     lender: UserName | None = None  # who uploaded its software, if that was the pool's default image
@@ -289,3 +306,18 @@ class Snapshot:
 
     def floors(self) -> Floors:
         return self.row(Table.FLOORS, ONLY, Floors) or Floors()
+
+
+class SkippedNumbers:
+    """Those that a broker which was given up may have issued, and that have not come back from it."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._merged = snapshot.raw(Table.MERGED)
+        self._ranges: defaultdict[str, list[range]] = defaultdict(list)
+        for name, last in snapshot.rows(Table.SKIPPED, int):
+            counter, _, first = name.partition("/")
+            self._ranges[counter].append(range(int(first), last + 1))
+
+    def has(self, counter: str, number: int) -> bool:
+        is_in_range = any(number in each for each in self._ranges[counter])
+        return is_in_range and f"{counter}/{number}" not in self._merged

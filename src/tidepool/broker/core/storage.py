@@ -14,7 +14,7 @@ from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER, Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import Inputs, Snapshot, Table
+from tidepool.broker.core.schema import Inputs, SkippedNumbers, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
@@ -55,10 +55,7 @@ class Storage:
         self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
-        self._skipped: defaultdict[str, list[range]] = defaultdict(list)
-        for name, last in snapshot.rows(Table.SKIPPED, int):
-            counter, _, first = name.partition("/")
-            self._skipped[counter].append(range(int(first), last + 1))
+        self._skipped = SkippedNumbers(snapshot)
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
@@ -83,8 +80,7 @@ class Storage:
 
     def _is_own(self, counter: str, number: int) -> bool:
         """Files under a number that it skipped belong to a ledger which may yet come back."""
-        is_skipped = any(number in each for each in self._skipped[counter])
-        return number <= self._outbox.last_issued(counter) and not is_skipped
+        return number <= self._outbox.last_issued(counter) and not self._skipped.has(counter, number)
 
     def for_owner(self, user: UserName, job: JobId) -> JobRecord:
         return self._jobs.owned_job(user, job)[1]

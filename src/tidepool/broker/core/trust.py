@@ -4,7 +4,7 @@
 |---|---|---|
 | Any start from disk | Its controllers and most of its hosts have shown their stamps | Changes to jobs |
 | A start from a copy of a folder | An administrator has it recovered | Everything |
-| A restore or a recovery | Every controller has shown the withdrawals it lost | All but the administrator |
+| A restore or a recovery | Every controller has shown the withdrawals it lost | All but a new admin token |
 """
 
 from collections import Counter
@@ -22,15 +22,16 @@ from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
-from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Table
+from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
-from tidepool.model.job import Stamp
+from tidepool.model.job import JobState, Stamp
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Member, Role, UserRequest
 from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
@@ -38,8 +39,8 @@ from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 OTHER_CONTROLLERS_SECONDS = 1.5  # once one has been heard
 OTHER_HOSTS_SECONDS = 3.0
 MAY_BE_CANCELLED = (
-    "the pool went back to an earlier ledger, and this job may have been cancelled since. "
-    "If it is still wanted, run `tidepool release`."
+    "the pool went back to an earlier ledger, and this job may have been cancelled since. If it is still "
+    "wanted, run `tidepool release`, but not while hosts are off: they may have a later save of it."
 )
 SAW_A_RECOVERY = (
     "This client has used a restored or recovered copy of the pool, of which this broker knows nothing. "
@@ -71,7 +72,9 @@ def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str
     return writes
 
 
-def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str, bytes]:
+def review_of(
+    records: list[tuple[str, bytes]], *, is_logged: bool, is_after_halt: bool = False
+) -> dict[str, bytes]:
     """To write with the recovery of that ledger. Releases before 0.4.0 logged no withdrawals."""
     snapshot = Snapshot(records)
     sequence = max((each for _, each in snapshot.rows(Table.TERM, int)), default=0)
@@ -81,6 +84,9 @@ def review_of(records: list[tuple[str, bytes]], *, is_logged: bool) -> dict[str,
     review = earlier.review or Review(
         last_withdrawal_in(snapshot), sequence if is_logged else None, skipped=_skipped_in(snapshot)
     )
+    members = (each for _, each in snapshot.rows(Table.MEMBER, Member) if not each.revoked)
+    awaited = {each.name for each in members if each.role is Role.SITE}.difference(review.heard)
+    review = replace(review, awaited=tuple(sorted(awaited)), is_after_halt=is_after_halt, has_new_token=False)
     return {_KEY: msgspec.msgpack.encode(Doubt(review=review))}
 
 
@@ -117,6 +123,7 @@ class LedgerTrust:
         members: Members,
         control: Control,
         witnesses: Witnesses,
+        unheard: UnheardHosts,
         signer: Signer,
         clock: Clock,
     ) -> None:
@@ -125,6 +132,7 @@ class LedgerTrust:
         self._members = members
         self._control = control
         self._witnesses = witnesses
+        self._unheard = unheard
         self._signer = signer
         self._clock = clock
         self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
@@ -195,6 +203,7 @@ class LedgerTrust:
 
     def hear(self, name: str, hello: SiteHello) -> None:
         """Of a controller whose stamp has not halted the broker."""
+        self.issue_admin_token()
         stamp = hello.stamp if hello.stamp and self._signer.made_stamp(hello.stamp) else None
         self._controllers.hear([name] if stamp else [], self._clock.now)
         self._callers.add(name)
@@ -209,8 +218,32 @@ class LedgerTrust:
         if doubt.unwitnessed and hello.is_new:
             doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
         if doubt.review:
-            doubt = replace(doubt, review=_reviewed(doubt.review, name, stamp, has_all, hello))
+            review = _reviewed(doubt.review, name, stamp, has_all, hello)
+            if name not in doubt.review.heard and (hello.was_away or not self._saw_the_end(review, stamp)):
+                review = replace(review, lacks_saves=True)
+            doubt = replace(doubt, review=review)
         self._settle(doubt)
+
+    def _saw_the_end(self, review: Review, stamp: Stamp | None) -> bool:
+        """Whether a controller that kept running took its jobs from the ledger that was lost."""
+        if stamp is None or review.sequence is None or stamp.sequence < review.sequence:
+            return False
+        if review.is_after_halt:  # or the old disk has served it, and so replaced its list
+            return self._outbox.lacks_write(stamp)
+        return stamp.sequence // SEQUENCES_PER_ERA == review.sequence // SEQUENCES_PER_ERA
+
+    def issue_admin_token(self) -> None:
+        """Once for each review. Any administrator that the ledger knows may have been revoked since."""
+        if (review := self._outbox.doubt.review) and not review.has_new_token and not self._outbox.halt:
+            self._accounts.demote_admin_tokens()
+            self._settle(replace(self._outbox.doubt, review=replace(review, has_new_token=True)))
+
+    def revoke_all_tokens(self) -> None:
+        """All but the review's own. Logging thousands would push the lost withdrawals out of the log."""
+        with self._outbox.unlogged():
+            for user in self._accounts.names():
+                self._accounts.revoke(user)
+            self._members.revoke_join_tokens()
 
     def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int, *, may_end: bool = True) -> None:
         """A client is the one witness of what it withdrew while no controller listened."""
@@ -220,14 +253,18 @@ class LedgerTrust:
         )
         number, review = last_withdrawal if is_earlier else 0, doubt.review
         if not review and self._outbox.lacks_withdrawal(number):
-            review = Review(self.last_withdrawal, None, tuple(sorted(self._enrolled(Role.SITE))))
+            heard = tuple(sorted(self._enrolled(Role.SITE)))
+            is_restored = self._outbox.floors.skip > 0  # and so has not reinstated any older token
+            has_new_token = is_restored and self._accounts.rescue_token is not None
+            review = Review(self.last_withdrawal, None, heard, has_new_token=has_new_token)
         if review and (may_end or self._outbox.lacks_withdrawal(number)):
             number = max(number, review.shown_by_admin or 0)
             self._settle(replace(doubt, review=replace(review, shown_by_admin=number)))
 
     def hear_hosts(self, campus: CampusName, lines: Iterable[HostInfo]) -> None:
         """A controller passes on a host's stamp before it reports that host."""
-        if self._outbox.doubt.unwitnessed and (names := [each.name for each in lines if each.state.in_touch]):
+        self._unheard.hear(names := [each.name for each in lines if each.state.in_touch])
+        if self._outbox.doubt.unwitnessed and names:
             self._hosts_heard[campus] += len(set(names) - self._hosts.heard)
             self._hosts.hear(names, self._clock.now)
         self._witnesses.record([campus])
@@ -236,12 +273,14 @@ class LedgerTrust:
         if self._outbox.doubt.unwitnessed or self._outbox.doubt.review:
             self._settle(self._outbox.doubt)
         if self._outbox.doubt.review:
-            self._outbox.boundary()
+            self.issue_admin_token()
             self._accounts.keep_an_admin()
+        self._unheard.tick()
         self._witnesses.record(self._outbox.routes)
 
     def accept(self) -> None:
         """An administrator's word. What no witness has ruled out is guarded against."""
+        self.issue_admin_token()
         doubt = self._outbox.doubt
         if doubt == Doubt() or self._outbox.halt:
             return
@@ -251,9 +290,11 @@ class LedgerTrust:
         for counter in _COUNTERS:
             self._outbox.skip_lost(counter)
         if doubt.review and not doubt.review.is_covered:
-            self._control.hold_all(MAY_BE_CANCELLED)
+            self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
             self._outbox.forgo_withdrawals()
             self._members.revoke_unused_server_tokens()
+        elif doubt.review and (doubt.review.lacks_saves or doubt.review.awaited):
+            self._unheard.hold_jobs()
         self._settle(Doubt())
 
     def accept_recovered(self) -> None:
@@ -272,8 +313,12 @@ class LedgerTrust:
             awaited = tuple(sorted(controllers.difference(review.heard)))
             if not awaited and self._outbox.lacks_withdrawal(review.shown_by_admin or 0):
                 review = replace(review, is_covered=False)
+            if set(review.awaited).difference(controllers, review.heard):  # revoked before it was heard
+                review = replace(review, lacks_saves=True)
             is_heard = review.shown_by_admin is not None or not review.wants_admin
             is_over = review.is_covered and is_heard and not awaited
+            if is_over and not self._outbox.halt:
+                self._conclude(review)
             doubt = replace(doubt, review=None if is_over else replace(review, awaited=awaited))
         if doubt != self._outbox.doubt and not self._outbox.halt:
             self._outbox.boundary()
@@ -282,6 +327,12 @@ class LedgerTrust:
                 self._outbox.delete(_KEY)
             else:
                 self._outbox.put(_KEY, doubt)
+
+    def _conclude(self, review: Review) -> None:
+        if review.lacks_saves:
+            self._unheard.hold_jobs()
+        if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation
+            self._accounts.reinstate_admin_tokens()
 
     def _call_roll(self, doubt: Doubt, controllers: set[str]) -> Doubt:
         """Those that the ledger knew to be in touch must answer. Any others are given a moment."""

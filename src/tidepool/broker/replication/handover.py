@@ -1,28 +1,32 @@
-"""Carries the furthest ledger to the broker that founds a generation from it, when that is another."""
+"""Carries the furthest ledger to a new generation's founder, and set-aside ones to the leader."""
 
 import asyncio
+from contextlib import suppress
+from pathlib import Path
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
 from tidepool.broker.ledger.hedge import Unanswered
-from tidepool.broker.ledger.interface import Record
+from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.peers import BrokerPeers
-from tidepool.broker.replication.storage import Salvage
+from tidepool.broker.replication.storage import Salvage, read_salvage, set_aside_in
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role, tls_name
 
 PATH = "/peers/ledger"
+SET_ASIDE_PATH = "/peers/set-aside"
 SILENCE_SECONDS = 30.0
 
 
 class Handover:
-    def __init__(self, peers: BrokerPeers, session: aiohttp.ClientSession) -> None:
+    def __init__(self, peers: BrokerPeers, session: aiohttp.ClientSession, data: Path) -> None:
         self.salvage: Salvage | None = None  # what this broker's `Rest` describes
         self._peers = peers
+        self._data = data
         self._session = session
 
     async def answer(self, request: web.Request) -> web.Response:
@@ -37,11 +41,26 @@ class Handover:
             raise TidepoolError(Code.FORBIDDEN, f"{name} has no seat in this ledger.")
         return web.Response(body=await asyncio.to_thread(msgspec.msgpack.encode, salvage.records))
 
+    async def give_set_aside(self, request: web.Request) -> web.Response:
+        if require_member(request, Role.BROKER).name not in self._peers.brokers():
+            raise TidepoolError(Code.FORBIDDEN, "That broker is not a current one of this pool.")
+        files = {path.name: path for path in set_aside_in(self._data)}
+        with suppress(KeyError, OSError, LedgerDamaged):
+            salvage = await asyncio.to_thread(read_salvage, files[request.query["name"]])
+            return web.Response(body=await asyncio.to_thread(msgspec.msgpack.encode, salvage.records))
+        raise TidepoolError(Code.NOT_FOUND, "This broker cannot read that ledger.")
+
     async def fetch(self, source: Address, rest: str) -> list[Record]:
+        return await self._get(source, PATH, rest=rest)
+
+    async def fetch_set_aside(self, source: Address, name: str) -> list[Record]:
+        return await self._get(source, SET_ASIDE_PATH, name=name)
+
+    async def _get(self, source: Address, path: str, **query: str) -> list[Record]:
         try:
             async with self._session.get(
-                f"https://{source}{PATH}",
-                params={"rest": rest},
+                f"https://{source}{path}",
+                params=query,
                 server_hostname=tls_name(Role.BROKER),
                 timeout=aiohttp.ClientTimeout(sock_connect=SILENCE_SECONDS, sock_read=SILENCE_SECONDS),
                 raise_for_status=True,

@@ -4,13 +4,16 @@ import asyncio
 import logging
 import secrets
 import sqlite3
+import time
 from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from pathlib import Path
 from typing import NoReturn
 
 import aiohttp
+import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.schema import Table
@@ -38,7 +41,7 @@ from tidepool.broker.replication.process import (
     peer_url,
     running_etcd,
 )
-from tidepool.broker.replication.storage import Storage
+from tidepool.broker.replication.storage import Storage, read_salvage, set_aside_in
 from tidepool.broker.replication.throttle import Throttle
 from tidepool.broker.replication.upkeep import Upkeep
 from tidepool.broker.replication.watch import Watch
@@ -237,6 +240,23 @@ class Keeper:
         await until(lambda: not self._other_voters())
         raise MemberStopped("its disk has a later ledger than the one that has halted")
 
+    async def _offer_jobs(self) -> NoReturn:
+        """Of the ledgers that were set aside here, once those can no longer be taken back whole."""
+        while True:
+            began, offered = time.monotonic(), set(self._peers.standing.set_aside)
+            for path in set_aside_in(self._folder.data):
+                with suppress(Unanswered, OSError, LedgerDamaged):
+                    if path.name not in offered and await self._has_diverged_from(path):
+                        offered.add(path.name)
+            self._peers.amend(
+                set_aside=tuple(each for each in sorted(offered) if (self._storage.directory / each).exists())
+            )
+            await asyncio.sleep(max(OFFER_SECONDS, 10 * (time.monotonic() - began)))  # a ledger may be large
+
+    async def _has_diverged_from(self, set_aside: Path) -> bool:
+        other = await asyncio.to_thread(read_salvage, set_aside)
+        return await asyncio.to_thread(lineage.has_diverged, await self._own.records_under(""), other.records)
+
     async def _has_newer(self) -> bool:
         with suppress(Unanswered):
             if self._storage.has_set_aside() and await self._own.records_under(lineage.HALT):
@@ -280,6 +300,8 @@ class Keeper:
         doubt |= lineage.before_doubt(records, is_from_sqlite=plan.generation == 1)
         if plan.may_lack_writes:
             doubt |= past_lost_numbers(without_files(records), secrets.randbits(64))
+        for name in self._peers.given_up().difference(plan.seats.values()) if records else ():
+            doubt[Table.GIVEN_UP.key(name)] = msgspec.msgpack.encode(True)
         founded = dict(records) | doubt
         founded |= lineage.note_substance(records, founded.items())
         records = with_checksum(founded.items())
@@ -316,7 +338,11 @@ class Keeper:
             await asyncio.to_thread(self._origin.adopt)
         upkeep = Upkeep(self._own, self._peers)
         await first_of(
-            upkeep.run(), self._audit.keep_scrubbing(), self._audit.keep_comparing(), self._offer_newer()
+            upkeep.run(),
+            self._audit.keep_scrubbing(),
+            self._audit.keep_comparing(),
+            self._offer_newer(),
+            self._offer_jobs(),
         )
         raise AssertionError("none returns")
 

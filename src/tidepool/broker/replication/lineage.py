@@ -20,7 +20,7 @@ _BELIEVED = "believed"  # it means nothing once the ledger has been witnessed
 _FOUNDED = "founded"  # a write, and a hash of the ledger's substance as it was then
 # What a leader writes by itself, with no user and no job. Any other record is substance.
 _BOOKS = {KEY, _BELIEVED, _FOUNDED, Table.TERM, Table.HALT, Table.DOUBT, Table.POSTING, Table.ATTENDANCE}
-_BOOKS |= {Table.OFFER, Table.TAB, Table.USAGE}
+_BOOKS |= {Table.OFFER, Table.TAB, Table.USAGE, Table.GIVEN_UP}
 
 Write: TypeAlias = tuple[str, int]  # the key of its term, and its sequence
 
@@ -56,6 +56,11 @@ def halted_after(records: list[Record]) -> Write | None:
     if HALT not in (held := dict(records)):
         return None
     return min(filter(None, (last_believed(held), _idle_since(records))), key=lambda write: write[1])
+
+
+def has_diverged(records: list[Record], other: list[Record]) -> bool:
+    """Whether it has taken work that the other lacks. Then it cannot give way, but can take in its jobs."""
+    return (idle_since := _idle_since(records)) is None or not has(other, idle_since)
 
 
 def supersedes(newer: list[Record], records: list[Record]) -> bool:

@@ -115,6 +115,11 @@ class Storage:
     def set_aside(self) -> dict[Path, Salvage]:
         return {path: kept for path in set_aside_in(self.directory.parent) if (kept := self._kept(path))}
 
+    def put_aside(self, salvage: Salvage) -> Path:
+        term, sequence = last_write(salvage.records)
+        _write(path := self.directory / f"set-aside-{sequence}-{term.partition('/')[2]}", salvage)
+        return path
+
     def has_set_aside(self) -> bool:
         return bool(set_aside_in(self.directory.parent))
 
@@ -225,9 +230,8 @@ class Storage:
         _write(self._salvaged, found)
 
     def _set_aside_if_lacked(self, salvage: Salvage, records: list[Record]) -> None:
-        term, sequence = last = last_write(salvage.records)
-        if not has(records, last):
-            _write(path := self.directory / f"set-aside-{sequence}-{term.partition('/')[2]}", salvage)
+        if not has(records, last_write(salvage.records)):
+            path = self.put_aside(salvage)
             log.warning("This disk has writes that the pool's ledger lacks. They are kept in %s", path)
 
     async def _read_member(self) -> Salvage | None:

@@ -24,6 +24,7 @@ class Watch:
         self._peers = peers
         self._notes = notes
         self._has_quorum = True
+        self._has_opened = False  # so this disk is known to be the latest
 
     async def run(self, members: list[Member]) -> NoReturn:
         """Raises `MemberStopped`. A learner cannot list the members, so it goes by those given."""
@@ -38,7 +39,13 @@ class Watch:
             self._require_a_future([member.broker for member in members if not member.learner])
             if self._peers.standing.voting:
                 await self._explain()
+                if self._has_opened and not self._has_quorum:
+                    self._give_up_a_dead_partner(members)
         raise MemberStopped("etcd has stopped answering")
+
+    def _give_up_a_dead_partner(self, members: list[Member]) -> None:
+        if partner := self._peers.partner_to_give_up({member.broker for member in members}):
+            self._notes.give_up([partner])
 
     def _require_a_future(self, voters: list[Address]) -> None:
         others = {address: report.standing for address, report in self._peers.reports.items()}
@@ -60,6 +67,7 @@ class Watch:
         except Unanswered:
             view, self._has_quorum = None, False
         if view and view.disk.opened:
+            self._has_opened = True
             self._peers.say("")
             self._notes.clear_without()
             return

@@ -1,0 +1,161 @@
+"""Brings the jobs of a ledger that was set aside into the one that went on without it. No broker leads then.
+
+This ledger skipped the numbers that the other may have issued, and vaults keep the files under those. So
+they come back under their own ids. See journal/bugs/921-newest-disk-erased-on-its-return.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import TypeAlias
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.core import transitions
+from tidepool.broker.core.archive import rows_in
+from tidepool.broker.core.family import Volume
+from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, WITHDRAWAL_COUNTER
+from tidepool.broker.core.schema import (
+    Account,
+    Inputs,
+    Kept,
+    SkippedNumbers,
+    Snapshot,
+    Submission,
+    Sweep,
+    Table,
+)
+from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.model.ids import UserName, submission_of
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.reasons import Reason
+from tidepool.model.spec import Bundle
+from tidepool.model.views import Member, Role
+from tidepool.model.withdrawals import Withdrawal, Withdrawn
+
+Writes: TypeAlias = dict[str, bytes | None]
+
+CAME_BACK = "it came back from a broker that had been given up"
+_JOB_TABLES = (Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.KEPT)
+_encode = msgspec.msgpack.encode
+_decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
+
+
+def merge(ours: Iterable[tuple[str, bytes]], theirs: Iterable[tuple[str, bytes]], name: str) -> list[Writes]:
+    """Batches to commit in order. The ledger is consistent after each, and a repeat adds only the rest."""
+    batches: list[Writes] = [{}]
+    size = 0
+    for step in _Merger(Snapshot(ours), Snapshot(theirs)).steps():
+        if len(batches[-1]) >= CUT_AT_WRITES or size >= CUT_AT_BYTES:
+            batches.append({})
+            size = 0
+        batches[-1] |= step
+        size += sum(len(key) + len(value or b"") for key, value in step.items())
+    batches[-1][Table.MERGED.key(name)] = _encode(True)
+    return batches
+
+
+class _Merger:
+    def __init__(self, ours: Snapshot, theirs: Snapshot) -> None:
+        self._ours = ours
+        self._theirs = theirs
+        self._floors = ours.floors()
+        self._skipped = SkippedNumbers(ours)
+        self._keys = {
+            (each.user, each.key): int(job) for job, each in ours.rows(Table.SUBMISSION, Submission)
+        }
+        for _, volume in ours.rows(Table.VOLUME, Volume):
+            for key, number in zip(volume.keys, volume.members, strict=False):  # an array's has no keys
+                self._keys[volume.group.user, key] = number
+
+    def steps(self) -> Iterator[Writes]:
+        for user, account in self._theirs.rows(Table.USER, Account):
+            if user not in self._ours.raw(Table.USER):  # with no access, which nobody here could have revoked
+                yield {Table.USER.key(user): _encode(replace(account, admin=False))}
+        for number, rows in sorted(self._lost_submissions().items()):
+            yield from self._submission(number, rows)
+        for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):
+            if self._skipped.has(WITHDRAWAL_COUNTER, withdrawal.number) and not self._is_of_a_server(
+                withdrawal
+            ):
+                yield {Table.OWED.key(name): _encode(withdrawal)} | _claim(WITHDRAWAL_COUNTER, int(name))
+
+    def _lost_submissions(self) -> dict[int, dict[str, bytes]]:
+        """The rows of each, unpacked."""
+        found: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
+        rows = [
+            (table.key(job), row) for table in _JOB_TABLES for job, row in self._theirs.raw(table).items()
+        ]
+        for _, volume in self._theirs.rows(Table.VOLUME, Volume):
+            numbers = volume.members if volume.group.array is None else [volume.group.array]
+            if any(self._skipped.has(SUBMISSION_COUNTER, each) for each in numbers):
+                rows += rows_in(volume)
+        for key, row in rows:
+            if self._skipped.has(SUBMISSION_COUNTER, number := int(submission_of(key.partition("/")[2]))):
+                found[number][key] = row
+        return {number: its for number, its in found.items() if Table.SUBMISSION.key(str(number)) in its}
+
+    def _submission(self, number: int, rows: dict[str, bytes]) -> Iterator[Writes]:
+        """Its own row goes last. A leader ignores the records of a submission that is not there."""
+        submission = msgspec.msgpack.decode(rows.pop(Table.SUBMISSION.key(str(number))), type=Submission)
+        hold = ""
+        if submission.key is not None and (twin := self._keys.get((submission.user, submission.key))):
+            submission = replace(submission, key=None)
+            hold = (
+                f"{CAME_BACK}, and job {twin} has taken its key since. Cancel it, or release it to run both."
+            )
+        for bundle, owner in submission.uploads.items():
+            if (upload := self._upload(owner, bundle)) is None:
+                hold = f"{CAME_BACK}, but its inputs have been removed since. Submit it again."
+            yield upload or {}
+        if hold and submission.rest is JobState.QUEUED:
+            submission = replace(submission, rest=JobState.HELD, rest_hold=Sweep(JobState.HELD, reason=hold))
+        for key, row in rows.items():
+            if key.startswith(Table.HISTORY.key("")):
+                yield {key: row}
+            elif key.startswith(Table.JOB.key("")):
+                record = _decode_record(row)
+                yield {key: _encode(record and self._stopped(record, hold))}
+            elif (kept := msgspec.msgpack.decode(row, type=Kept)).origin is None:
+                yield {key: row}
+            elif (upload := self._upload(kept.user, kept.origin.bundle)) is not None:
+                yield upload | {key: row}
+        yield {Table.SUBMISSION.key(str(number)): _encode(submission)} | _claim(SUBMISSION_COUNTER, number)
+
+    def _upload(self, user: UserName, bundle: Bundle) -> Writes | None:
+        """None if this ledger once had it and dropped it, after which its files may be deleted any time."""
+        name = f"{user}/{bundle.digest}"
+        ours, theirs = (ledger.row(Table.INPUTS, name, Inputs) for ledger in (self._ours, self._theirs))
+        if ours and ours.whole:
+            return {Table.INPUTS.key(name): _encode(replace(ours, is_spare=False))}
+        if not (theirs and self._skipped.has(UPLOAD_COUNTER, theirs.number)):
+            return None
+        row = _encode(replace(theirs, is_default_image=False))
+        return {Table.INPUTS.key(name): row} | _claim(UPLOAD_COUNTER, theirs.number)
+
+    def _stopped(self, record: JobRecord, hold: str) -> JobRecord:
+        """Hosts were told that there was no such job, so none still runs it."""
+        if record.state in FINAL_STATES:
+            return record
+        if hold:
+            record = transitions.held(record, hold, code=Reason.LEDGER_RECOVERED)
+        elif record.state is not JobState.HELD:
+            state = transitions.waiting_state(record)
+            record = transitions.closed(record, state, CAME_BACK, code=Reason.LEDGER_RECOVERED)
+        return replace(
+            record,
+            campus=record.campus if record.saved else None,
+            version=max(record.version, self._floors.version),
+            last_epoch=max(record.last_epoch, self._floors.epoch),
+        )
+
+    def _is_of_a_server(self, withdrawal: Withdrawal) -> bool:
+        """The other side of a split may have revoked the very servers that went on here."""
+        member = self._ours.row(Table.MEMBER, withdrawal.name, Member)
+        return withdrawal.kind is Withdrawn.MEMBER and member is not None and member.role is not Role.HOST
+
+
+def _claim(counter: str, number: int) -> Writes:
+    """From now on the number is this ledger's own, so what is removed under it stays removed."""
+    return {Table.MERGED.key(f"{counter}/{number}"): _encode(True)}

@@ -1,0 +1,51 @@
+"""Holds jobs while a host that is off may have a later save than a recovered ledger knows of (P2).
+
+Once a job has committed anew, a later save from before the recovery can no longer be taken back.
+"""
+
+from collections.abc import Iterable
+
+from tidepool.broker.core.control import Control
+from tidepool.broker.core.members import Members
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Snapshot, Sweep, Table
+from tidepool.model.ids import HostName
+from tidepool.model.job import JobState
+from tidepool.model.views import Role
+
+MAY_HAVE_SAVED = (
+    "the pool went back to an earlier ledger, and a host that has been off since may have a later save of "
+    "this job. It goes on once every host has connected. To go on without that save, run `tidepool release`."
+)
+
+
+class UnheardHosts:
+    def __init__(self, snapshot: Snapshot, outbox: Outbox, members: Members, control: Control) -> None:
+        self._outbox = outbox
+        self._members = members
+        self._control = control
+        self._names = set(snapshot.raw(Table.UNHEARD))
+
+    def hold_jobs(self) -> None:
+        """Every job, as even one that was queued may have run on any campus since."""
+        for host in self._members.of_role(Role.HOST):
+            if not host.revoked:
+                self._outbox.boundary()
+                self._names.add(host.name)
+                self._outbox.put(Table.UNHEARD.key(host.name), True)
+        if self._names:
+            self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_HAVE_SAVED, is_provisional=True))
+
+    def hear(self, hosts: Iterable[HostName]) -> None:
+        """The jobs are released first, so that the next leader repeats what this one did not finish."""
+        heard = self._names.intersection(hosts)
+        if heard and heard == self._names:
+            self._control.sweep_all(Sweep(JobState.QUEUED, is_provisional=True))
+        for name in sorted(heard):
+            self._outbox.boundary()
+            self._names.remove(name)
+            self._outbox.delete(Table.UNHEARD.key(name))
+
+    def tick(self) -> None:
+        if all(host and host.revoked for host in map(self._members.get, self._names)):
+            self.hear(self._names)
