@@ -59,3 +59,10 @@ def test_with_one_bad_disk_it_never_founds_from_behind_the_last_sealed_write(dat
     plan = choose(**{name: disks[name] for name in sorted(heard)})
     if isinstance(plan, Found):
         assert disks[plan.source[0]].revision == last
+
+
+def test_the_second_of_two_allows_for_the_first_having_gone_on_alone():
+    both = disk(1, seats={"a:1": "a", "b:1": "b"})
+    first, second = choose(a=both, without=["b"]), choose(b=both, without=["a"])
+    assert second.may_lack_writes and not first.may_lack_writes
+    assert second.generation > first.generation

@@ -8,10 +8,17 @@ import time
 
 import pytest
 
-from tests.server.test_damaged_and_copied_folders import database_of, flip, warnings_of
+from tests.server.test_damaged_and_copied_folders import (
+    controllers,
+    database_of,
+    flip,
+    roll_back_whole_disks,
+    warnings_of,
+)
 from tests.server.test_ledger_open_bugs import accepted
+from tests.server.test_newest_disk import wait_for_every_job
 from tidepool.broker.peers import read_roster
-from tidepool.broker.recovery import recover
+from tidepool.broker.recovery import recover, start_without
 from tidepool.broker.replication.process import client_endpoint
 from tidepool.client import Client, ClientConfig
 from tidepool.model.spec import JobSpec
@@ -113,3 +120,18 @@ def test_the_first_of_two_goes_on_alone_after_a_move(brokers):
     with pool.client("broker3", patience=3) as client:
         assert not accepted(lambda: client.submit(JobSpec(("true",))))
     assert "waits for broker2" in pool.status("broker3")["state"]
+
+
+def test_what_the_first_took_alone_comes_back_though_the_second_gave_it_up_in_turn(brokers):
+    pool = with_a_second(brokers)
+    pool.pool.kill("broker3")
+    old = {name: pool.photograph(name) for name in controllers(pool)}  # so that none knows of the next job
+    pool.submit(1, "broker2")
+    pool.pool.kill("broker2", *old)
+    roll_back_whole_disks(pool, old)
+    start_without(pool.folder("broker3"), ["broker2"])
+    pool.pool.start("broker3", *old)
+    pool.submit(1, "broker3")
+    assert len(set(pool.acknowledged.values())) == len(pool.acknowledged)
+    pool.pool.start("broker2")
+    wait_for_every_job(pool)

@@ -3,7 +3,7 @@
 A broker takes a seat, in the ledger, before it votes, and loses it only after it has stopped voting. Suppose
 that a write came after the furthest disk heard from. The first such write was durable on two disks that this
 disk names as seats. So once every seat has answered, and if no more than one of them is old or empty, there
-was no such write.
+was no such write. Of two seats, the first by name can also have gone on alone.
 """
 
 from collections.abc import Collection, Mapping
@@ -11,6 +11,9 @@ from collections.abc import Collection, Mapping
 from msgspec import Struct
 
 from tidepool.model.ids import Address
+
+# Brokers that were given up may go on, and found generations too. Theirs must be the ones to give way.
+GENERATIONS_SKIPPED = 1000
 
 
 class Disk(Struct, frozen=True):
@@ -79,8 +82,11 @@ def decide(
     unsure = sum(seat not in disks or rests[seat].is_copy for seat in seats)
     rests_on_copies = unsure >= min(2, len(seats) or 1) if best.opened else rests[source].is_copy
     given_up = len(best.seats) - len(seats)
-    may_lack_writes = given_up > 0 and given_up + len(empty) >= (2 if best.generation else 1)
-    return Found(source, best.generation + 1, seats, rests_on_copies, may_lack_writes)
+    first = min(best.seats.values(), default="")
+    one_can_write = not best.generation or (len(best.seats) == 2 and first not in seats.values())
+    may_lack_writes = given_up > 0 and given_up + len(empty) >= (1 if one_can_write else 2)
+    skipped = GENERATIONS_SKIPPED if may_lack_writes and best.generation else 0
+    return Found(source, best.generation + 1 + skipped, seats, rests_on_copies, may_lack_writes)
 
 
 def founder(plan: Found, rests: Mapping[Address, Rest]) -> Address:
