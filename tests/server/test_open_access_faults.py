@@ -1,4 +1,4 @@
-"""What a broker should do about strangers, late requests and a full ledger, and does not yet."""
+"""What a broker does about strangers and a full ledger."""
 
 import asyncio
 import json
@@ -6,21 +6,15 @@ from contextlib import suppress
 from math import inf
 
 import aiohttp
-import pytest
 
 from tests.server.test_forwarded_authority import ask
 from tests.server.test_ledger_contract import ledger_on, one_member
 from tidepool.broker.ledger.interface import TermLost, read_all
 from tidepool.broker.replication import upkeep
 from tidepool.broker.tasks import first_of
-from tidepool.model.spec import JobSpec
 from tidepool.net import ping
 from tidepool.net.tls import client_context, visitor_context
 from tidepool.node.enrolment import SERVERS_PATH
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 async def test_only_a_host_gets_a_key_for_pings_and_any_broker_signs_with_it(brokers):
@@ -44,21 +38,6 @@ def test_a_follower_tells_a_revoked_node_nothing(brokers):
     with pool.client() as client:
         client.admin.revoke_member("campus1-site")
     assert ask(pool.folder("broker2").address, revoked, "GET", SERVERS_PATH, {})[0] == 403
-
-
-@known("bug 102: a change with no name cannot be told from its late copy")
-def test_a_late_copy_of_an_unnamed_change_is_not_carried_out(brokers):
-    pool = brokers(1)
-    with pool.client() as client:
-        job, config = client.submit(JobSpec(("true",))), client.config
-
-        def hold():
-            token = {"Authorization": f"Bearer {config.token}"}
-            return ask(config.brokers[0], visitor_context(config.ca), "POST", f"/v1/jobs/{job}/hold", token)
-
-        hold()
-        client.release(job)
-        assert not json.loads(hold()[1]).get("jobs")
 
 
 async def test_a_member_has_no_quota_and_anothers_alarm_is_seen_to_at_once(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ from yarl import URL
 from tidepool.broker.api.requests import read_body, refuse_if_abandoned
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
-from tidepool.model.routes import LINGER_HEADER
+from tidepool.model.routes import LINGER_HEADER, POSITION_HEADER
 from tidepool.model.upkeep import HEALTH_PATH
 from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.http import FORWARDED
@@ -54,11 +54,13 @@ class Forwarder:
                 if not deadline.expired():
                     deadline.reschedule(0)
 
-    async def forward(self, request: web.Request) -> web.StreamResponse:
+    async def forward(self, request: web.Request, sent_after: int | None) -> web.StreamResponse:
         body = await read_body(request)
         if FORWARDED in request.headers or self._leader in (None, self._me):
             raise self._no_leader()
         headers = {name: value for name, value in request.headers.items() if _travels(name)}
+        if sent_after is not None and POSITION_HEADER not in request.headers:
+            headers[POSITION_HEADER] = str(sent_after)
         path, is_long = request.rel_url.raw_path_qs, _may_wait(request)
         if is_long and LINGER_HEADER in request.headers and len(self._deadlines) >= FORWARDS_AT_ONCE:
             # A crowd waits here, and then shares the connections. Each asks again, most likely of the leader.

@@ -7,6 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from tidepool.broker import metrics, peers, sites
+from tidepool.broker.api.dates import ConnectionDates
 from tidepool.broker.api.errors import errors_as_json
 from tidepool.broker.api.mount import api_routes
 from tidepool.broker.enrolment import enrolment_routes
@@ -36,19 +37,29 @@ class Routes:
         leadership: Leadership,
         ledger: LedgerService,
         forwarder: Forwarder,
+        dates: ConnectionDates,
     ) -> None:
         self._folder = folder
         self._peers = brokers
         self._leadership = leadership
         self._ledger = ledger
         self._forwarder = forwarder
+        self._dates = dates
         self._retired = folder.pool_keys().retired
 
     def application(
         self, session: aiohttp.ClientSession, vault: VaultProcess, local_core: LocalCore, health: Health
     ) -> web.Application:
-        app = web.Application(middlewares=[errors_as_json, self._pass_to_leader])
-        app.add_routes(api_routes(self._leadership, vault.reach, self._ledger.departures, self._ledger.echo))
+        app = web.Application(middlewares=[self._dates.renew, errors_as_json, self._pass_to_leader])
+        app.add_routes(
+            api_routes(
+                self._leadership,
+                vault.reach,
+                self._ledger.departures,
+                self._ledger.echo,
+                self._dates.sent_after,
+            )
+        )
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers, session))
         app.add_routes(vault_routes(vault.reach, local_core.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, health.for_metrics))
@@ -68,7 +79,7 @@ class Routes:
         if not is_for_the_leader(request):
             return await handler(request)
         if not self._leadership.leading:
-            return await self._forwarder.forward(request)
+            return await self._forwarder.forward(request, self._dates.sent_after(request))
         if self._ledger.is_in_sqlite and request.method != "GET" and not self._leadership.halted:
             self._require_own_ledger(request)
         return await handler(request)

@@ -11,6 +11,7 @@ from typing import NoReturn
 import aiohttp
 
 from tidepool.broker import peers
+from tidepool.broker.api.dates import ConnectionDates
 from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.departures import brokers_in
@@ -80,7 +81,8 @@ class Broker:
         self._rescue_token = ""  # the last that it has handed over
 
     async def run(self, tls: NodeTls) -> None:
-        routes = Routes(self._folder, self._peers, self._leadership, self._ledger, self._forwarder)
+        dates = ConnectionDates(tls.server, self._known_position)
+        routes = Routes(self._folder, self._peers, self._leadership, self._ledger, self._forwarder, dates)
         application = routes.application(self._session, self._vault, self._local_core, self._health)
         async with serve(application, self._folder.listen, tls.server, self._vault.handover):
             await first_of(
@@ -102,6 +104,16 @@ class Broker:
         seed_new_pool(core, self._folder)
         self._measure_disk(core)
         return core
+
+    def _known_position(self) -> int:
+        """One that the ledger has reached."""
+        if self._leadership.leading:
+            stamp = self._leadership.commit_loop().stamp
+            return stamp.sequence if stamp else 0
+        reports = self._peers.reports.values()
+        return max(
+            (each.last_led[1].sequence for each in reports if each.leading and each.last_led), default=0
+        )
 
     def _measure_disk(self, core: BrokerCore) -> None:
         with suppress(OSError):

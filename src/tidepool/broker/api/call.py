@@ -39,29 +39,32 @@ class Call:
     departures: Departures | None = None
     change_id: ChangeId | None = None
     last_withdrawal: int = 0  # when its stamp was given
+    sent_after: int | None = None  # a position of the ledger
     answer_headers: dict[str, str] = field(default_factory=dict)
 
     async def run(self, use: Use[T]) -> T:
         return await self.leadership.call(lambda core: use(core, self._user(core)))
 
     async def change(self, route: Route[Q, A], request: Q, use: Use[A]) -> A:
-        """As `run`, but at most once if the caller has named the change."""
+        """As `run`, but never after a later change, and at most once if the caller has named it."""
 
         def carry_out(core: BrokerCore) -> tuple[A | TidepoolError, str]:
             user = self._user(core)
             subjects = subjects_of(route.path, user, self.subject, request)
             if route is REMOVE and (key := core.control.key_of(user, self.subject)):  # which it may free
                 subjects.append(subject_of_key(user, key))
-            if self.change_id is None:
-                answer = use(core, user)
-                core.callers.note_change(subjects)
-                return answer, ""
             asked = msgspec.json.encode((route.method, route.path, user, self.subject, request))
+            fingerprint = blake3(asked).digest(8)
             try:
+                if self.change_id is None:
+                    answer = core.callers.in_order(
+                        self.sent_after, fingerprint, subjects, lambda: use(core, user)
+                    )
+                    return answer, str(core.callers.position)
                 outcome = core.callers.once(
                     core.accounts.authenticate(self.token).name,
                     self.change_id,
-                    blake3(asked).digest(8),
+                    fingerprint,
                     subjects,
                     lambda: msgspec.msgpack.encode(use(core, user)),
                 )

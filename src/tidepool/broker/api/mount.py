@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from typing import Any
@@ -18,6 +18,7 @@ from tidepool.broker.api.requests import (
     arguments_of,
     change_id_of,
     linger_of,
+    position_shown,
     refuse_if_abandoned,
     stamp_shown,
     subject_of,
@@ -60,6 +61,7 @@ def api_routes(
     vault: Reach[Vault],
     departures: Departures | None = None,
     echo: Echo | None = None,
+    sent_after: Callable[[web.Request], int | None] = position_shown,
 ) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
     throttle = Throttle()
@@ -85,6 +87,7 @@ def api_routes(
                     departures,
                     change_id,
                     withdrawal_shown(request),
+                    sent_after(request),
                 )
                 arguments = await arguments_of(request, reading)
                 if echo and route.method != "GET" and not (leadership.halted or leadership.doubt):

@@ -48,18 +48,22 @@ def withdrawal_shown(request: web.Request) -> int:
     return int(parts[4] or 0) if parts else 0
 
 
+def position_shown(request: web.Request) -> int | None:
+    if (position := request.headers.get(POSITION_HEADER)) is None:
+        return None
+    if not re.fullmatch("[0-9]{1,18}", position):
+        raise TidepoolError(Code.INVALID, f"{POSITION_HEADER} must be one that a broker gave.")
+    return int(position)
+
+
 def change_id_of(request: web.Request) -> ChangeId | None:
     if CHANGE_HEADER not in request.headers:
         return None
-    parts = re.fullmatch(CHANGE_FORM, request.headers[CHANGE_HEADER])
-    position = request.headers.get(POSITION_HEADER)
-    if not parts or not (position is None or re.fullmatch("[0-9]{1,18}", position)):
+    if not (parts := re.fullmatch(CHANGE_FORM, request.headers[CHANGE_HEADER])):
         raise TidepoolError(
-            Code.INVALID,
-            f"{CHANGE_HEADER} must be 16 to 64 random letters and digits, a slash and a number. "
-            f"{POSITION_HEADER} must be one that a broker gave.",
+            Code.INVALID, f"{CHANGE_HEADER} must be 16 to 64 random letters and digits, a slash and a number."
         )
-    return ChangeId(parts[1], int(parts[2]), None if position is None else int(position))
+    return ChangeId(parts[1], int(parts[2]), position_shown(request))
 
 
 def refuse_if_abandoned(request: web.Request) -> None:

@@ -4,11 +4,12 @@
   a copy gets that answer, and an earlier change is refused.
 - A change names a position of the ledger that its caller was given. It is not carried out if its subject has
   been changed since. A caller that still waits sends it again with a new position; one that has gone cannot.
+  For a change with no name, the broker that received it supplies the position.
 """
 
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Collection
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ MAX_MARKS = 50_000
 FORGOTTEN_COUNTER = "forgotten"  # the position of the latest change that was forgotten for its age
 WHOLE, _ANY_PART = "", "*"
 
+T = TypeVar("T")
 Subject: TypeAlias = tuple[str, str]  # a thing, and one part of it or WHOLE
 
 
@@ -39,7 +41,9 @@ class ChangeId(NamedTuple):
 
 class NeedsPositionError(TidepoolError):
     def __init__(self) -> None:
-        super().__init__(Code.UNAVAILABLE, "Nothing was changed. Repeat the request with the position given.")
+        super().__init__(
+            Code.UNAVAILABLE, "Nothing was changed. Repeat the request, best with the position given."
+        )
 
 
 class ForgottenError(TidepoolError):
@@ -106,6 +110,19 @@ class Callers:
         record(answer, refusal)
         self.note_change(subjects)
         return refusal or answer
+
+    def in_order(
+        self, sent_after: int | None, fingerprint: bytes, subjects: Collection[Subject], step: Callable[[], T]
+    ) -> T:
+        """For a change with no name. It may follow a copy of itself, since a repeat does no harm."""
+        if not subjects:
+            return step()
+        itself = (fingerprint.hex(), WHOLE)
+        self._require_unchanged(subjects, max(sent_after or 0, self._marks.get(itself, 0)))
+        answer = step()
+        self._outbox.touch()  # so that its caller's next change is dated after it
+        self.note_change([*subjects, itself])
+        return answer
 
     def note_change(self, subjects: Collection[Subject]) -> None:
         for thing, part in subjects:
