@@ -24,10 +24,10 @@ def back_up(world):
     world.run("backup", "take", world.node(BROKER), world.folder / "backup")
 
 
-def restore(world):
+def restore(world, *options):
     world.pool.kill(BROKER)
     shutil.rmtree(world.node(BROKER))
-    world.run("backup", "restore", world.folder / "backup", world.node(BROKER))
+    world.run("backup", "restore", world.folder / "backup", world.node(BROKER), *options)
     use_new_admin_token(world.pool)
     world.pool.start(BROKER)
 
@@ -92,6 +92,16 @@ def test_a_restore_gives_a_revoked_admin_no_rights_and_ends_as_it_says(up, tidep
     assert ("revoked" if is_heard else DEMOTED) in refusal(old)
     (new := world.folder / "new.toml").write_text(world.run("token", "user", "bob").stdout)
     assert not refusal(new)
+
+
+def test_a_restore_can_revoke_every_token_in_case_a_revocation_was_lost(up):
+    world = up(labs=1)
+    (ada := world.folder / "ada.toml").write_text(world.run("token", "user", "ada").stdout)
+    back_up(world)
+    restore(world, "--revoke-tokens")
+    world.run("brokers", "--wait")
+    assert "revoked" in refusal(ada)
+    world.run("wait", world.run("submit", "--", "true").stdout.strip())
 
 
 def test_revoking_a_name_that_no_machine_has_fails(up):

@@ -8,28 +8,34 @@ from tests.server.conftest import use_new_admin_token
 from tidepool.site.saves_file import SavesFile
 
 
-@pytest.mark.parametrize("controller", ["kept running", "restarted"])
+@pytest.mark.parametrize("controller", ["kept running", "restarted", "wiped"])
 def test_a_job_does_not_go_on_from_an_older_state_while_its_holders_are_off(up, tmp_path, controller):
-    world = up(labs=4)
-    broker, site = (next(n.name for n in world.pool.nodes if n.role == role) for role in ("broker", "site"))
+    # Without a second controller to vouch for cancellations, every job would be held for that reason.
+    two_campuses = ["", "", '[[campus]]\nname = "campus2"', "", "", ""]
+    world, broker = up(labs=two_campuses if controller == "wiped" else 4), "broker1"
     world.run("drain", *world.hosts)
     job = world.record()
     world.run("backup", "take", world.node(broker), tmp_path / "backup")
     world.run("undrain", *world.hosts)
     world.next_save(job)
+    site = f"{world.status(job).campus}-site"
     world.run("hold", job)
     latest = world.status(job)
     holders = [each.host for each in latest.holders]
     world.until(lambda: SavesFile(world.node(site) / "data").stored)
-    world.pool.kill(broker, *holders, *[site] * (controller == "restarted"))
+    stopped = [site] * (controller != "kept running")
+    world.pool.kill(broker, *holders, *stopped)
+    if controller == "wiped":
+        world.pool.wipe(site)
     shutil.rmtree(world.node(broker))
     world.run("backup", "restore", tmp_path / "backup", world.node(broker))
     use_new_admin_token(world.pool)
-    world.pool.start(broker, *[site] * (controller == "restarted"))
+    world.pool.start(broker, *stopped)
     world.run("brokers", "--wait")
     world.run("undrain", *world.hosts)
     waiting = world.status(job, lambda view: view.state in ("stranded", "held", "running"))
-    assert waiting.state == ("held" if controller == "restarted" else "stranded") and waiting.saved_checkpoint
+    assert waiting.state == ("held" if stopped else "stranded")
+    assert waiting.saved_checkpoint or controller == "wiped"
     world.pool.start(*holders)
     world.status(job, lambda view: view.saved_checkpoint > latest.saved_checkpoint)
     assert world.instances(job)[-1].resumed_from >= latest.saved_checkpoint

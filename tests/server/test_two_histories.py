@@ -14,14 +14,14 @@ from msgspec.structs import replace
 from tests.server.conftest import use_new_admin_token
 from tests.server.test_damaged_and_copied_folders import controllers
 from tests.server.test_group_commit import leading
+from tests.server.test_newest_disk import wait_for_every_job
 from tidepool.broker.api.mount import api_routes
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.echo import Echo
-from tidepool.broker.recovery import start_without
+from tidepool.broker.recovery import recover, start_without
 from tidepool.broker.signer import Signer
 from tidepool.client.deployment import join_pool
 from tidepool.model.errors import TidepoolError
-from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
 from tidepool.node.tokens import JoinToken
 
@@ -48,21 +48,22 @@ async def test_a_lone_broker_that_resumes_from_a_snapshot_hears_a_controller_bef
         await controller
 
 
-def test_brokers_that_were_given_up_while_cut_off_share_no_id_and_halt_the_pool_when_they_return(brokers):
+def test_brokers_that_were_given_up_while_cut_off_share_no_id_halt_the_pool_and_lose_no_job(brokers):
     pool = brokers(3)
     pool.submit(1)
     pool.wait_until_ready()
     pool.pool.kill(*controllers(pool), "broker1")  # so that no controller or client is the witness
-    with pool.client("broker2", "broker3") as client:
-        theirs = client.submit(JobSpec(("true",)))
+    pool.submit(1, "broker2", "broker3")
     pool.eventually(lambda: "Removing the member" in pool.log("broker2") + pool.log("broker3"))
     pool.pool.pause("broker2", "broker3")
     start_without(pool.folder("broker1"), ["broker2", "broker3"])
     pool.pool.start("broker1", *controllers(pool))
-    with pool.client("broker1") as client:
-        assert client.submit(JobSpec(("true",))) != theirs
+    pool.submit(1, "broker1")
+    assert len(set(pool.acknowledged.values())) == 3
     pool.pool.resume("broker2", "broker3")
     pool.eventually(lambda: any("lost writes" in pool.status(name)["state"] for name in pool.names))
+    recover(pool.folder("broker1"))
+    wait_for_every_job(pool)
 
 
 def test_a_restore_asks_the_administrators_client_about_a_revocation_that_no_controller_heard(
