@@ -66,13 +66,6 @@ class Capture:
             if self._scan:
                 self._scan.settle()
 
-    def overlay(self, folder: Path) -> None:
-        """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
-        self.settle()
-        with self._step():
-            if self._scan:
-                self._scan.overlay(folder)
-
     def take(self) -> tuple[Scan | None, ExitStack]:
         """Only the first caller gets anything, so that `close` cannot pull pages from under `seal`."""
         with self._lock:

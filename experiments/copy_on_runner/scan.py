@@ -13,10 +13,7 @@ import os
 import stat
 from array import array
 from contextlib import closing
-from itertools import repeat
 from pathlib import Path
-
-from msgspec import msgpack
 
 from experiments.copy_on_runner.compare import CHUNK_PAGES, Blocks, Comparer, data_positions
 from experiments.copy_on_runner.crew import TAG_TYPE, Sweep
@@ -24,7 +21,6 @@ from experiments.copy_on_runner.head_start import HeadStart
 from experiments.copy_on_runner.sweeper import Listed
 from experiments.copy_on_runner.tag_sets import TAG_BYTES
 from tidepool.checkpoint import tree
-from tidepool.checkpoint.capture.overlay import merge
 from tidepool.checkpoint.errors import NoRoom, TooLarge
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
@@ -82,23 +78,6 @@ class Scan:
         if early and sweep:
             with closing(early.crew):
                 self._take_in(sweep, early)
-
-    def overlay(self, folder: Path) -> None:
-        """Once it has settled."""
-        upper = Scan(Comparer(self.draft, self.base), None)
-        upper.run(folder)
-        merged, moved = merge(*(_decoded(scan.entries) for scan in (self, upper)))
-        self._count_blocks(upper._block_count)
-        if len(merged) > MAX_ENTRIES:
-            raise TooLarge(
-                f"The job's directory has more than {MAX_ENTRIES - 1:,} files. Pack or delete some."
-            )
-        parts, self.blocks, self.entries = (self.blocks, upper.blocks), [], NewEntries()
-        for entry in merged:
-            self.entries.append(entry)
-        for blocks, indices in zip(map(Blocks.join, parts), moved, strict=True):
-            blocks.owners = np.array(indices, np.int64)[blocks.owners]
-            self.blocks.append(blocks.take(np.flatnonzero(blocks.owners >= 0)))
 
     def _take_in(self, sweep: Sweep, early: HeadStart) -> None:
         owners, formers, numbers, positions, tags = self._add_entries(sweep, early)
@@ -201,7 +180,3 @@ class Scan:
             raise TooLarge(
                 f"The job's directory holds more than {MAX_BLOCKS * BLOCK >> 30} GiB. Delete some."
             )
-
-
-def _decoded(entries: NewEntries) -> list[Entry]:
-    return msgpack.decode(b"".join(part.tobytes() for part in entries.finish(repeat(0))), type=list[Entry])

@@ -18,7 +18,8 @@ def counting(step, start=LOAD, until=12, save="echo $n > n", offer=OFFER, end=":
 
 @pytest.fixture
 def check(tmp_path, tidepool):
-    def run(script, *flags, more=""):
+    def run(script, *flags, more="", kind="files"):
+        more += f'\ncheckpoint = "{kind}"'
         (tmp_path / "run.sh").write_text(script)
         (tmp_path / "job.toml").write_text(f'command = ["sh", "run.sh"]\ninputs = ["run.sh"]\n{more}')
         (scratch := tmp_path / "scratch").mkdir()
@@ -41,9 +42,9 @@ JOBS = {
     "forgets a sum": (counting("s=$((s+n))", end="echo $s > sum"), 1, "These results differ: 'sum'."),
     "repeats itself": (counting("echo $n", start="n=0"), 1, "resumes wrongly"),
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
-    "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "sed, which may keep some back"),
-    "a log that it appends to": (f"({counting('echo $n')}) | tee -a log", 0, "resumes properly"),
-    "a log that tee keeps": (f"({counting('echo $n')}) | tee log", 0, "2 results match"),
+    "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "no pipe holds output"),
+    "a log that it appends to": (counting("echo $n | tee -a log"), 0, "resumes properly"),
+    "a log that tee empties": (f"({counting('echo $n')}) | tee log", 1, "resumes wrongly"),
     "a lock": (counting("echo $n", start=f"mkdir run.lock || exit 3; {LOAD}"), 1, "brings back 'run.lock'"),
     "no safe point": ("echo done", 1, "offered no safe point before it ended"),
     "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
@@ -106,7 +107,7 @@ def test_the_job_keeps_the_priority_of_whoever_checks_it(check):
 
 LONG = counting("echo $n; sleep 0.02", until=10**9)
 SLIPS = {
-    "a redirection": (f"({LONG}) >out.txt", "'out.txt', which the command would empty"),
+    "a redirection": (f"({LONG}) >out.txt", "it begins 'out.txt' again"),
     "a log of its own": (
         ": >log; " + LONG.replace("echo $n;", "echo $n; echo $n >>log;"),
         "it begins 'log' again",
@@ -143,7 +144,9 @@ def test_a_full_disk_here_is_not_blamed_on_the_job(tmp_path, tidepool, mount):
 def test_a_vm_resumes_without_safe_points(check):
     script = "for i in $(seq 60); do t=$((t+i)); echo $t; sleep 0.3; done; echo $t > total"
     code, said = check(
-        script, more=f'runtime = "vm"\nmemory = "256MB"\nimage = "{os.environ["TIDEPOOL_TEST_IMAGE"]}"'
+        script,
+        more=f'runtime = "vm"\nmemory = "256MB"\nimage = "{os.environ["TIDEPOOL_TEST_IMAGE"]}"',
+        kind="snapshot",
     )
     assert (code, "60 lines of stdout and 1 result match" in said) == (0, True), said
 
@@ -161,45 +164,18 @@ while n < 40:
     {save}
 '"""
 OWN_SAVES = {
-    "restart files": (OWN.format(buffering=1, save='write(".")'), "n", 0, "resumes properly"),
-    "an unflushed file": (
-        OWN.format(buffering=-1, save='write(".")'),
-        "n",
-        1,
-        "loses what it had not flushed",
-    ),
-    "a wrong glob": (OWN.format(buffering=1, save='write(".")'), "m", 1, "Check the globs"),
-    "in the background": (OWN.format(buffering=1, save="guest.save_in_background(write)"), "", 0, "properly"),
+    "restart files": (-1, 'write(".")', "snapshot", 0),
+    "in the background": (1, "guest.save_in_background(write)", "files", 0),
+    "an unflushed file": (-1, "guest.save_in_background(write)", "files", 1),
 }
 
 
 @pytest.mark.parametrize("job", OWN_SAVES)
-def test_restart_files_and_background_saves_are_tried(check, job):
-    script, glob, code, words = OWN_SAVES[job]
-    exit_code, said = check(script, more=f'restart_files = ["{glob}"]' if glob else "")
-    assert (exit_code, words in said) == (code, True), said
-
-
-def test_a_job_that_ends_on_its_checkpoint_signal_is_broken(check):
-    script = counting("echo $n; sleep 0.2", start=f"trap 'exit 3' USR1; {LOAD}", offer=":")
-    exit_code, said = check(script, more='checkpoint_signal = "SIGUSR1"')
-    assert (exit_code, "after its checkpoint_signal" in said) == (1, True), said
-
-
-SIGNALLED = {
-    # Its three steps are so long that it ends while the check is still saving it.
-    "goes on": (f"echo $n > n; {OFFER}", 0, "resumes properly"),
-    "leaves": ("echo $n > n; exit 0", 1, "after its checkpoint_signal"),
-}
-
-
-@pytest.mark.parametrize("answer", SIGNALLED)
-def test_a_job_is_judged_by_its_answer_to_its_signal(check, answer):
-    save, code, words = SIGNALLED[answer]
-    when_told = f'if [ "$told" ]; then told=; {save}; fi'
-    script = counting("sleep 0.7; echo $n", f"trap told=1 USR1; {LOAD}", 3, when_told, offer=":")
-    exit_code, said = check(script, more='checkpoint_signal = "SIGUSR1"')
-    assert (exit_code, words in said) == (code, True), said
+def test_jobs_that_were_written_for_0_4_are_tried(check, job):
+    buffering, save, kind, code = OWN_SAVES[job]
+    keys = 'restart_files = ["n"]\ncheckpoint_signal = "SIGUSR1"' if kind == "snapshot" else ""
+    exit_code, said = check(OWN.format(buffering=buffering, save=save), more=keys, kind=kind)
+    assert (exit_code, ("wrongly" if code else "resumes properly") in said) == (code, True), said
 
 
 def test_an_exit_with_85_that_a_pipeline_hides_is_named(check):
@@ -208,12 +184,10 @@ def test_an_exit_with_85_that_a_pipeline_hides_is_named(check):
     assert (exit_code, "pipefail" in said) == (1, True), said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 605: only a long job's start is tried")
-def test_a_long_job_whose_later_stage_cannot_resume_does_not_pass(check):
-    first = counting(
-        "echo $n; sleep 0.02", until=10**5, end="m=0; while :; do echo $((m=m+1)); " + OFFER + "; done"
-    )
-    assert check(first, "--within=4s")[0] != 0
+def test_a_later_stage_that_could_not_resume_from_its_files_does_from_a_snapshot(check):
+    later = "m=0; while [ $m -lt 40 ]; do echo $((m=m+1)); sleep 0.05; " + OFFER + "; done"
+    exit_code, said = check(counting("echo $n; sleep 0.02", end=later), kind="snapshot")
+    assert (exit_code, "52 lines of stdout" in said) == (0, True), said
 
 
 LATER_STAGES = {

@@ -139,26 +139,3 @@ def test_a_line_that_leads_out_of_the_software_is_named(tmp_path):
     (venv / "pyvenv.cfg").write_text("version = 3.13\nhome = /home/ann/.pyenv/bin\n")
     with pytest.raises(TidepoolError, match=r"Line 2 of .*pyvenv.cfg' names '/home/ann/.pyenv/bin'"):
         as_sent(venv, tmp_path / "sent")
-
-
-@pytest.mark.parametrize(
-    "path",
-    [
-        [],
-        pytest.param(
-            ["-e", "PATH=/usr/bin"],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1164: it hides our tee"),
-        ),
-    ],
-)
-def test_a_log_is_continued_although_the_software_has_its_own_tee(pool, tidepool, tmp_path, path):
-    (tee := tmp_path / "tools/bin/tee").parent.mkdir(parents=True)
-    tee.write_text('#!/bin/sh\necho own >&2; exec /usr/bin/tee "$@"\n')
-    tee.chmod(0o755)
-    program = "[ -e began ] && echo 2 || { echo 1; touch began; exit 85; }"
-    script = f"set -o pipefail; sh -c '{program}' | tee log || exit; cat log"
-    run = partial(tidepool, config=pool.client_file, check=False)
-    job = run("submit", "--software", tmp_path / "tools", *path, "--", "bash", "-c", script).stdout.strip()
-    assert run("wait", job).returncode == 0
-    assert run("logs", job).stdout.split() == ["1", "2", "1", "2"]
-    assert run("logs", "--stderr", job).stdout.split() == ["own", "own"]

@@ -1,7 +1,6 @@
 """A link leads to the same bytes after its journey, to a job or back."""
 
 import os
-import re
 import shutil
 import subprocess
 import tracemalloc
@@ -13,7 +12,6 @@ from tidepool.files.pack import pack_inputs
 from tidepool.files.results import missing_results, pack_results
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
-from tidepool.model.restart_files import pattern_of
 
 
 def sent(tmp_path, files, links, sources):
@@ -121,7 +119,6 @@ def test_links_that_loop_cost_a_pattern_no_more_memory_than_the_tree_takes(tmp_p
     ["run[^0]", "run[!0]", "run[[:digit:]]", "run[^[:alpha:]0]", "run[x^]", "run[]^]", "run[^]]"],
 )
 def test_brackets_mean_what_they_do_to_the_jobs_shell(tmp_path, glob):
-    write(tmp_path, dict.fromkeys(names := ["run0", "run1", "runx", "run^", "run]"], b""))
+    write(tmp_path, dict.fromkeys(["run0", "run1", "runx", "run^", "run]"], b""))
     shells = sorted(subprocess.check_output(["bash", "-c", f"echo {glob}"], cwd=tmp_path, text=True).split())
     assert paths_in(pack_results(tmp_path, [glob]).packed) == shells
-    assert sorted(name for name in names if re.fullmatch(pattern_of([glob]), name.encode())) == shells

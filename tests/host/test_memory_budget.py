@@ -145,11 +145,8 @@ async def test_jobs_are_not_measured_for_a_capture_that_borrows_nothing(host):
     assert not host.measures
 
 
-@pytest.mark.parametrize("has_overlay", [False, True])
-async def test_a_capture_that_waits_to_be_sealed_is_counted_and_gives_its_memory_back(
-    host, tmp_path, has_overlay
-):
-    """It may wait for minutes, for the vault or for a background save."""
+async def test_a_capture_that_waits_to_be_sealed_is_counted_and_gives_its_memory_back(host, tmp_path):
+    """It may wait for minutes, for the vault."""
     tracker, other = host.tracker("work"), host.tracker("other")
     await host.budget.make_room(tracker, STATE, STATE)
     with host.budget.granting(tracker) as memory:
@@ -158,17 +155,8 @@ async def test_a_capture_that_waits_to_be_sealed_is_counted_and_gives_its_memory
         assert left == 10 * MIB
     host.used = PROMISED
     await until(lambda: tracker.held.memory_bytes == MIB)
-    if has_overlay:
-        (tmp_path / "other/state").rename(tmp_path / "other/more")
-        capture.overlay(tmp_path / "other")
     snapshot, sealed = capture.seal(1, 1)
     assert tracker.held.memory_bytes == MIB
     keep(holder := new_store(tmp_path / "holder"), JOB, snapshot)
     found = [path.read_bytes() for path in restored(holder, sealed.checkpoint, tmp_path).iterdir()]
-    assert found == [noise(STATE)] * (1 + has_overlay)
-
-
-async def test_a_background_saves_files_take_only_the_memory_that_is_left_by_then(host, tmp_path):
-    capture = (tracker := host.tracker("work")).capture(None, Limits(2 * STATE))
-    capture.overlay(host.tracker("other").directory, STATE + MIB)
-    assert tracker.held.memory_bytes == STATE + MIB
+    assert found == [noise(STATE)]

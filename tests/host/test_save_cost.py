@@ -64,12 +64,6 @@ async def test_the_start_after_exit_85_counts(ask):
     assert cost.restart >= 0.5
 
 
-async def test_a_signalled_job_is_timed_from_the_request(ask):
-    script = f"trap 'sleep 0.5; {OFFER}' USR1; touch ready; while :; do sleep 0.02; done"
-    cost, waited = await ask(script, checkpoint_signal="SIGUSR1")
-    assert 0.5 <= cost.own <= waited + 0.1
-
-
 def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, [min(cores)])

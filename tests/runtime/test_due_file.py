@@ -1,15 +1,11 @@
-"""The pool's own request for a checkpoint never ends a job, as a success or as a failure."""
+"""TIDEPOOL_DUE exists while a checkpoint is wanted. An exit is the job's own, whether or not it looked."""
 
 import asyncio
-import itertools
 import os
 import subprocess
-import time
-from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime import due_file
 from tidepool.host.runtime.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
@@ -18,107 +14,26 @@ UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
 OFFER = "cat $TIDEPOOL_SAFE_POINT"
 
 
-async def save(job):
+@pytest.mark.parametrize("code", [0, 3])
+@pytest.mark.parametrize("answer", [":", OFFER])
+async def test_any_exit_but_85_is_final(start, answer, code):
+    job = await start(f"{UNTIL_DUE}; {answer}; exit {code}")
     job.sandbox.set_due(True)
-    assert isinstance(await job.sandbox.next_event(), SafePoint)
-    job.sandbox.set_due(False)
-    await job.sandbox.resume()
+    assert await job.finish() == Outcome(Cause.EXITED, code)
 
 
-async def end_while_due(start, script):
-    job = await start(script)
+@pytest.mark.parametrize("hiding", ["| tee -a log", "; echo tidied"])
+async def test_a_job_fails_that_hides_its_answer_of_85(start, hiding):
+    job = await start(f"({UNTIL_DUE}; exit 85) {hiding}")
     job.sandbox.set_due(True)
-    return await job.finish()
+    assert ((outcome := await job.finish()).exit_code, "pipefail" in outcome.detail) == (1, True)
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        f"({UNTIL_DUE}; exit 85) | tee -a log",
-        f"({UNTIL_DUE}; exit 85); echo tidied",
-        f"({UNTIL_DUE}; exit 85) || exit 1",
-        f"{UNTIL_DUE}; exit 0",
-        "[ -f /run/tidepool/due ]",
-        "[ -L $TIDEPOOL_DUE ]",
-        "python3 -c 'from tidepool import guest; assert guest.due()'",
-    ],
-)
-async def test_an_end_after_seeing_a_checkpoint_due_goes_back(start, script):
-    outcome = await end_while_due(start, script)
-    assert (outcome.cause, "TIDEPOOL_DUE" in outcome.detail) == (Cause.LOST, True)
-    assert outcome.signal_after >= 1
-
-
-async def test_so_does_one_straight_after_its_first_answer(start):
-    job = await start(f"{UNTIL_DUE}; {OFFER}")
-    await save(job)
-    assert (await job.finish()).signal_after
-
-
-async def test_so_does_one_that_leaves_nested_loops_and_looks_in_each(start):
-    job = await start(f"{UNTIL_DUE}; {OFFER}; for _ in 1 2; do [ -e $TIDEPOOL_DUE ]; done; exit 0")
-    await save(job)
-    assert (await job.finish()).signal_after
-
-
-async def test_so_does_one_that_takes_hours_to_leave(start, monkeypatch):
-    job, clock = await start(f"{UNTIL_DUE}; {OFFER}"), itertools.count(time.monotonic(), 3600)
-    monkeypatch.setattr(due_file, "time", SimpleNamespace(monotonic=lambda: next(clock)))
-    await save(job)
-    assert (await job.finish()).signal_after
-
-
-async def test_a_job_that_keeps_looking_after_its_only_answer_may_end(start):
-    loop = "for _ in $(seq 30); do [ -e $TIDEPOOL_DUE ]; sleep 0.05; done"
-    job = await start(f"{UNTIL_DUE}; {OFFER}; {loop}")
-    await save(job)
-    assert await job.finish() == SUCCESS
-
-
-async def test_so_does_that_of_a_later_step_which_leaves_instead_of_offering(start):
-    job = await start(f"{UNTIL_DUE}; {OFFER}; {UNTIL_DUE}")
-    await save(job)
-    job.sandbox.set_due(True)
-    assert (await job.finish()).signal_after
-
-
-async def test_a_job_that_has_looked_again_after_an_answer_may_end_after_another(start):
-    job = await start(f"for _ in 1 2; do {UNTIL_DUE}; {OFFER}; done")
-    await save(job)
-    await save(job)
-    assert await job.finish() == SUCCESS
-
-
-@pytest.mark.parametrize("redirection", [">log", "2>log >&2", "| gzip >log"])
-async def test_an_exit_85_that_was_asked_for_never_empties_a_log(start, redirection):
-    script = f"set -o pipefail; (echo line; sleep 0.2; {UNTIL_DUE}; exit 85) {redirection}"
-    job = await start(["bash", "-c", script])
-    job.sandbox.set_due(True)
-    assert isinstance(outcome := await job.sandbox.next_event(), Outcome)
-    assert (outcome.cause, "/work/log" in outcome.detail, outcome.signal_after > 0) == (
-        Cause.LOST,
-        True,
-        True,
-    )
-
-
-@pytest.mark.parametrize("script", [f"(echo; {UNTIL_DUE}; exit 85) >>log", "(echo; exit 85) >log"])
-async def test_one_that_appends_or_was_not_asked_for_is_a_safe_point(start, script):
-    job = await start(script)
+async def test_the_path_is_gone_once_the_checkpoint_is_taken(start):
+    job = await start(f"[ -e again ] || {{ {UNTIL_DUE}; touch again; exit 85; }}; [ ! -e $TIDEPOOL_DUE ]")
     job.sandbox.set_due(True)
     assert await job.sandbox.next_event() == SafePoint(exited=True)
-
-
-async def test_a_job_that_never_looks_ends_at_once(start):
-    assert await end_while_due(start, f"{OFFER}; echo done") == SUCCESS
-
-
-async def test_so_does_one_whose_last_look_found_nothing(start):
-    job = await start("[ ! -e $TIDEPOOL_DUE ] && touch looked; until [ -e go ]; do sleep 0.01; done")
-    while not (job.work / "looked").exists():
-        await asyncio.sleep(0.01)
-    job.sandbox.set_due(True)
-    (job.work / "go").touch()
+    job.sandbox.set_due(False)
     assert await job.finish() == SUCCESS
 
 
@@ -129,17 +44,9 @@ async def test_a_backup_of_the_hosts_folder_is_no_look(start, reader):
     while not (job.work / "began").exists():
         await asyncio.sleep(0.01)
     subprocess.run([word.format(job.work.parent) for word in reader.split()], capture_output=True)
+    assert not job.launch.looks.stamp()
     (job.work / "go").touch()
     assert await job.finish() == SUCCESS
-
-
-@pytest.mark.parametrize(
-    ("delay", "script", "is_asked"), [(1000, "[ ! -e $TIDEPOOL_DUE ]", False), (0.3, UNTIL_DUE, True)]
-)
-async def test_a_job_that_went_back_is_asked_only_after_its_delay(start, delay, script, is_asked):
-    job = await start(script, signal_after=delay)
-    job.sandbox.set_due(True)
-    assert (await job.finish() != SUCCESS) == is_asked
 
 
 @pytest.fixture
@@ -151,10 +58,11 @@ def noatime(tmp_path):
 
 
 async def test_looks_are_seen_on_a_disk_that_keeps_no_access_times(noatime, start):
-    assert await end_while_due(start, "true") == SUCCESS
-    job = await start(UNTIL_DUE)
-    job.sandbox.set_due(True)
-    assert (await job.finish()).signal_after
+    job = await start(f"{OFFER}; [ -e $TIDEPOOL_DUE ]; {OFFER}")
+    for has_looked in (False, True):
+        await job.reach_safe_point()
+        assert bool(job.launch.looks.stamp()) == has_looked
+        await job.sandbox.resume()
 
 
 async def test_a_job_cannot_keep_files_beside_the_links(start):
@@ -162,9 +70,11 @@ async def test_a_job_cannot_keep_files_beside_the_links(start):
     assert (await job.finish()).cause is Cause.TOO_LARGE
 
 
-async def test_tee_goes_on_with_its_log_after_exit_85_and_leaves_nothing_else(start):
-    step = "echo >>n; n=$(wc -l <n); echo $n; [ $n = 3 ] || exit 85"
-    job = await start(["bash", "-c", f"set -o pipefail; [ -e n ] || echo old >log; ({step}) | tee log"])
-    assert await job.finish() == SUCCESS
-    assert job.stdout == (job.work / "log").read_text() == "1\n2\n3\n"
+@pytest.mark.parametrize(
+    ("writing", "log"), [("| tee", ""), (">", ""), ("| tee -a", "1\n2\n"), (">>", "1\n2\n")]
+)
+async def test_a_new_start_does_to_a_log_what_it_does_anywhere(start, writing, log):
+    step = "echo >>n; n=$(wc -l <n); [ $n = 3 ] || { echo $n; exit 85; }"
+    job = await start(["bash", "-c", f"set -o pipefail; ({step}) {writing} log"])
+    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, log)
     assert sorted(os.listdir(job.work)) == ["log", "n"]

@@ -6,8 +6,6 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime.safe_points import Declined
-
 PROGRAM = "import contextlib, ctypes, io, sys\nfrom tidepool import guest\n{}\n"
 ELSEWHERE = "with contextlib.redirect_stdout(io.StringIO()): guest.safe_point()"
 BARE = "class Bare:\n    write = sys.stdout.write\n"
@@ -31,23 +29,6 @@ async def test_a_checkpoint_has_what_was_printed_before_it(start, way):
     job = await start(["python3", "-c", PROGRAM.format(WAYS[way])])
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == len("line\n")
-
-
-POOL = """
-import multiprocessing, sys
-from tidepool import guest
-if __name__ == "__main__":
-    with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
-        pool.map(print, ["line"] * 2)
-        guest.safe_point()
-"""
-
-
-@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
-async def test_it_has_what_a_pools_workers_have_printed_too(start, method):
-    job = await start(["sh", "-c", f'echo "$0" >/tmp/job.py; exec python3 /tmp/job.py {method}', POOL])
-    await job.reach_safe_point()
-    assert (await job.sandbox.freeze()).stdout == 2 * len("line\n")
 
 
 async def test_it_has_the_lines_of_a_stream_that_was_opened_since_the_last_offer(start):
@@ -84,11 +65,6 @@ async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path
 
 async def test_that_flush_does_not_hang_an_offer_from_within_a_print(start, tmp_path):
     assert await frozen_beside_fortran(start, tmp_path / "built", "print *, offer()", ">>log") == ""
-
-
-async def test_and_it_shows_the_lines_that_a_restart_would_empty_from_a_log(start, tmp_path):
-    with pytest.raises(Declined, match="log"):
-        await frozen_beside_fortran(start, tmp_path / "built", "print *, 'line'; k = offer()", ">log")
 
 
 async def test_the_search_for_streams_does_not_upset_a_thread_that_builds_tuples(start):

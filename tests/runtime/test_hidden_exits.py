@@ -5,15 +5,11 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime.interface import SafePoint
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, SafePoint
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
 STEP = "sh -c 'sleep 0.3; echo >>steps; [ $(wc -l <steps) = 3 ] || exit 85; echo whole'"
-BOTH_FILTERS = pytest.mark.parametrize(
-    "options", [{}, {"restart_files": ("*.cpt",)}], ids=["plain", "restart"]
-)
 # Its timer's handler is set without SA_RESTART, so it calls off many an exit that is being handed over.
 TIMED = """
 #include <signal.h>
@@ -37,7 +33,6 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 """
 
 
-@BOTH_FILTERS
 @pytest.mark.parametrize(
     "script",
     [
@@ -53,12 +48,11 @@ signal.setitimer(signal.ITIMER_REAL, 0)
         "python3 -c 'import os, subprocess, sys; subprocess.run(sys.argv[1:])' sh -c 'exit 85'",
     ],
 )
-async def test_a_job_that_hides_the_code_fails_and_names_the_fix(start, script, options):
-    outcome = await (await start(script, **options)).finish()
+async def test_a_job_that_hides_the_code_fails_and_names_the_fix(start, script):
+    outcome = await (await start(script)).finish()
     assert (outcome.cause, outcome.exit_code, "pipefail" in outcome.detail) == (Cause.EXITED, 1, True)
 
 
-@BOTH_FILTERS
 @pytest.mark.parametrize(
     "script",
     [
@@ -73,8 +67,8 @@ async def test_a_job_that_hides_the_code_fails_and_names_the_fix(start, script, 
         "sh -c 'exit 84'; sh -c 'exit 86'; echo whole",
     ],
 )
-async def test_a_job_that_deals_with_the_code_ends_right(start, script, options):
-    job = await start(["bash", "-c", script], **options)
+async def test_a_job_that_deals_with_the_code_ends_right(start, script):
+    job = await start(["bash", "-c", script])
     assert (await job.finish(), job.stdout) == (SUCCESS, "whole\n")
 
 
@@ -109,45 +103,13 @@ async def test_a_signal_during_the_exit_changes_nothing(start, tmp_path):
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
-@pytest.mark.parametrize(
-    ("script", "globs"),
-    [
-        ("./timed | cat", ("*.cpt",)),
-        ("./timed; echo >other; echo >a.cpt", ("*.cpt",)),
-        ("./timed & exec sleep 0.5", ("*.cpt",)),
-        ("./timed; fallocate -l 70M big; rm big", ()),
-    ],
-)
-async def test_nor_does_it_make_a_job_succeed_whose_other_calls_are_handed_over(
-    start, tmp_path, script, globs
-):
+@pytest.mark.parametrize("script", ["./timed & exec sleep 0.5", "./timed; fallocate -l 70M big; rm big"])
+async def test_nor_does_it_make_a_job_succeed_whose_other_calls_are_handed_over(start, tmp_path, script):
     (work := tmp_path / "work").mkdir()
     subprocess.run(["cc", "-xc", "-", "-o", work / "timed"], input=TIMED.encode(), check=True)
     for _ in range(10):
-        outcome = await (await start(script, work=work, restart_files=globs)).finish()
-        assert (outcome.cause is Cause.LOST or outcome.exit_code == 1) and "85" in outcome.detail
-
-
-OPENS = """
-import signal
-signal.signal(signal.SIGALRM, lambda *_: None)
-signal.setitimer(signal.ITIMER_REAL, 1e-4, 1e-4)
-for _ in range(500):
-    open("log", "a").close()
-signal.setitimer(signal.ITIMER_REAL, 0)
-"""
-
-
-@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@"; true', "sh"]], ids=["alone", "in a shell"])
-async def test_an_open_that_a_signal_calls_off_is_not_taken_for_an_exit(start, wrapper):
-    job = await start([*wrapper, "python3", "-c", OPENS], restart_files=("*.cpt",))
-    assert await job.finish() == SUCCESS
-
-
-async def test_a_job_whose_85_is_its_own_is_never_in_doubt(start):
-    script = "for turn in $(seq 300); do /bin/true & echo $turn >>log; done; wait"
-    job = await start(["bash", "-c", script], restart_files=("*.cpt",), env={"TIDEPOOL_OWN_85": "1"})
-    assert await job.finish() == SUCCESS
+        outcome = await (await start(script, work=work)).finish()
+        assert outcome.exit_code == 1 and "85" in outcome.detail
 
 
 CASE = "sh -c 'cat $1; echo >>$0; echo $0; [ $(wc -l <$0) = 3 ] || exit 85'"
@@ -157,31 +119,6 @@ def loop(body):
     return f"code=0; for case in a b c; do {body} || code=$?; done; exit $code"
 
 
-@BOTH_FILTERS
-@pytest.mark.parametrize("log", ["", ">>log", ">>$case.log"])
-async def test_a_loop_over_separate_cases_may_pass_the_code_on_at_its_end(start, options, log):
-    job = await start(loop(f"sleep 0.05; {CASE} $case /dev/null {log}"), **options)
-    assert await job.finish() == SUCCESS
-    assert [(job.work / case).read_text() for case in "abc"] == ["\n\n\n"] * 3
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        f"{CASE} $case a",
-        f"cp a copy; sleep 0.05; {CASE} $case /dev/null",
-        f"grep -q a log; {CASE} $case /dev/null >>log",
-        f"found=$({CASE} $case /dev/null)",
-        f"cd /tmp; {CASE} $case a",
-    ],
-)
-async def test_but_not_if_a_later_case_may_build_on_an_earlier_one(start, body):
-    outcome = await (await start(loop(body))).finish()
+async def test_a_loop_over_cases_must_pass_the_code_on_at_once_as_the_pool_may_have_asked(start):
+    outcome = await (await start(loop(f"sleep 0.05; {CASE} $case /dev/null"))).finish()
     assert (outcome.exit_code, "pipefail" in outcome.detail) == (1, True)
-
-
-async def test_nor_if_the_pool_asked_as_a_later_case_may_then_have_missed_a_file(start):
-    asked = "sh -c 'until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done; exit 85' $case"
-    job = await start(loop(asked))
-    job.sandbox.set_due(True)
-    assert (await job.sandbox.next_event()).cause is Cause.LOST

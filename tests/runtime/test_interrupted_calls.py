@@ -8,7 +8,6 @@ import subprocess
 import pytest
 
 from tidepool.host.runtime.freezer import Freezer
-from tidepool.model.job import Cause, Outcome
 
 DATA = hashlib.shake_128().digest(1_000_000)
 OPENING = f"""
@@ -53,8 +52,14 @@ TRANSFERS = {
 }
 
 
+@pytest.fixture(autouse=True)
+def no_grace(monkeypatch):
+    """These programs leave their helpers running."""
+    monkeypatch.setattr("tidepool.host.runtime.leftovers.GRACE_SECONDS", 1.0)
+
+
 async def output_of(job):
-    assert await job.finish() == Outcome(Cause.EXITED, 0), job.launch.stderr.read_text()
+    assert (await job.finish()).is_success, job.launch.stderr.read_text()
     return job.stdout.strip()
 
 

@@ -4,8 +4,7 @@ import asyncio
 
 import pytest
 
-from tidepool.host.runtime.interface import SafePoint
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, SafePoint
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -85,46 +84,6 @@ async def test_many_processes_offer_at_once_and_none_is_left_waiting(start):
     assert await asyncio.wait_for(job.finish(), 120) == SUCCESS
 
 
-WORKERS = """
-import multiprocessing, os, sys, time
-from tidepool import guest
-
-def work(name):
-    for step in range(10**6):
-        open(name, "w").write("torn")
-        time.sleep(0.005 + 0.01 * int(name))
-        open(name, "w").write("whole")
-        guest.safe_point() if sys.argv[2] == "guest" else open(os.environ["TIDEPOOL_SAFE_POINT"]).read()
-
-if __name__ == "__main__":
-    multiprocessing.get_context(sys.argv[1]).Pool(5).map(work, "012")  # two have nothing to do
-"""
-
-
-@pytest.mark.parametrize(("method", "way"), [("fork", "guest"), ("spawn", "guest"), ("fork", "path")])
-async def test_workers_that_each_offer_are_saved_only_when_all_have(start, tmp_path, method, way):
-    (work := tmp_path / "inputs").mkdir()
-    (work / "workers.py").write_text(WORKERS)
-    job = await start(["python3", "workers.py", method, way], work=work)
-    for _ in range(8):
-        await job.reach_safe_point()
-        assert await job.sandbox.freeze()
-        assert [(work / name).read_text() for name in "012"] == ["whole"] * 3
-        await job.sandbox.resume()
-
-
-async def test_a_worker_that_does_not_come_to_its_next_offer_has_the_safe_point_declined(start):
-    job = await start(
-        f"({BY_PATH}; touch left; sleep 600; true) & sleep 0.1; until [ -e left ]; do :; done; {BY_PATH}"
-    )
-    await job.reach_safe_point()
-    await job.sandbox.resume()
-    await job.reach_safe_point()
-    with pytest.raises(Declined, match="do not offer safe points together"):
-        await job.sandbox.freeze()
-    assert await job.finish() == SUCCESS
-
-
 async def test_an_offer_that_was_not_waited_for_is_declined(start):
     job = await start(
         f"{BY_PATH} & until [ -e go ]; do sleep 0.01; done; kill $!; wait; touch gone; sleep 600"
@@ -135,22 +94,6 @@ async def test_an_offer_that_was_not_waited_for_is_declined(start):
         await asyncio.sleep(0.01)
     with pytest.raises(Declined, match="did not wait"):
         await job.sandbox.freeze()
-
-
-async def test_workers_that_offer_only_when_a_checkpoint_is_due_all_come_to_it(start, tmp_path):
-    (work := tmp_path / "inputs").mkdir()
-    source = WORKERS.replace("0.01 * int", "0.2 * int").replace(
-        "guest.safe_point()", "(guest.due() and guest.safe_point())"
-    )
-    (work / "workers.py").write_text(source)
-    job = await start(["python3", "workers.py", "fork", "guest"], work=work)
-    for _ in range(3):
-        job.sandbox.set_due(True)
-        assert await job.sandbox.next_event() == SafePoint()
-        job.sandbox.set_due(False)  # as a host does, once it has decided to capture
-        assert await job.sandbox.freeze()
-        assert [(work / name).read_text() for name in "012"] == ["whole"] * 3
-        await job.sandbox.resume()
 
 
 WAYS = {
@@ -211,21 +154,6 @@ async def test_a_job_whose_offers_have_been_passing_is_held_at_the_next_that_is_
         await job.sandbox.resume()
 
 
-@pytest.mark.parametrize("way", ["guest", "descriptor", "path"])
-async def test_a_worker_that_began_while_offers_were_passing_is_waited_for(start, way):
-    source = STEPS.format(WAYS[way]) + (
-        "for _ in range(3): offer()\n"
-        "if os.fork(): work('first', 0.01)\n"
-        "offer(); open('offered', 'w'); work('second', 0.5)"
-    )
-    job = await start(python(source))
-    await let_pass(job)
-    await until((job.work / "offered").exists)
-    await job.reach_safe_point()
-    assert await job.sandbox.freeze()
-    assert [(job.work / name).read_text()[:5] for name in ("first", "second")] == ["whole"] * 2
-
-
 async def test_a_job_that_has_taken_answers_that_it_had_not_asked_for_is_not_saved(start):
     source = STEPS.format(WAYS["descriptor"]) + (
         "for _ in range(3): offer()\nos.read(7, 30); open('taken', 'w'); work('state', 0.01)"
@@ -253,24 +181,3 @@ async def test_such_a_job_is_answered_if_a_save_is_wanted_in_the_middle_of_its_o
     await asyncio.wait_for(job.reach_safe_point(), 60)
     with pytest.raises(Declined, match="had not asked for"):
         await job.sandbox.freeze()
-
-
-async def test_a_worker_that_has_taken_anothers_answer_is_waited_for(start):
-    """The descriptor is shared, so the quick one runs past its offer with the slow one's answer."""
-    source = STEPS.format(WAYS["descriptor"]) + (
-        "import select\n"
-        "def after(name):\n"
-        "    while not os.path.exists(name): time.sleep(0.01)\n"
-        "if not os.fork():\n"
-        "    os.write(7, b'x'); after('taken'); os.read(7, 1); work('slow')\n"
-        "if not os.fork():\n"
-        "    select.select([7], [], []); offer(); open('taken', 'w'); work('quick', 0.5)\n"
-        "os.wait()"
-    )
-    job = await start(python(source))
-    await job.reach_safe_point()
-    await job.sandbox.resume()
-    await job.reach_safe_point()
-    await until((job.work / "quick").exists)
-    assert await job.sandbox.freeze()
-    assert (job.work / "quick").read_text().startswith("whole")

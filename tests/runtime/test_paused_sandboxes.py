@@ -95,13 +95,3 @@ async def test_a_strangers_harmless_pause_of_the_whole_sandbox_is_not_held_again
     job, pids = await stopped(start, UNHARMED["a sleep"])
     from_outside(f"stop_tree({pids[0]}); wake({pids})")
     assert await ending(job) == Outcome(Cause.EXITED, 0)
-
-
-async def test_a_job_can_be_paused_while_it_is_held_at_its_restart_file(start):
-    job = await start(["python3", "-c", "open('state', 'w').write('1')"], restart_files=("state",))
-    await job.reach_safe_point()
-    pids = process_tree.tree(job.sandbox._init())
-    process_tree.stop_tree(pids[0], timeout=10)
-    wake(pids)
-    await job.sandbox.resume()
-    assert await job.finish() == Outcome(Cause.EXITED, 0)

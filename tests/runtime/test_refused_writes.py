@@ -12,9 +12,8 @@ MIB = 1 << 20
 WAIT = 'cat "$TIDEPOOL_SAFE_POINT"'
 
 
-@pytest.mark.parametrize("options", [{}, {"restart_files": ("*.cpt",)}], ids=["plain", "restart"])
-async def test_an_fallocate_above_the_limit_holds_the_job_and_takes_nothing(start, options):
-    job = await start("fallocate -l 1000T big; rm big", **options)
+async def test_an_fallocate_above_the_limit_holds_the_job_and_takes_nothing(start):
+    job = await start("fallocate -l 1000T big; rm big")
     assert (await job.finish()).cause is Cause.DISK_LIMIT
     assert (job.work / "big").stat().st_blocks == 0
 

@@ -43,12 +43,12 @@ async def test_the_hosts_java_finds_its_settings(start):
 async def test_the_pools_own_files_are_only_its_helpers(start):
     others = f"! -type d ! -lname {Path(bubblewrap.PYTHON).resolve().name}"
     job = await start(f"find {bubblewrap.OWN_FILES} /etc/python3* {others} -printf '%f '")
-    helpers = ["__init__.py", "guest.py", "sitecustomize.py", "tee"]
+    helpers = ["__init__.py", "guest.py", "sitecustomize.py"]
     assert (await job.finish(), sorted(job.stdout.split())) == (SUCCESS, helpers)
 
 
 @pytest.mark.parametrize(
-    "path", ["/usr/x", "/etc/x", "/x", "/dev/x", "$TIDEPOOL_DUE", f"{bubblewrap.OWN_FILES}/bin/tee"]
+    "path", ["/usr/x", "/etc/x", "/x", "/dev/x", "$TIDEPOOL_DUE", f"{bubblewrap.OWN_FILES}/lib/x"]
 )
 async def test_everything_but_its_own_folders_is_read_only(start, path):
     job = await start(f"touch {path}")

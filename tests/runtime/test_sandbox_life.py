@@ -16,7 +16,6 @@ from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.freezer.calls import IS_X86_64
 from tidepool.host.runtime.freezer.waking import wake
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
-from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
 
@@ -115,7 +114,7 @@ async def test_an_exit_in_answer_to_a_shutdown_is_a_loss_whatever_its_code(start
     assert (await job.finish()).cause is Cause.LOST
 
 
-async def test_a_job_gets_its_own_signals_and_its_checkpoint_signal_and_can_be_frozen(start):
+async def test_a_job_gets_its_own_signals_and_can_be_frozen(start):
     source = (
         "import os, signal, threading, time, tidepool.guest as g\n"
         "signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b't'), g.safe_point()))\n"
@@ -126,13 +125,11 @@ async def test_a_job_gets_its_own_signals_and_its_checkpoint_signal_and_can_be_f
         "for _ in range(20): os.kill(os.getpid(), signal.SIGTERM)\n"
         "while True: time.sleep(0.01)"
     )
-    job = await start(python(source), checkpoint_signal="SIGTERM")
-    for count in range(1, 23):
-        job.sandbox.set_due(count > 20)
+    job = await start(python(source))
+    for count in range(1, 21):
         await job.reach_safe_point()
         assert await job.sandbox.freeze() == OutputPositions(count, 0)
         assert await job.sandbox.stayed_frozen()
-        job.sandbox.set_due(False)
         await job.sandbox.resume()
 
 
@@ -170,7 +167,9 @@ async def test_unwanted_safe_points_are_answered_without_the_caller(start):
 
 async def test_a_freeze_accounts_for_all_output_and_stills_daemons(start):
     daemon = "setsid sh -c 'while :; do echo >> ticks; done' & until [ -s ticks ]; do :; done"
-    job = await start(f"{daemon}; head -c 300000 /dev/zero; echo e > /dev/stderr; {OFFER}; echo after")
+    job = await start(
+        f"{daemon}; head -c 300000 /dev/zero; echo e > /dev/stderr; {OFFER}; echo after; kill $!"
+    )
     await job.reach_safe_point()
     assert await job.sandbox.freeze() == OutputPositions(300000, 2)
     ticks = (job.work / "ticks").read_bytes()
@@ -183,7 +182,7 @@ async def test_a_freeze_accounts_for_all_output_and_stills_daemons(start):
 
 async def test_a_sleeper_that_stirs_during_a_freeze_is_noticed_and_held_at_the_next(start):
     source = "import signal as s\ns.pthread_sigmask(0, {10})\nwhile True: s.sigwait({10})"
-    job = await start(f'python3 -c "{source}" & {OFFER}; echo after')
+    job = await start(f'python3 -c "{source}" & {OFFER}; echo after; kill $!')
     await job.reach_safe_point()
     await until(lambda: len(processes(job)) == 3)
     sleeper = processes(job)[2]
@@ -227,44 +226,7 @@ async def test_a_job_sees_a_checkpoint_fall_due_and_pass(start):
     job.sandbox.set_due(True)
     assert await job.sandbox.next_event() == SafePoint()
     job.sandbox.set_due(False)
-    assert ((await job.finish()).cause, job.stdout) == (
-        Cause.LOST,
-        "passed\n",
-    )  # it ends too soon after its answer
-
-
-async def test_the_checkpoint_signal_waits_for_a_handler(start):
-    script = "sleep 0.6; trap 'echo caught; exit' USR1; while :; do sleep 0.01; done"
-    job = await start(script, checkpoint_signal="SIGUSR1")
-    job.sandbox.set_due(True)
-    await job.finish()
-    assert job.stdout == "caught\n"
-
-
-async def test_the_checkpoint_signal_reaches_a_job_that_waits_for_it(start):
-    source = "import signal as s; s.pthread_sigmask(s.SIG_BLOCK, {s.SIGUSR1}); print(s.sigwait({s.SIGUSR1}))"
-    job = await start(python(source), checkpoint_signal="SIGUSR1")
-    job.sandbox.set_due(True)
-    assert (await job.finish()).signal_after
-    assert job.stdout == f"{signal.SIGUSR1:d}\n"
-
-
-async def test_the_checkpoint_signal_never_cuts_short_the_wait_at_a_safe_point(start, monkeypatch):
-    """The agent hears of each offer late, so that a checkpoint often falls due while one is on its way."""
-    take = Offers._take
-    monkeypatch.setattr(Offers, "_take", lambda self, descriptor: time.sleep(0.3) or take(self, descriptor))
-    step = f"echo whole > state; {OFFER} || echo cut short >&2; echo torn > state; sleep 0.05"
-    script = f"trap : USR1; while :; do {step}; done"
-    job = await start(script, checkpoint_signal="SIGUSR1")
-    for _ in range(5):
-        job.sandbox.set_due(True)
-        assert await job.sandbox.next_event() == SafePoint()
-        await job.sandbox.freeze()
-        assert (job.work / "state").read_text() == "whole\n"
-        job.sandbox.set_due(False)
-        await job.sandbox.resume()
-        await asyncio.sleep(0.1)
-    assert job.launch.stderr.read_text() == ""
+    assert (await job.finish(), job.stdout) == (SUCCESS, "passed\n")
 
 
 @pytest.mark.skipif(not IS_X86_64, reason="calls are mended only there")

@@ -110,15 +110,14 @@ async def test_without_that_witness_an_inner_process_is_not_killed_unseen(start,
 
 
 @WITNESSED
-async def test_brief_commands_beside_restart_files_are_not_taken_for_a_hidden_exit(start):
-    assert await (await start(["bash", "-c", BRIEF_COMMANDS], restart_files=("*.cpt",))).finish() == SUCCESS
+async def test_brief_commands_are_not_taken_for_a_hidden_exit(start):
+    assert await (await start(["bash", "-c", BRIEF_COMMANDS])).finish() == SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 218: an ordinary user's agent is in doubt")
 async def test_without_that_witness_they_are_not_either(start, unprivileged):
     source = (
         "signal(SIGALRM, lambda *_: None); setitimer(ITIMER_REAL, 5e-5, 5e-5)\n"
         "for _ in range(300): os.system('true'); [open('log', 'a').close() for _ in range(10)]\n"
         "setitimer(ITIMER_REAL, 0)"
     )
-    assert await (await start(python(source), restart_files=("*.cpt",))).finish() == SUCCESS
+    assert await (await start(python(source))).finish() == SUCCESS

@@ -6,8 +6,7 @@ from contextlib import suppress
 import pytest
 
 from tests.runtime.test_unmendable_calls import look_too_early
-from tidepool.host.runtime.interface import SafePoint
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, SafePoint
 
 pytestmark = pytest.mark.skipif(os.uname().machine != "x86_64", reason="elsewhere no call is mended")
 

@@ -11,8 +11,7 @@ import pytest
 
 from tidepool.host.runtime import freezer
 from tidepool.host.runtime.freezer import calls, cuts, mending, ptrace
-from tidepool.host.runtime.interface import SafePoint
-from tidepool.host.runtime.safe_points import Declined
+from tidepool.host.runtime.interface import Declined, SafePoint
 from tidepool.model.job import Cause, Outcome
 
 # One thread offers three times, while another sends to a reader that takes a page every PAUSE microseconds.

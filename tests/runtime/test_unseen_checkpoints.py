@@ -9,6 +9,7 @@ import sys
 
 import pytest
 
+from tests.runtime.test_interrupted_calls import no_grace  # noqa: F401
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import Freezer, calls
 from tidepool.host.runtime.freezer.hold import Hold
@@ -72,7 +73,7 @@ async def test_a_safe_point_disturbs_no_call_of_a_busy_process(start, sleeper, i
         if is_taken:
             await capture(job.sandbox)
         await job.sandbox.resume()
-    assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "True\n")
+    assert ((await job.finish()).is_success, job.stdout) == (True, "True\n")
 
 
 async def until(condition):
@@ -133,7 +134,7 @@ async def test_whole_blocks_stream_through_a_pipe_while_the_job_is_frozen_again_
         freezer.thaw()
         await asyncio.sleep(0.002)
     (job.work / "enough").touch()
-    assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "0\n")
+    assert ((await job.finish()).is_success, job.stdout) == (True, "0\n")
 
 
 async def test_a_job_with_a_debugger_in_it_can_be_frozen(start):

@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 
+from tests.runtime.test_leftovers import KILLED
 from tidepool import process_tree
 from tidepool.host.runtime import leftovers, witness
 from tidepool.host.runtime.interface import SafePoint
@@ -116,16 +117,10 @@ async def test_what_outlives_the_command_may_finish(start):
     assert (result.outcome, result.files) == (SUCCESS, {"log": b"line\n"})
 
 
-@pytest.mark.parametrize(
-    ("script", "code"),
-    [
-        ("sleep 500 &", 0),
-        ("sleep 500 >log &", 1),
-        ("echo line > >(exec sleep 500)", 1),
-        ("yes >/dev/null &", 1),
-    ],
-)
-async def test_it_is_then_killed_and_named_and_fails_the_job_unless_idle(start, monkeypatch, script, code):
+@KILLED
+async def test_it_is_then_killed_and_named_and_fails_the_job_only_if_it_had_its_output(
+    start, monkeypatch, script, code
+):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
     outcome = (await (await start(script)).finish()).outcome
     assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, code)

@@ -9,5 +9,4 @@ SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternati
 OFFER_PATH, OFFER_SOCKET = "safe-point", "offers"  # in the control folder, where `tidepool.guest` looks too
 PASSING_FLAG, EMPTY_FILE = "passing", "empty"  # likewise. The first exists while no offer is wanted.
 OFFER_DESCRIPTOR = 7  # scripts use it least: 3 to 5 are their first choices, and 8 and 9 hold their locks
-BACKGROUND_PATH, BACKGROUND_REPORTS = "background", "background-report"  # likewise
-BACKGROUND_FOLDER = ".tidepool-background"  # in /tmp
+BACKGROUND_PATH = "background"  # an empty file in the control folder, which jobs written for 0.4.0 read

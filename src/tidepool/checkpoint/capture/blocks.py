@@ -25,7 +25,7 @@ from tidepool.checkpoint.tables.entries import MAX_BLOCKS
 from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
 
 _NAMED_PAGES = 192  # at a time, which stay in a core's cache
-_MOST_PRINTS = 2 * (2 * MAX_BLOCKS + 1) * BLOCK_PAGES  # a scan's limit, for a directory and its overlay
+_MOST_PRINTS = 2 * (2 * MAX_BLOCKS + 1) * BLOCK_PAGES  # a scan's limit, for a directory and its extracts
 _ALONE_PAGES = 10_000
 _FILE_COST = 15  # opening one takes as long as reading this many pages
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from math import inf
@@ -19,7 +19,6 @@ from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint
 from tidepool.checkpoint.capture.mappings import Mappings
-from tidepool.checkpoint.capture.overlay import merge
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
 from tidepool.checkpoint.carried import Extract
@@ -28,7 +27,7 @@ from tidepool.checkpoint.errors import NoCopy, TooLarge
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
-from tidepool.checkpoint.tables.entries import Entry, NewEntries, require_fits
+from tidepool.checkpoint.tables.entries import NewEntries, require_fits
 from tidepool.checkpoint.tables.manifest import (
     MAX_EXTRA_BYTES,
     NAME_BYTES,
@@ -207,7 +206,6 @@ class Capture(ExitStack):
             )
         self._has_all = had_all or hold == native.HOLD_ALL
         self._hold = hold
-        self._merged: tuple[list[Entry], Blocks] | None = None
         self._is_open = True
         with self._step():
             self.enter_context(tracker.held.filling(limits))
@@ -232,19 +230,6 @@ class Capture(ExitStack):
     def carry_copy(self, pinned: PinnedFiles) -> None:
         with self._step():
             self._carried.run_over_copy(pinned)
-
-    def overlay(self, folder: Path, memory: int = UNLIMITED.memory) -> None:
-        """Adds a still folder's files, in place of any at the same paths. Raises OSError if it cannot."""
-        with self._step():
-            self._tracker.held.restrict(memory)
-            upper = Scan(self._readers, self._latest.formers if self._latest else None, None)
-            upper.run(folder)
-            trees = self._merged or self._scan.finish(), upper.finish()
-            entries, moved = merge(trees[0][0], trees[1][0])
-            require_few(entries=len(entries))
-            for (_, blocks), indices in zip(trees, moved, strict=True):
-                blocks.rows["owner"] = np.array(indices)[blocks.rows["owner"]]
-            self._merged = entries, Blocks.join([blocks for _, blocks in trees])
 
     def seal(self, epoch: int, number: int, extra: bytes = b"") -> tuple[Snapshot, Sealed]:
         """After the pause. The root covers `extra`. Raises `TooLarge`, or `BadCopy` if the disk failed it."""
@@ -287,14 +272,13 @@ class Capture(ExitStack):
     def close(self) -> None:
         """Harmless during or after `seal`, and when repeated."""
         with self._lock:
-            self._is_open, self._latest, self._inherited, self._merged = False, None, None, None
+            self._is_open, self._latest, self._inherited = False, None, None
             super().close()
             self._early = None
 
     def in_order(self, entries: NewEntries) -> Blocks:
         """Lists the entries, and returns the manifest's rows."""
-        found: Iterable[Entry]
-        found, blocks = self._merged or self._carried.beside(*self._scan.finish())
+        found, blocks = self._carried.beside(*self._scan.finish())
         for entry in found:
             entries.append(entry)
         rows = blocks.rows

@@ -24,7 +24,6 @@ KERNEL_FACTOR = 1.5  # the agent's CPU, with what the kernel does for it elsewhe
 class CostMeter:
     def __init__(self, looks: LookFolder, spec: JobSpec, origin: SaveCost | None = None) -> None:
         self._looks = Looks(looks)
-        self._is_signalled = spec.checkpoint_signal is not None
         self._is_asked = not spec.snapshots
         self._due_at: float | None = None
         self._quickest_answer = inf
@@ -52,7 +51,7 @@ class CostMeter:
         restart = self._start if exited else 0.0
         if (looked_at := self._looks.first()) is not None:
             self._cost = SaveCost(own=now - looked_at, restart=restart)
-        elif (self._is_signalled or not self._looks.are_stamped) and not self._offers_unasked:
+        elif not (self._looks.are_stamped or self._offers_unasked):
             self._cost = SaveCost(own=self._quickest_answer, restart=restart)  # it had the least work in it
         self._looks.forget()
 

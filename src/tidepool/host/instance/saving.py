@@ -1,16 +1,12 @@
 """From a still directory to a proposal."""
 
-import asyncio
 import logging
-from concurrent.futures import Future
 from contextlib import ExitStack
-from pathlib import Path
 
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.held import Limits
-from tidepool.checkpoint.capture.tracker import UNLIMITED, Capture, Tracker
+from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TooLarge
-from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.interface import Declined, Frozen, OutputPositions, SafePoint, Sandbox
@@ -56,16 +52,6 @@ def _withdraw(place: Workplace, tracker: Tracker) -> None:
             adapter.store.take_back(place.job, checkpoint)
 
 
-def lay_over(capture: Capture, folder: Path, memory: int = UNLIMITED.memory) -> None:
-    """Adds the files of a background save, and removes its folder."""
-    try:
-        capture.overlay(folder, memory)
-    except OSError as error:
-        raise Declined(f"The files of its background save do not fit into its directory: {error}.") from None
-    finally:
-        remove_tree(folder)
-
-
 def capture_of(tracker: Tracker, base: Checkpoint | None, limits: Limits, frozen: OutputPositions) -> Capture:
     """It blocks. A snapshot that passes a limit is only `Declined`, as its job never asked to be saved."""
     if not isinstance(frozen, Frozen):
@@ -92,15 +78,9 @@ class SaveAttempt(ExitStack):
         self._adapter = place.services.adapter
         self._taken: tuple[Capture, OutputPositions] | None = None
         self._uploaded: tuple[Output, tuple[SegmentReceipt, ...]] | None = None
-        self._sequel: Future[Path | None] | None = None
         self._trouble = "The job would not stay stopped."
         self._is_declined = False
         self._platform: Platform | None = ANYWHERE if place.order.spec.snapshots else None
-
-    @property
-    def is_dropped(self) -> bool:
-        sequel = self._sequel
-        return sequel is not None and sequel.done() and not sequel.cancelled() and bool(sequel.exception())
 
     async def take_frozen(self, sandbox: Sandbox, point: SafePoint) -> None:
         for _ in range(FREEZE_ATTEMPTS):
@@ -125,7 +105,6 @@ class SaveAttempt(ExitStack):
             if self._taken is None:
                 return
             if await sandbox.stayed_frozen():
-                self._sequel = await in_thread(point.follow_up)
                 return
             self.discard()
 
@@ -152,18 +131,13 @@ class SaveAttempt(ExitStack):
         self.close()
 
     async def upload(self) -> None:
-        """Hold the spool's `turn`, since the job may end before its background save does."""
+        """Hold the spool's `turn`, so that no later output goes first."""
         if self._taken:
-            (capture, positions), order = self._taken, self._order
+            positions, order = self._taken[1], self._order
             try:
-                if folder := await asyncio.wrap_future(self._sequel) if self._sequel else None:
-                    with self._adapter.memory.granting(self._tracker) as memory:
-                        await in_thread(lay_over, capture, folder, memory)
                 self._uploaded = await self._place.spool.upload(order.epoch, positions, order.committed)
             except _PASSING_FAULTS as error:
                 self._fail(error)
-            except Declined as refusal:
-                self._trouble = str(refusal)
 
     async def finish(self, cost: SaveCost) -> None:
         place = self._place

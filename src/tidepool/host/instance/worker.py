@@ -63,7 +63,6 @@ class Worker:
         self._timing: asyncio.Task[None] | None = None
         self._refusal: Outcome | None = None
         self._point = SafePoint()
-        self._saving: tuple[SaveAttempt, asyncio.Task[object]] | None = None
         self._may_go_on = asyncio.Event()
         self.most_output = 0  # as in the latest `Due`
         self._disk_used = Gauge()
@@ -207,8 +206,6 @@ class Worker:
                 self._stop(unless_outgrown(self.place, event))
                 break
             self._point = event
-            if self._saving and self._saving[0].is_dropped:  # for the sake of this safe point
-                await asyncio.wait([self._saving[1]])
             previous, self._paused_at = self._paused_at, time.monotonic()
             self._meter.safe_point(event.exited)
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
@@ -323,8 +320,6 @@ class Worker:
         assert self._sandbox is not None
         self._sandbox.set_due(False)
         with await self._begin_save(order) as save:
-            if task := asyncio.current_task():
-                self._saving = save, task
             async with self.place.spool.turn:  # before the job goes on, or later output could go first
                 if self.place.order.spec.snapshots and not self._point.exited:
                     self._paused_at = time.monotonic()  # it has run until now

@@ -107,6 +107,5 @@ class Workplace:
             use=self.use,
             looks=self.looks,
             memory_room=self.memory_room,
-            signal_after=record.signal_after,
             carried=self.carried,
         )

@@ -12,24 +12,21 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import looks, machine, own_files, stage
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.safe_points import buffers
 from tidepool.host.runtime.software_links import lay_links, link_options
 from tidepool.model.job_paths import (
-    BACKGROUND_FOLDER,
     BACKGROUND_PATH,
-    BACKGROUND_REPORTS,
     DATA,
     EMPTY_FILE,
     OFFER_DESCRIPTOR,
     OFFER_PATH,
     OWN_SOFTWARE,
+    PASSING_FLAG,
     SCRATCH,
     SCRATCH_FOLDERS,
     SOFTWARE,
     TMP,
     WORK,
 )
-from tidepool.model.restart_files import pattern_of
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
@@ -54,8 +51,7 @@ SETTINGS = (
     ),
 )
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
-_CUSTOMS = "lib/unbuffered"
-_PYTHONS = {f"python3.{minor}{kind}" for minor in range(7, 20) for kind in ("", "t" * (minor >= 13))}
+_PYTHONS = {f"python3.{minor}{kind}" for minor in range(6, 20) for kind in ("", "t" * (minor >= 13))}
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
 _ISOLATION = (
@@ -84,9 +80,7 @@ def due_path(launch: Launch) -> Path:
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
     defaults = {
-        "PATH": f"{CONTROL}/bin:" * (not launch.spec.snapshots)
-        + f"{OWN_SOFTWARE}/bin:" * bool(launch.software)
-        + SYSTEM_PATH,
+        "PATH": f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + SYSTEM_PATH,
         "HOME": TMP,
         "USER": "job",
         "LANG": "C.UTF-8",
@@ -94,7 +88,6 @@ def environment(launch: Launch) -> dict[str, str]:
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
     python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
-    python_path += [f"{CONTROL}/{_CUSTOMS}"] * _is_unbuffered(launch)
     fixed = {
         "PWD": WORK,
         "PYTHONPATH": ":".join(filter(None, python_path)),
@@ -105,12 +98,11 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_DUE": f"{LOOKS}/{looks.LINK}/due",
         "TIDEPOOL_FD": str(OFFER_DESCRIPTOR),
         "TIDEPOOL_BACKGROUND": f"{CONTROL}/{BACKGROUND_PATH}",
-        "TIDEPOOL_BACKGROUND_FOLDER": f"{TMP}/{BACKGROUND_FOLDER}",
-        "TIDEPOOL_BACKGROUND_REPORT": f"{CONTROL}/{BACKGROUND_REPORTS}",
+        "TIDEPOOL_BACKGROUND_FOLDER": TMP,  # jobs written for 0.4.0 may look these two up
+        "TIDEPOOL_BACKGROUND_REPORT": os.devnull,
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
-    whole = defaults | machine.environment(launch.limits, launch.spec.env) | fixed
-    return buffers.unbuffered_environment(whole) if _is_unbuffered(launch) else whole
+    return defaults | machine.environment(launch.limits, launch.spec.env) | fixed
 
 
 def prepare(launch: Launch) -> None:
@@ -121,9 +113,9 @@ def prepare(launch: Launch) -> None:
     for name, at in {}.items() if launch.spec.snapshots else SCRATCH_FOLDERS.items():
         (launch.scratch / name).mkdir()
         lay_links(launch.spec.software_links, launch.scratch / name, at)
-    for name in ("bin", "lib"):
-        (control / name).symlink_to(f"{OWN_FILES}/{name}")
-    for name, content in ({EMPTY_FILE: b""} | launch.control_files).items():  # TIDEPOOL_DUE leads to that
+    (control / "lib").symlink_to(f"{OWN_FILES}/lib")
+    empty = (OFFER_PATH, PASSING_FLAG) if launch.spec.snapshots else (EMPTY_FILE,)  # so that offers pass
+    for name, content in (dict.fromkeys((*empty, BACKGROUND_PATH), b"") | launch.control_files).items():
         (control / name).parent.mkdir(parents=True, exist_ok=True)
         (control / name).write_bytes(content)
     give_to_jobs(launch.scratch)
@@ -211,36 +203,24 @@ def confinement(launch: Launch) -> tuple[int, ...]:
 
 
 def _plan_for_files(launch: Launch) -> Plan:
-    command = (buffers.unbuffered_command if _is_unbuffered(launch) else list)(launch.spec.command)
     return Plan(
         machine.new_name(),
         ["--disable-userns", "--dev", "/dev", *looks.mount_options(CONTROL)],
         writable={WORK: launch.directory}
         | {at: launch.scratch / name for name, at in SCRATCH_FOLDERS.items()},
-        programs={f"{OWN_FILES}/bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh")},
+        programs={},
         init="tidepool.host.runtime.init.main",
-        order=(command, environment(launch), *confinement(launch), pattern_of(launch.spec.restart_files)),
+        order=(list(launch.spec.command), environment(launch), *confinement(launch)),
     )
-
-
-def _is_unbuffered(launch: Launch) -> bool:
-    return bool(launch.spec.restart_files) and not launch.spec.snapshots
 
 
 def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
     package = f"{OWN_FILES}/{_site_packages()}/tidepool"
     site = own_files.read("tidepool.host.runtime", "python_site.py")
-    customs = {}
-    if _is_unbuffered(launch):
-        site = own_files.read("tidepool.host.runtime", "safe_points/whole_writes.py") + site
-        # A venv imports only the first, and a script that sets PYTHONPATH only the second.
-        names = (f"{_CUSTOMS}/sitecustomize.py", f"{_site_packages()}/usercustomize.py")
-        customs = {f"{OWN_FILES}/{name}": site for name in names}
     return {
         "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
         "/etc/group": b"job:x:1000:\n",
         "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
-        **customs,
         f"/etc/{_python_name()}/sitecustomize.py": site,  # Debian's Python imports it even under -I
         f"{package}/__init__.py": b"",
         f"{package}/guest.py": own_files.read("tidepool", "guest.py"),

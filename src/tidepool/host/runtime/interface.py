@@ -15,7 +15,6 @@ Call everything from the main thread's event loop: a sandbox dies with the threa
 """
 
 from collections.abc import Awaitable, Callable, Mapping
-from concurrent.futures import Future
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -66,12 +65,11 @@ class Launch:
     mounted_excess: int = 0  # what their small files take beyond the room for them; it counts as the job's
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
-    is_monitor: bool = False  # likewise: the command is ours, and never leaves because a checkpoint is due
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
     use: Use = field(default_factory=Use)
     looks: LookFolder = field(default_factory=LookFolder)
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
-    signal_after: float = 0.0  # as in the job's record
+    signal_after: float = 0.0
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     carried: Carried | None = None  # what the snapshot in `directory` has beside it, until the first event
@@ -106,12 +104,6 @@ class SafePoint:
     """The job waits at a safe point until `resume` is called."""
 
     exited: bool = False  # by exit 85, so the sandbox is empty
-    # Call it, on a thread, between a good capture and `resume`. If it gives a future, the capture counts only
-    # once that is done, with the files of any folder that it gives laid over it. It may fail with `Declined`,
-    # which has no text if the job has ended or a later safe point is to take this one's place.
-    follow_up: Callable[[], Future[Path | None] | None] = field(
-        default=lambda: None, compare=False, repr=False
-    )
 
 
 class Sandbox(Protocol):

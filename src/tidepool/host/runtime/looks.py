@@ -1,7 +1,7 @@
-"""Tells when a job looks for TIDEPOOL_DUE, at no cost to the job.
+"""Tells when a job looks for TIDEPOOL_DUE, which is when the cost of its save begins.
 
-The path leads through symbolic links, and the kernel stamps a link's access time when it is first followed.
-Reading a link stamps it too, as a backup would. So they are on a tmpfs that only the sandbox has mounted.
+The path leads through a symbolic link, and the kernel stamps a link's access time when it is first followed.
+Reading a link stamps it too, as a backup would. So it is on a tmpfs that only the sandbox has mounted.
 """
 
 import os
@@ -9,23 +9,28 @@ import time
 from contextlib import suppress
 
 FOLDER = "looks"  # in the control folder. Its mount is writable, or no access time would be kept.
-LINK = "at"  # followed at every look, for the cost of a save
-AGAIN = "again"  # likewise, for `DueFile`, which forgets at other times
-FOUND = "found"  # followed only by a look that finds a checkpoint due
-_LINKS = (LINK, AGAIN, FOUND)
+LINK = "at"  # followed at every look
 
 
 def mount_options(control: str) -> list[str]:
     """For bubblewrap."""
     folder = f"{control}/{FOLDER}"
-    words = ["--size", "4096", "--tmpfs", folder]
-    for name, target in {LINK: f"{folder}/{AGAIN}", AGAIN: control, FOUND: "../empty"}.items():
-        words += ["--symlink", target, f"{folder}/{name}"]
-    return [*words, "--chmod", "555", folder]
+    return [
+        "--size",
+        "4096",
+        "--tmpfs",
+        folder,
+        "--symlink",
+        control,
+        f"{folder}/{LINK}",
+        "--chmod",
+        "555",
+        folder,
+    ]
 
 
 class LookFolder:
-    """The agent's hold on the links of the command's latest start. It outlasts that start's processes."""
+    """The agent's hold on the link of the command's latest start. It outlasts that start's processes."""
 
     def __init__(self) -> None:
         self.keeps_stamps = True
@@ -37,26 +42,25 @@ class LookFolder:
         self.close()
         self._descriptor = os.open(path, os.O_PATH | os.O_DIRECTORY)
         self._own_files = self._files()
-        self.clear(LINK)
+        self.clear()
         os.readlink(LINK, dir_fd=self._descriptor)  # which stamps it as following it does
-        self.keeps_stamps = bool(self.stamp(LINK))
-        for name in _LINKS:
-            self.clear(name)
+        self.keeps_stamps = bool(self.stamp())
+        self.clear()
 
     def close(self) -> None:
         descriptor, self._descriptor, self._own_files = self._descriptor, None, 0
         if descriptor is not None:
             os.close(descriptor)
 
-    def clear(self, name: str) -> None:
+    def clear(self) -> None:
         if self._descriptor is not None:
             with suppress(OSError):  # the job has removed it
-                os.utime(name, (0, 1), dir_fd=self._descriptor, follow_symlinks=False)
+                os.utime(LINK, (0, 1), dir_fd=self._descriptor, follow_symlinks=False)
 
-    def stamp(self, name: str) -> float:
+    def stamp(self) -> float:
         if self._descriptor is not None:
             with suppress(OSError):
-                return os.lstat(name, dir_fd=self._descriptor).st_atime
+                return os.lstat(LINK, dir_fd=self._descriptor).st_atime
         return 0.0
 
     def has_strays(self) -> bool:
@@ -71,8 +75,8 @@ class LookFolder:
 
 
 class Looks:
-    def __init__(self, folder: LookFolder, name: str = LINK) -> None:
-        self._folder, self._name = folder, name
+    def __init__(self, folder: LookFolder) -> None:
+        self._folder = folder
         self._since = time.monotonic()
 
     @property
@@ -81,10 +85,10 @@ class Looks:
 
     def forget(self) -> None:
         self._since = time.monotonic()
-        self._folder.clear(self._name)
+        self._folder.clear()
 
     def first(self) -> float | None:
         """When the job first looked since `forget`, by the monotonic clock."""
-        if stamp := self._folder.stamp(self._name):
+        if stamp := self._folder.stamp():
             return max(self._since, time.monotonic() - max(0.0, time.time() - stamp))
         return None

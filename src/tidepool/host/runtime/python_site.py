@@ -19,8 +19,7 @@ def _run_the_next() -> None:
         spec.loader.exec_module(module)
 
 
-if __name__ == "sitecustomize":
-    _packages = "/run/tidepool/lib/python{}.{}/site-packages".format(*sys.version_info)
-    if _packages not in sys.path:
-        sys.path.append(_packages)
-    _run_the_next()
+_packages = "/run/tidepool/lib/python{}.{}/site-packages".format(*sys.version_info)
+if _packages not in sys.path:
+    sys.path.append(_packages)
+_run_the_next()

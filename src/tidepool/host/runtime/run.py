@@ -10,11 +10,14 @@ import threading
 from abc import ABC, abstractmethod
 from contextlib import ExitStack, suppress
 
+from msgspec.structs import replace
+
 from tidepool import linux, process_tree
 from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
+from tidepool.host.runtime.leftovers import Leftovers
 from tidepool.host.runtime.witness import Witness
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
@@ -26,10 +29,6 @@ _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQU
 _PROCESS_MRELEASE = 448
 _libc = ctypes.CDLL(None)
 _PAUSED = Outcome(Cause.LOST, detail="the host paused it, which may have cut a system call short")
-_IN_DOUBT = Outcome(
-    Cause.LOST,
-    detail="a signal may have hidden an exit with 85. If no program saves that way, set TIDEPOOL_OWN_85=1",
-)
 
 
 class Run(ABC):
@@ -40,12 +39,10 @@ class Run(ABC):
         self._init_handle: int | None = None
         self.is_lingering = False  # the command has ended, but not all that it started
         self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
-        self.is_overtaken = False  # a later program has exited with 85 as well
         self._killed = threading.Event()
         self._is_dying = False
-        self._unfinished = ""
+        self._leftovers = Leftovers()
         self._witness = Witness()
-        self._is_in_doubt = False  # process 1 cannot rule out that a signal called off an exit with 85
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -87,9 +84,7 @@ class Run(ABC):
             return Outcome(
                 Cause.KILLED, 128 + number, f"one of its processes was sent {_name(number)} from outside"
             )
-        if self._witness.has_seen_a_stop():
-            return _PAUSED
-        return _IN_DOUBT if self._is_in_doubt and self._witness.has_seen_a_crash() else None
+        return _PAUSED if self._witness.has_seen_a_stop() else None
 
     def kill(self) -> None:
         self._killed.set()
@@ -129,10 +124,6 @@ class Run(ABC):
     async def _before_start(self, init: int) -> None:
         """While process 1 waits, and is still open to the agent."""
 
-    @abstractmethod
-    def _wait_for_leftovers(self) -> str:
-        """Blocks, once the command has ended. Any text says why the job cannot count as finished."""
-
     def _signal_init(self, number: int) -> None:
         if self._init_handle is not None:
             with suppress(ProcessLookupError):
@@ -152,17 +143,11 @@ class Run(ABC):
         """False for a report of the run's start or end."""
         if kind == "left_off":
             self.objection = text
-        elif kind == "in_doubt_if_crashed":
-            self._is_in_doubt = True
-        elif kind == "overtaken":
-            self.is_overtaken = True
-        else:
-            return False
-        return True
+        return kind == "left_off"
 
     async def _let_leftovers_finish(self) -> str:
         self.is_lingering = True
-        self._unfinished = await asyncio.to_thread(self._wait_for_leftovers)
+        self._leftovers = await asyncio.to_thread(Leftovers.after_grace, self.pids, self._killed)
         self._signal_init(signal.SIGUSR1)
         return await self._next_report()
 
@@ -203,8 +188,6 @@ class Run(ABC):
             return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch the job: {detail}")
         if kind == "too_much":
             return usage.over_disk_limit(int(detail), self._launch.limits.disk)
-        if kind == "in_doubt":
-            return _IN_DOUBT
         if kind == "no_room":
             return NO_ROOM
         code = self._process.returncode
@@ -215,22 +198,25 @@ class Run(ABC):
         if kind == "ended" and (disturbance := self.disturbance()):
             return disturbance
         would_succeed = kind == "ended" and int(detail) in (self._launch.spec.success_codes or (0,))
-        if self._unfinished and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
-            return Outcome(Cause.EXITED, 1, self._unfinished)
+        if self._leftovers.is_output_cut and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
+            return Outcome(Cause.EXITED, 1, self._leftovers.note)
         if would_succeed and self.objection:
             return Outcome(Cause.EXITED, 1, self.objection)
         if kind == "ended":
-            return _ending(int(detail), self._launch.spec.checkpoint_signal)
+            ending = _ending(int(detail))
+            if self._leftovers.note and not ending.detail:  # which `judged_by` would take for a verdict
+                return replace(ending.judged_by(self._launch.spec.success_codes), detail=self._leftovers.note)
+            return ending
         if not complaint and (code < 0 or code > 128):
             return Outcome(Cause.KILLED, code if code > 0 else 128 - code, "its sandbox was killed")
         return Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {complaint or f'exit code {code}'}")
 
 
-def _ending(code: int, checkpoint_signal: str | None) -> Outcome:
+def _ending(code: int) -> Outcome:
     if code >= 0:
         return Outcome(Cause.EXITED, code)
     name = _name(-code)
-    if name in _SENT_FROM_OUTSIDE or name == checkpoint_signal:
+    if name in _SENT_FROM_OUTSIDE:
         return Outcome(Cause.KILLED, 128 - code, f"killed by {name}")
     return Outcome(Cause.EXITED, 128 - code, f"crashed with {name}")
 

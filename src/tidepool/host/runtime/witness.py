@@ -1,4 +1,4 @@
-"""Has the kernel note each signal that a stranger sends to any process of a job, and each of its crashes.
+"""Has the kernel note each signal that a stranger sends to any process of a job.
 
 The note is made before the signal can be taken, and nothing stands between the job and the kernel. It needs
 root and Linux 5.7, or the service's start and Linux 5.19. Without it only process 1 is a witness.
@@ -21,9 +21,8 @@ MAX_THREADS = 1 << 15  # of all jobs
 MAX_NOTES = 1 << 10
 _HARMLESS = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH)
 _STOPS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
-_CRASHES = (signal.SIGILL, signal.SIGTRAP, signal.SIGSEGV)
 _ENROL = signal.SIGURG  # from the agent, which so shows the kernel which thread is a new process 1
-_ENROLLING, _CRASHED, _STOPPED = 0, 1 << 30, 1 << 29  # a key, and what is added to a sandbox's
+_ENROLLING, _STOPPED = 0, 1 << 29  # a key, and what is added to a sandbox's
 _NO_INFO, _FROM_KERNEL = 0, 1  # in place of a signal's details
 _STACK_BYTES = 1 << 15
 _TASK, _SANDBOX, _NUMBER, _PIDS = 1, 2, 3, 4  # slots
@@ -93,7 +92,7 @@ class _Kernel:
         _find_sandbox(code, self._threads, _TASK)
         code.copy(2, 8)
         self._ask_if_sender_is_in_namespace(code)
-        code.jump_if(0, EQUAL, 0, "its own")
+        code.jump_if(0, EQUAL, 0, "end")  # its own
         for number in _HARMLESS:
             code.jump_if(7, EQUAL, number, "end")
         code.jump_if(7, EQUAL, signal.SIGCONT, "continued")
@@ -122,13 +121,6 @@ class _Kernel:
         code.add(8, _STOPPED)
         code.store(_SANDBOX, 8)
         code.use(self.notes, REMOVE, _SANDBOX)
-        code.jump("end")
-
-        code.label("its own")
-        code.add(8, _CRASHED)
-        code.store(_SANDBOX, 8)
-        for number in _CRASHES:
-            code.jump_if(7, EQUAL, number, "note")
         code.jump("end")
 
         code.label("note")
@@ -193,7 +185,7 @@ class Witness:
 
     def __init__(self) -> None:
         self._kernel: _Kernel | None = None
-        self._sandbox = self._signal = self._crash = self._stop = 0
+        self._sandbox = self._signal = self._stop = 0
 
     def begin(self, init: int) -> bool:
         """Before process 1 has any thread or child. False if this host has no such witness."""
@@ -210,11 +202,6 @@ class Witness:
             self._signal = self._signal or self._kernel.notes.get(self._sandbox)
         return self._signal
 
-    def has_seen_a_crash(self) -> bool:
-        if self._kernel:
-            self._crash = self._crash or self._kernel.notes.get(self._sandbox + _CRASHED)
-        return bool(self._crash)
-
     def has_seen_a_stop(self) -> bool:
         """From outside, and not one of a pause that process 1 has been woken from."""
         if self._kernel:
@@ -224,11 +211,10 @@ class Witness:
     def close(self) -> None:
         self.has_seen_a_stop()
         self.strangers_signal()
-        self.has_seen_a_crash()
         if kernel := self._kernel:
             self._kernel = None
             self._forget(kernel)
 
     def _forget(self, kernel: _Kernel) -> None:
-        for key in (self._sandbox, self._sandbox + _CRASHED, self._sandbox + _STOPPED):
+        for key in (self._sandbox, self._sandbox + _STOPPED):
             kernel.notes.remove(key)

@@ -4,7 +4,6 @@ import asyncio
 import os
 import time
 from collections.abc import AsyncIterator
-from concurrent.futures import Future
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
 from itertools import cycle
@@ -24,22 +23,20 @@ from tidepool.files.unpack import unpack
 from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.restoring import make_state
-from tidepool.host.instance.saving import capture_of, lay_over
+from tidepool.host.instance.saving import capture_of
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
-from tidepool.model.job import Cause, Outcome, SaveCost
+from tidepool.model.job import Outcome, SaveCost
 from tidepool.model.job_paths import WORK
 from tidepool.model.spec import JobSpec
 
 JOB = "1"
-LOOK_SECONDS = 0.02
 RETRY_SECONDS = 0.1  # after a declined snapshot
 MOST_RESTORES = 30
 HELD_BYTES = 2**30  # of a capture, in memory; the rest waits on the disk
-SUCCESS = Outcome(Cause.EXITED, 0)
 
 
 class Subject(NamedTuple):
@@ -128,9 +125,8 @@ class Runner:
                     await self._let_run(sandbox, min(time.monotonic() + wait, halfway))
                     await self._save(sandbox, tracker, store, min(time.monotonic() + longest, halfway))
                 await self._let_run(sandbox, min(time.monotonic() + gap / 4, halfway))  # work to be lost
-            is_over = run.outcome and (run.outcome != SUCCESS or len(run.saves) == saves)
-            goes_back = run.outcome and run.outcome.signal_after  # as it would in a pool
-            if not run.saves or (is_over and not goes_back):
+            is_over = run.outcome and (not run.outcome.is_success or len(run.saves) == saves)
+            if not run.saves or is_over:
                 return await self._finish()
             await in_thread(self._restore, store, self._directory)
         async with self._instance() as sandbox:
@@ -158,8 +154,8 @@ class Runner:
                     sandbox, tracker, store, gap, min(time.monotonic() + longest, deadline)
                 )
                 await self._let_run(sandbox, min(time.monotonic() + gap / 4, deadline))  # work to be lost
-            goes_back, is_new = run.outcome and run.outcome.signal_after, len(run.saves) > saves
-            if not run.saves or (run.outcome and not goes_back and (run.outcome != SUCCESS or not is_new)):
+            is_new = len(run.saves) > saves
+            if not run.saves or (run.outcome and (not run.outcome.is_success or not is_new)):
                 return await self._finish()
             for saved in run.saves[max(saves - 1, 0) : -1]:
                 await in_thread(store.drop, JOB, saved.sealed.checkpoint)
@@ -296,28 +292,14 @@ class Runner:
                 heads = await self._heads()
                 if not await sandbox.stayed_frozen():
                     return
-                sequel = await in_thread(self._point.follow_up)
                 sandbox.set_due(False)
             finally:
                 await sandbox.resume()
-            if sequel and (folder := await self._outcome_of(sequel, sandbox, deadline)):
-                await in_thread(lay_over, capture, folder)
             snapshot, sealed = await in_thread(capture.seal, len(run.restores) + 1, len(run.saves) + 1)
             await in_thread(keep, store, JOB, snapshot)
             ran = run.all_seconds + paused_at - self._began
             run.saves.append(Saved(sealed, positions, self._meter.taken(pause), offers, heads, ran))
             run.declined = ""
-
-    async def _outcome_of(
-        self, sequel: Future[Path | None], sandbox: Sandbox, deadline: float
-    ) -> Path | None:
-        """A safe point that takes the capture's place is left for the caller."""
-        while not sequel.done():
-            if self._run.outcome or (now := time.monotonic()) > deadline:
-                raise Declined("")
-            if await self._reaches_safe_point(sandbox, now + LOOK_SECONDS) and not sequel.done():
-                await sandbox.resume()
-        return sequel.result()
 
     def _restore(self, store: CopyStore, directory: Path) -> None:
         run, saved = self._run, self._run.saves[-1]
@@ -341,7 +323,7 @@ class Runner:
 
     async def _finish(self) -> Run:
         run = self._run
-        if run.outcome == SUCCESS:
+        if run.outcome and run.outcome.is_success:
             patterns = self._subject.spec.results
             async with self._subject.runtime.job_files(self._launch()) as files:
                 packed, run.missing = await in_thread(pack_results, files, patterns, self._given)

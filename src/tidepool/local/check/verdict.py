@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
-from tidepool.local.check.runs import SUCCESS, Run
+from tidepool.local.check.runs import Run
 from tidepool.model.globs import plain
 from tidepool.model.job import Cause
 from tidepool.model.spec import VM, JobSpec
@@ -41,10 +41,10 @@ def failure_of(run: Run, when: str) -> Verdict | None:
     outcome = run.outcome
     if run.missing:
         return Verdict(Answer.BROKEN, [f"The job fails {when}: no result matches {', '.join(run.missing)}."])
-    if outcome is None or outcome == SUCCESS:
+    if outcome is None or outcome.is_success:
         return None
     why = outcome.detail.removesuffix(".") or f"it exits with code {outcome.exit_code}"
-    if outcome.cause in (Cause.LOST, Cause.HOST_FAULT) and not outcome.signal_after:
+    if outcome.cause in (Cause.LOST, Cause.HOST_FAULT):
         return Verdict(Answer.UNKNOWN, [f"This machine could not run the job: {why}."])
     with run.stderr.open("rb") as file:
         file.seek(max(os.fstat(file.fileno()).st_size - STDERR_TAIL_BYTES, 0))
@@ -67,6 +67,7 @@ def no_safe_point(run: Run) -> Verdict:
         )
     span = "before it ended" if run.outcome else f"in {format_duration(run.seconds)}"
     advice = "Call tidepool.guest.safe_point(), read the file $TIDEPOOL_SAFE_POINT, or exit with code 85."
+    advice += ' Or leave out checkpoint = "files", and it is saved unchanged.'
     hidden = "A pipeline hides that code, unless bash has `set -o pipefail`."
     return Verdict(
         Answer.BROKEN if run.outcome else Answer.UNKNOWN,
@@ -104,12 +105,6 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     locks = {path for each in resumed.restores for path in each.state if _LOCK.search(path)}
     if answer is Answer.BROKEN and locks:
         lines.append(f"A restore brings back {_named(sorted(locks))}. Keep lock and pid files in /tmp.")
-    if spec.restart_files and answer is Answer.BROKEN and resumed.restores:
-        lines.append("A restore loses what it had not flushed, and repeats what it does on starting.")
-    if spec.restart_files and not (resumed.saves or resumed.declined):
-        lines[-1] = (
-            "It finished no set of `restart_files` that was followed by a quiet time. Check the globs."
-        )
     if resumed.declined and resumed.saves:
         if (
             spec.snapshots
@@ -173,6 +168,7 @@ def judge_difference(found: Comparison, control: Comparison, spec: JobSpec) -> V
             lines += _parting(found.stdout, "resumed")
         if _is_repeatable(found.stdout, control) and not spec.snapshots:
             lines.append("Before each safe point, save all its state in /work and flush its output.")
+            lines.append("Offer from one process, when all others are at rest and no pipe holds output.")
             lines.append("Print notes on resuming to stderr.")
         if blamed:
             lines.append(f"These results differ: {_named(blamed)}.")

@@ -10,7 +10,7 @@ A call that a hold cuts short is mended. Where it cannot be, the job is ended be
 import os
 import signal
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from contextlib import suppress
 
 from tidepool import process_tree
@@ -29,11 +29,9 @@ _TERMINATIONS = sum(
 class Freezer:
     """One freeze of the descendants of a sandbox's process 1. `thaw` ends it, and never blocks."""
 
-    def __init__(
-        self, init: int, held: Callable[[], Container[int]] = frozenset, on_cut: Callable[[], object] = int
-    ) -> None:
-        """`held` gives the threads that are held already. `on_cut` is called before the job is ended."""
-        self._init, self._held, self._on_cut = init, held, on_cut
+    def __init__(self, init: int, on_cut: Callable[[], object] = int) -> None:
+        """`on_cut` is called before the job is ended."""
+        self._init, self._on_cut = init, on_cut
         self.is_refused = False  # a thread that could not safely be held would not rest
         self._hold = Hold(self._end_job)
         self._is_ended = False
@@ -94,7 +92,7 @@ class Freezer:
 
     def _count(self, pid: int, thread: int, may_hold: bool) -> int | None:
         """Its context switches, or None if it can run."""
-        if self._hold.has_stopped(thread) or thread in self._held():
+        if self._hold.has_stopped(thread):
             return _HELD
         call = calls.current(pid, thread)  # first, as it waits until a sleeper has left its CPU
         status = process_tree.read_fields(f"/proc/{pid}/task/{thread}/status")

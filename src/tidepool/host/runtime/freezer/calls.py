@@ -101,7 +101,6 @@ WAITS = (
 UNLISTED = "unlisted"  # the name of any other call that a held thread has just made
 ENDLESS_DEVICES = ("/dev/zero", "/dev/full", "/dev/random", "/dev/urandom")
 READS = ("read", "readv", "recvfrom", "recvmsg", "splice", "tee")  # of the descriptor that comes first
-POLLS = ("poll", "epoll_wait", "epoll_pwait2")
 OFTEN_SHORT = ("splice", "vmsplice", "sendmmsg", "copy_file_range")  # so a short count proves no cut
 _SENDS = ("write", "writev", "pwritev2", "sendto", "sendmsg", "sendfile", *OFTEN_SHORT)
 MSG_PEEK, MSG_WAITALL = 0x2, 0x100

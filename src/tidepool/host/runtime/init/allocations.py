@@ -36,20 +36,17 @@ _IF_LARGE = (
 
 
 class Allocations:
-    """Implements `seccomp.Watcher`. `end` is given the last report, and does not return. `seen` is
-    given each thread that makes such a call.
-    """
+    """Implements `seccomp.Watcher`. `end` is given the last report, and does not return."""
 
-    def __init__(self, limit: int, end: "Callable[[str], object]", seen: "Callable[[int], object]") -> None:
+    def __init__(self, limit: int, end: "Callable[[str], object]") -> None:
         self.rules = {NATIVE: {_FALLOCATE: b"".join(_IF_LARGE)}}
-        self._limit, self._end, self._seen = limit, end, seen
+        self._limit, self._end = limit, end
 
     def make_one(self) -> None:
         """Which fails, but shows the listener where the calls' numbers begin."""
         libc.syscall(_FALLOCATE, -1, 0, 0, LARGE_BYTES)
 
     def note(self, thread: int, arguments: "list[int]") -> None:
-        self._seen(thread)
         path, length = f"/proc/{thread}/fd/{arguments[0] & 0xFFFFFFFF}", arguments[3]
         try:
             space, file = os.statvfs(path), os.stat(path)
@@ -66,5 +63,5 @@ class Allocations:
     def called_off(self) -> None:
         pass
 
-    def repeated(self) -> None:
+    def repeated(self, thread: int) -> None:
         pass

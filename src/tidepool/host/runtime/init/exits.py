@@ -50,18 +50,18 @@ class _LeftOff:
 
 
 class Exits:
-    """Implements `seccomp.Watcher`. `tell` gets each new `objection`, and `on_held` each such process."""
+    """Implements `seccomp.Watcher`. `tell` gets each new `objection`."""
 
-    def __init__(
-        self, tell: "Callable[[str], object]" = len, on_held: "Callable[[str], object]" = len
-    ) -> None:
+    def __init__(self, tell: "Callable[[str], object]" = len, may_be_asked: bool = False) -> None:
         self.rules = {NATIVE: dict.fromkeys(_EXITS[0], _IF_85), COMPATIBLE: dict.fromkeys(_EXITS[1], _IF_85)}
-        self._tell, self._on_held = tell, on_held
+        self._tell = tell
+        self._may_be_asked = may_be_asked  # by TIDEPOOL_DUE, so an exit may be one that it makes nowhere else
         self.command = ""  # its pid, if known. Nothing follows its exit.
         self._lock = _thread.allocate_lock()
         self._left_off: list[_LeftOff] = []
         self._leavings = Leavings()
         self._called_off: list[float] = []  # when; each may have been an exit
+        self._handling: set[str] = set()  # the processes that had a handler at the latest
         self._at = 0.0
         self._is_awaiting = False
 
@@ -77,16 +77,22 @@ class Exits:
 
     def note(self, thread: int, arguments: "list[int]") -> None:
         pid = str(thread)
-        self._on_held(pid)
+        self._excuse_call_offs()
         if OWN_MEANING not in read_proc(pid, "environ").split(b"\0"):
             self._add(pid)
 
     def called_off(self) -> None:
         with self._lock:
             self._called_off.append(time.monotonic())
+            self._handling = {pid for pid in live_pids() if status_of(pid, b"SigCgt").strip("0")}
             self._tell(self.objection())
 
-    def repeated(self) -> None:
+    def repeated(self, thread: int) -> None:
+        """Another call may have been the one called off, if its process was there and handles signals."""
+        if status_of(str(thread), b"Tgid") in self._handling:
+            self._excuse_call_offs()
+
+    def _excuse_call_offs(self) -> None:
         """A call has been handed over, so those that were called off just before were attempts at it."""
         with self._lock:
             if self._called_off:
@@ -97,18 +103,15 @@ class Exits:
         """The command's exit code, had no signal cut in while an exit was being handed over.
 
         A later stage's 85 does not pass an earlier one's on, so the command has then hidden that, as by 0.
-        A later case's does: the same program, which has used nothing that the earlier one wrote.
+        Unasked, a later case's does: the same program, which has used nothing that the earlier one wrote.
         """
-        if code == RESTART_CODE and self.has_overtaken():
+        if code == RESTART_CODE and any(each.overtakers for each in self._left_off):
             is_one_program = all(
                 other == each.program for each in self._left_off for other in each.overtakers
             )
-            if not is_one_program or self._leavings.are_used():
+            if self._may_be_asked or not is_one_program or self._leavings.are_used():
                 return 0
         return RESTART_CODE if self._called_off and code in CRASHES else code
-
-    def has_overtaken(self) -> bool:
-        return any(each.overtakers for each in self._left_off)
 
     def forget(self) -> None:
         with self._lock:
@@ -131,7 +134,7 @@ class Exits:
                 each.runs[run] = pids
             self._at = time.monotonic()
             self._tell(self.objection())
-            if run and not self._is_awaiting and has_begun(self._await_new_starts):
+            if run and not self._is_awaiting and _has_begun(self._await_new_starts):
                 self._is_awaiting = True
 
     def _note_start(self, pid: str, run: "Run") -> None:
@@ -154,7 +157,7 @@ class Exits:
                     return
 
 
-def has_begun(work: "Callable[[], object]") -> bool:
+def _has_begun(work: "Callable[[], object]") -> bool:
     try:
         return bool(_thread.start_new_thread(work, ()))
     except RuntimeError:  # the job has all the processes that it may

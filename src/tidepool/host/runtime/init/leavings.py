@@ -21,9 +21,7 @@ class Leavings:
         """While that process is held at its exit."""
         try:
             outputs = [os.readlink(f"/proc/{pid}/fd/{number}") for number in (1, 2)]
-            with open(f"/proc/{pid}/environ", "rb") as file:
-                ours = os.fsdecode(file.read().partition(b"TIDEPOOL_OUTPUT=")[2].partition(b"\0")[0]).split()
-            self._is_in_doubt |= not (outputs[0] in ours or outputs[0].startswith("/"))  # as by `$(...)`
+            self._is_in_doubt |= not (outputs[0].startswith("/") or _is_ours(outputs[0]))  # as by `$(...)`
             for path in _changed_since(_start_of(pid)):
                 uses = ACCESS if path in outputs else ACCESS | OPEN  # cases may append to one log
                 number = self._inotify.watch(path, uses | NO_LINKS)
@@ -34,7 +32,7 @@ class Leavings:
             self._is_in_doubt = True
 
     def are_used(self) -> bool:
-        self._is_in_doubt |= bool(self._inotify.finish())
+        self._is_in_doubt |= self._inotify.finish()
         return self._is_in_doubt
 
     def forget(self) -> None:
@@ -52,6 +50,12 @@ def program_of(pid: str) -> "list[bytes]":
     except OSError:
         return []
     return words[: next((at for at, word in enumerate(words) if at and word[:1] != b"-"), 0) + 1]
+
+
+def _is_ours(pipe: str) -> bool:
+    """Process 1 has those of the job's output open too."""
+    links = [f"/proc/self/fd/{number}" for number in os.listdir("/proc/self/fd")]
+    return any(os.path.lexists(link) and os.readlink(link) == pipe for link in links)
 
 
 def _start_of(pid: str) -> float:

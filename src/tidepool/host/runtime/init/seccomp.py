@@ -22,7 +22,7 @@ if TYPE_CHECKING:
         def called_off(self) -> None:
             """By a signal, before anyone saw which call it was."""
 
-        def repeated(self) -> None:
+        def repeated(self, thread: int) -> None:
             """After each call, whoever watches for it."""
 
 
@@ -67,7 +67,7 @@ class Fixed:
     def called_off(self) -> None:
         pass
 
-    def repeated(self) -> None:
+    def repeated(self, thread: int) -> None:
         pass
 
 
@@ -92,7 +92,7 @@ def show(watchers: "list[Watcher]", notification: "Notification") -> None:
         if number in watcher.rules.get(architecture, ()):
             watcher.note(thread, arguments)
     for watcher in watchers:
-        watcher.repeated()
+        watcher.repeated(thread)
 
 
 def install(all_rules: "list[Rules]") -> int:

@@ -98,8 +98,6 @@ def become_job(
         os.dup2(keeping, agent + 1, inheritable=False)
         for number, descriptor in enumerate([os.open(os.devnull, os.O_RDONLY), *descriptors]):
             os.dup2(descriptor, number if number < 3 else offers)
-        pipes = (f"pipe:[{os.fstat(number).st_ino}]" for number in (1, 2))
-        environment["TIDEPOOL_OUTPUT"] = " ".join(pipes)  # for the job's `tee`
         os.closerange(3, offers)
         os.closerange(offers + 1, agent)
         for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:

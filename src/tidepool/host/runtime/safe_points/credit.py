@@ -4,11 +4,13 @@ A reader with a buffer would take many answers at once, and later run past a saf
 So only a job that has been seen to read one byte at a time is given any.
 """
 
+import os
 import select
 import socket
 from contextlib import suppress
 
-from tidepool.host.runtime.safe_points.processes import read_in_progress
+from tidepool import process_tree
+from tidepool.host.runtime.freezer import calls
 
 BATCH = b"\n" * 64  # well below the number of unread offers that a socket holds
 MOST_BATCHES = 4
@@ -27,8 +29,12 @@ class Credit:
 
     def observe(self, pid: int) -> None:
         """While that process waits for an answer."""
-        if call := read_in_progress(pid, self._theirs.fileno()):
-            self._is_earned = call.name == "read" and call.arguments[2] == 1
+        for thread in process_tree.threads(pid):
+            with suppress(OSError):
+                call = calls.current(pid, thread)
+                file = call.name in calls.READS and os.stat(f"/proc/{pid}/fd/{call.arguments[0]}")
+                if file and os.path.samestat(file, os.fstat(self._theirs.fileno())):
+                    self._is_earned = call.name == "read" and call.arguments[2] == 1
 
     def give(self) -> None:
         self.is_given = self._is_earned and not self.is_overdrawn and self._ours.fileno() >= 0

@@ -44,9 +44,6 @@ class OfferPath:
             self._is_empty = is_empty
             self._show(self._current)
 
-    def is_in_use(self) -> bool:
-        return bool(self._held)
-
     def sweep(self) -> None:
         """Lets go of a process that looked the path up just before a swap, and opened it after the answer."""
         with self._lock:

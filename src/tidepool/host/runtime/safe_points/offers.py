@@ -4,7 +4,7 @@ They come in three ways: a byte on the inherited descriptor, a byte on a connect
 `tidepool.guest` does it, or a read of a path. Once one is held, so is every other until all are answered.
 
 While none is wanted, each way has a short cut that wakes nobody: `Credit`, a flag for `tidepool.guest`, and
-an empty file at the path. They are only for a lone worker, as `Workers` needs each one's last offer.
+an empty file at the path.
 """
 
 import os
@@ -15,15 +15,11 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from functools import partial
 from pathlib import Path
 
-from tidepool.host.runtime.safe_points import processes
 from tidepool.host.runtime.safe_points.credit import Credit
-from tidepool.host.runtime.safe_points.history import Offerers, speaks_for
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
-from tidepool.host.runtime.safe_points.ranks import rank_of
-from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, OFFER_SOCKET, PASSING_FLAG
+from tidepool.model.job_paths import OFFER_PATH, OFFER_SOCKET, PASSING_FLAG
 
 READ_BYTES = 1 << 12
 MAX_CONNECTIONS = 256  # the rest wait to be accepted
@@ -40,28 +36,19 @@ class Offers:
     def __init__(
         self,
         control: Path,
-        pids: Callable[[], list[int]],
         on_offer: Callable[[], object],
         on_error: Callable[[OSError], object],
     ) -> None:
         self._is_wanted = self._is_passing = self._had_credit = False
         self._flag = control / PASSING_FLAG
-        self._readers: set[int] = set()  # of the path, at the last offer that was made so
-        self._savers: set[int] = set()  # the processes that have offered to save in the background
-        self.savers_inside: set[str] = set()  # all that ever have, as the job numbers them
-        self._known: set[int] | None = None  # all the processes, while the path is an empty file
-        self.history = Offerers()
-        self._pids, self._on_offer, self._on_error = pids, on_offer, on_error
+        self._on_offer, self._on_error = on_offer, on_error
         self._lock = threading.Lock()
         self._unanswered: dict[socket.socket, int] = {}
-        self._senders: dict[socket.socket, set[int]] = {}  # of the unanswered bytes
-        self._writers: dict[int, str] = {}  # of the FIFOs whose readers wait, with each one's path
-        self._waiting_at: dict[int, set[int]] = {}  # the readers of each of those
-        self._others: list[tuple[int, Callable[[], object]]] = []
-        self._paths: dict[str, OfferPath] = {}
+        self._sender = 0  # of the latest offer on the inherited descriptor
+        self._writers: list[int] = []  # of the FIFOs whose readers wait
         self._connections: dict[int, socket.socket] = {}
         self._rested_at = threading.local()
-        self._is_closing = self._has_had_readers = self._holds_the_next = False
+        self._is_closing = self._has_had_readers = False
         with ExitStack() as stack:
             self._inherited, theirs = map(stack.enter_context, socket.socketpair())
             self.job_end = theirs.fileno()
@@ -73,11 +60,7 @@ class Offers:
             _listen(self._listener, control / OFFER_SOCKET)
             self._nudge = os.eventfd(0)
             stack.callback(os.close, self._nudge)
-            with ExitStack() as opened:
-                for name in (OFFER_PATH, BACKGROUND_PATH):
-                    self._paths[name] = OfferPath(control / name, partial(self._take_reader, name), on_error)
-                    opened.callback(self._paths[name].close)
-                opened.pop_all()
+            self._path = OfferPath(control / OFFER_PATH, self._take_reader, on_error)
             self._descriptors = stack.pop_all()
         self._thread = threading.Thread(target=self._serve, name="job-offers", daemon=True)
         self._thread.start()
@@ -90,73 +73,22 @@ class Offers:
 
     def answer(self) -> None:
         with self._lock:
-            for pid in self._senders.get(self._inherited, ()):
-                self.credit.observe(pid)
+            if self._inherited in self._unanswered:
+                self.credit.observe(self._sender)
             self._answer()
             self._review()
 
-    def gather_anew(self) -> bool:
-        """Answers the plain offers of several workers, and holds their next ones in their place."""
+    def is_awaited(self) -> bool:
+        """False if the job has closed whatever it made each held offer on, and so has gone on."""
         with self._lock:
-            if self._others or BACKGROUND_PATH in self._writers.values() or not self.history.are_several():
-                return False
-            self._answer()
-            self._holds_the_next = True
-            return True
-
-    def take(self, pid: int, release: Callable[[], object]) -> None:
-        """An offer made for a process that is held by other means."""
-        with self._lock:
-            was_holding = self._is_holding
-            self.history.note(pid)
-            self._others.append((pid, release))
-            self._hold_or_answer(was_holding)
-
-    def forkers(self) -> dict[int, set[int]]:
-        """The processes that wait to save in the background, by the descriptor that answers them."""
-        with self._lock:
-            writers = [writer for writer, name in self._writers.items() if name == BACKGROUND_PATH]
-            return {writer: processes.holders_of([os.fstat(writer)], self._pids()) for writer in writers}
-
-    def savers(self, but_forkers: bool = False) -> set[int]:
-        """The living processes that have ever offered to save in the background, wanted or not."""
-        forkers = self.forkers().values() if but_forkers else ()
-        with self._lock:
-            savers = self._savers.intersection(self._pids()) if self._savers else set()
-        return savers - {speaks_for(pid) for pids in forkers for pid in pids}
-
-    def waiting(self) -> set[int]:
-        """The processes whose offers are held, without any that has given up waiting."""
-        with self._lock:
-            sharers = set(self._senders.get(self._inherited, ()))
-            others = {pid for end, pids in self._senders.items() if end != self._inherited for pid in pids}
-            others |= {pid for pid, _ in self._others}
-            fifos = [os.fstat(writer) for writer in self._writers]
-            earlier = self.history.themselves - sharers - others
-        if sharers and earlier and (robbed := self._awaiting_answers(earlier & set(self._pids()))):
-            # Answers on the shared descriptor go to whoever reads first, who may so have run past its offer.
-            sharers = robbed | self._awaiting_answers(sharers)
-        return sharers | others | (processes.holders_of(fifos, self._pids()) if fifos else set())
-
-    def are_ranks_apart(self) -> bool:
-        with self._lock:
-            return bool(self._ranks_behind())
-
-    def is_quiet(self) -> bool:
-        """Whether a stopped job has no offer on its way, unanswered, or with an answer still to be read."""
-        with self._lock:
-            poller = select.poll()
-            for end in (self._inherited.fileno(), self.job_end, self._listener.fileno()):
-                poller.register(end, select.POLLIN)
-            is_read = any(path.is_in_use() for path in self._paths.values())
-            return not (self._is_holding or self._connections or is_read or poller.poll(0))
+            ends = [*self._writers, *(end.fileno() for end in self._unanswered)]
+            return any(end >= 0 and not _is_hung_up(end) for end in ends)
 
     def close(self) -> None:
         self._is_closing = True
         os.eventfd_write(self._nudge, 1)
         self._thread.join()
-        for path in self._paths.values():
-            path.close()
+        self._path.close()
         with self._lock:
             self._answer()
             self._flag.unlink(missing_ok=True)
@@ -166,41 +98,17 @@ class Offers:
 
     @property
     def _is_holding(self) -> bool:
-        return bool(self._unanswered or self._writers or self._others or self._holds_the_next)
-
-    def _awaiting_answers(self, pids: set[int]) -> set[int]:
-        return {pid for pid in pids if processes.read_in_progress(pid, self.job_end)}
+        return bool(self._unanswered or self._writers)
 
     def _answer(self) -> None:
-        self.history.answered()
         for connection, count in self._unanswered.items():
             _send_answers(connection, count)
-        for writer, name in self._writers.items():
-            self._paths[name].release(writer)
-        for _, release in self._others:
-            release()
-        self._unanswered, self._senders, self._writers, self._others = {}, {}, {}, []
-        self._waiting_at, self._holds_the_next = {}, False
-
-    def _ranks_behind(self) -> set[int]:
-        plain = (self._waiting_at[writer] for writer, name in self._writers.items() if name == OFFER_PATH)
-        held = set[int]().union(*plain, *self._senders.values())
-        return self.history.ranks.behind(held) if self.history.has_ranks else set()
-
-    def _send_ranks_on(self) -> None:
-        """Not one that shares its answer with the foremost."""
-        behind = self._ranks_behind()
-        for connection in [each for each, pids in self._senders.items() if pids <= behind]:
-            self.history.sent_on(self._senders.pop(connection))
-            _send_answers(connection, self._unanswered.pop(connection))
-        for writer in [each for each, pids in self._waiting_at.items() if pids <= behind]:
-            self.history.sent_on(self._waiting_at.pop(writer))
-            self._paths[self._writers.pop(writer)].release(writer)
+        for writer in self._writers:
+            self._path.release(writer)
+        self._unanswered, self._writers = {}, []
 
     def _review(self) -> None:
-        is_passing = not (
-            self._is_wanted or self._is_holding or self._is_closing or self.history.are_several()
-        )
+        is_passing = not (self._is_wanted or self._is_holding or self._is_closing)
         if is_passing == self._is_passing:
             return
         self._is_passing = is_passing
@@ -213,16 +121,9 @@ class Offers:
         self._had_credit = self.credit.is_given
 
     def _open_short_cuts(self) -> None:
-        """The empty file tells of nobody, so it is only for a job whose processes have all offered."""
         self._flag.touch()
-        if self.history.may_hide_threads():
-            return
         self.credit.give()
-        counts = self.history.counts
-        reads_again = any(counts.get(pid, 0) > 1 for pid in self._readers)
-        if reads_again and (pids := set(self._pids()[1:])) <= counts.keys():
-            self._known = pids
-            self._paths[OFFER_PATH].set_empty(True)
+        self._path.set_empty(True)
 
     def _close_short_cuts(self) -> None:
         if self.credit.is_given:
@@ -230,17 +131,12 @@ class Offers:
             self._count_offers()
             self.credit.settle()
         self._flag.unlink(missing_ok=True)
-        if self._known is not None:
-            self._paths[OFFER_PATH].set_empty(False)
-            pids = set(self._pids()[1:])
-            self.history.suspects = (self.history.suspects & pids) | (pids - self._known)
-            self._known = None
+        self._path.set_empty(False)
 
     def _count_offers(self) -> None:
         for _ in range(MAX_COUNTED):
             if not (self._inherited.fileno() >= 0 and (offers := self._receive(self._inherited))):
                 break
-            self.history.note(offers[0], is_held=False)
             self.credit.count(len(offers[1]))
 
     def _hold_or_answer(self, was_holding: bool) -> None:
@@ -249,8 +145,6 @@ class Offers:
             self._review()
         elif not was_holding:
             self._on_offer()
-        else:
-            self._send_ranks_on()
 
     def _serve(self) -> None:
         swept_at = time.monotonic()
@@ -269,8 +163,7 @@ class Offers:
                 self._take(descriptor)
             if sweeps and time.monotonic() - swept_at >= SWEEP_SECONDS:
                 self._take(inherited)
-                for path in self._paths.values():
-                    path.sweep()
+                self._path.sweep()
                 swept_at = time.monotonic()
             self._rest_if_busy()
 
@@ -300,10 +193,8 @@ class Offers:
     def _take_bytes(self, connection: socket.socket) -> None:
         if offers := self._receive(connection):
             (sender, data), was_holding = offers, self._is_holding
-            self.history.note_thread(sender, data)
-            self.history.note(sender)
             count = len(data) if connection is self._inherited else 1
-            self._senders.setdefault(connection, set()).add(sender)
+            self._sender = sender if connection is self._inherited else self._sender
             self._unanswered[connection] = min(self._unanswered.get(connection, 0) + count, READ_BYTES)
             self._hold_or_answer(was_holding)
 
@@ -317,42 +208,33 @@ class Offers:
             data = b""
         if not data:
             self._connections.pop(connection.fileno(), None)
-            self._senders.pop(connection, None)
             connection.close()
             return None
         return _CREDENTIALS.unpack(notes[0][2])[0], data
 
-    def _take_reader(self, name: str, writer: int) -> None:
-        """The reader's `open` may not have returned yet. One that closes it unread has made no offer."""
+    def _take_reader(self, writer: int) -> None:
         if not self._has_had_readers:
             self._has_had_readers = True
             os.eventfd_write(self._nudge, 1)
-        gone, pause = select.poll(), 0.0001
-        gone.register(writer, 0)
-        while not (readers := processes.holders_of([os.fstat(writer)], self._pids())):
-            if gone.poll(0) or self._is_closing or pause > SWEEP_SECONDS:
-                return self._paths[name].release(writer)
-            time.sleep(pause)
-            pause *= 2
-        if any(map(rank_of, readers)):  # another may have opened it too, and must be counted
-            processes.let_run(self._pids()[1:], SWEEP_SECONDS)
-            readers |= processes.holders_of([os.fstat(writer)], self._pids())
-        with self._lock:
-            was_holding = self._is_holding
-            for reader in readers:
-                self.history.note_thread(reader)
-                self.history.note(reader)
-            if name == BACKGROUND_PATH:
-                self._savers = self._savers.intersection(self._pids()) | set(map(speaks_for, readers))
-                self.savers_inside |= {processes.pid_inside(pid) for pid in self._savers}
-            self._writers[writer], self._waiting_at[writer], self._readers = name, readers, readers
-            self._hold_or_answer(was_holding)
-        return self._rest_if_busy()
+        if _is_hung_up(writer):  # one that closes it unread has made no offer
+            self._path.release(writer)
+        else:
+            with self._lock:
+                was_holding = self._is_holding
+                self._writers.append(writer)
+                self._hold_or_answer(was_holding)
+        self._rest_if_busy()
 
     def _rest_if_busy(self) -> None:
         if time.thread_time() - getattr(self._rested_at, "seconds", 0.0) > BURST_CPU_SECONDS:
             time.sleep(REST_SECONDS)
             self._rested_at.seconds = time.thread_time()
+
+
+def _is_hung_up(descriptor: int) -> bool:
+    poller = select.poll()
+    poller.register(descriptor, 0)
+    return bool(poller.poll(0))
 
 
 def _send_answers(connection: socket.socket, count: int) -> None:

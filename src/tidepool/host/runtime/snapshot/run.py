@@ -3,14 +3,11 @@
 import asyncio
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from tidepool import linux
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.init.supervision import REQUEST
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.leftovers import Leftovers
 from tidepool.host.runtime.run import Run
 from tidepool.model.job import Cause, Outcome
 
@@ -26,7 +23,6 @@ class SnapshotRun(Run):
         self._started = started
         self._answer: asyncio.Future[tuple[str, str]] | None = None
         self._has_ended = self._is_signalled = False
-        self._leftovers = Leftovers()
 
     async def wait(self) -> Outcome:
         try:
@@ -57,10 +53,6 @@ class SnapshotRun(Run):
     async def _before_start(self, init: int) -> None:
         pass
 
-    def _wait_for_leftovers(self) -> str:
-        self._leftovers = Leftovers.after_grace(self.pids, self._killed)
-        return self._leftovers.note if self._leftovers.were_at_work else ""
-
     def _take_in(self, kind: str, text: str) -> bool:
         if kind in _ANSWERS:
             self._give_answer(kind, text)
@@ -89,5 +81,4 @@ class SnapshotRun(Run):
             return self.disturbance() or Outcome(Cause.CANNOT_RESTORE, detail=detail)
         if kind == "engine_crashed":
             return Outcome(Cause.LOST, detail=f"the engine ended with {detail} in the middle of a snapshot")
-        outcome = super()._outcome(report, complaint)
-        return replace(outcome, detail=outcome.detail or self._leftovers.note)
+        return super()._outcome(report, complaint)

@@ -18,7 +18,7 @@ from tidepool.host.runtime.snapshot.run import SnapshotRun
 from tidepool.host.runtime.software_links import lay_links
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_PATH, SCRATCH_FOLDERS
+from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.platforms import ANYWHERE, Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
@@ -186,9 +186,6 @@ class SnapshotSandbox(Life[SnapshotRun]):
             if name in made:
                 lay_links(self._launch.spec.software_links, self._launch.directory / name, at)
         super()._set_up()
-        for name in (OFFER_PATH, BACKGROUND_PATH):  # a read of either ends at once
-            (self._launch.scratch / "control" / name).touch()
-            (self._launch.scratch / "control" / name).chmod(0o444)
         self._restores = bool(self._host_name)
         if self._restores and self._launch.carried:
             try:

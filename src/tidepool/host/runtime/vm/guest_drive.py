@@ -5,7 +5,6 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
 JOB_USER = 1000
 MOUNT = "/mnt"
@@ -23,7 +22,6 @@ class Drive:
         self._lock = threading.Lock()
         self._told: list[object] = []
         self._is_full = self._is_over = False
-        self._ours = 0
         self._has_written = threading.Event()
         self._marker = os.open(f"{MOUNT}/marker", os.O_WRONLY | os.O_CREAT, 0o600)
         space = os.statvfs(MOUNT)
@@ -36,12 +34,6 @@ class Drive:
         for work in (self._keep_looking, self._keep_committing):
             threading.Thread(target=work, daemon=True).start()
 
-    def excuse(self, folder: Path, fill: Callable[[], None]) -> None:
-        """Its files are the pool's own, so there is no look while they are made."""
-        with self._lock:
-            fill()
-            self._ours = sum(path.stat().st_blocks * 512 for path in folder.iterdir())
-
     def look(self, is_last: bool = False, is_full: bool = False) -> None:
         """Once it has been full it stays so, as the job may have gone on from a refused write."""
         with self._lock:
@@ -49,7 +41,7 @@ class Drive:
             used = self._free - space.f_bfree * space.f_frsize
             self._is_full |= is_full or space.f_bavail * space.f_frsize < SPARE_SHARE * self.size
             self._is_full |= space.f_ffree < SPARE_SHARE * self._inodes
-            news: list[object] = ["disk", max(used - self._ours, 0) // STEP_BYTES * STEP_BYTES, self._is_full]
+            news: list[object] = ["disk", max(used, 0) // STEP_BYTES * STEP_BYTES, self._is_full]
             if news != self._told and not self._is_over:
                 self._report(news)
             self._told, self._is_over = news, self._is_over or is_last

@@ -5,15 +5,9 @@ from tidepool.host.runtime import own_files
 # A guest applies a sandbox's rules by running the same code. These may import only each other.
 _MODULES = {
     "tidepool": "linux process_tree",
-    "tidepool.checkpoint": "tree",
-    "tidepool.files": "cursor",
     "tidepool.model": "job_paths",
-    "tidepool.host.runtime": "folders looks",
-    "tidepool.host.runtime.freezer": "calls",
-    "tidepool.host.runtime.init": "allocations exits first_uses inotify leavings logs seccomp",
-    "tidepool.host.runtime.safe_points": (
-        "appended_logs emptied_logs filters heeding kept_logs lingering logs processes tee_records"
-    ),
+    "tidepool.host.runtime": "leftovers",
+    "tidepool.host.runtime.init": "allocations exits inotify leavings seccomp",
     "tidepool.host.runtime.vm": "guest_drive guest_init guest_job",
 }
 _FOR_OLDER_PYTHONS = b"from __future__ import annotations\n"
@@ -29,7 +23,6 @@ def contents() -> dict[str, bytes]:
     """By their paths in /run/tidepool."""
     return {
         "init.py": _INIT,
-        "bin/tee": own_files.read("tidepool.host.runtime", "safe_points/tee.sh"),
         "python/tidepool/__init__.py": b"",
         "python/tidepool/guest.py": own_files.read("tidepool", "guest.py"),
         "own/tidepool/__init__.py": b"",

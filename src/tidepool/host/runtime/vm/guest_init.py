@@ -135,7 +135,7 @@ def mount_drives(targets: "list[str]") -> None:
 
 
 def mount_disk() -> None:
-    mount(DISK, MOUNT, "-t", "ext4", "-o", "discard,noinit_itable")  # `Logs` needs access times
+    mount(DISK, MOUNT, "-t", "ext4", "-o", "discard,noinit_itable")
     for name, target in (("work", "/work"), ("tmp", "/tmp"), ("var-tmp", "/var/tmp")):
         os.makedirs(f"{MOUNT}/{name}", exist_ok=True)
         os.chown(f"{MOUNT}/{name}", JOB_USER, JOB_USER)

@@ -15,21 +15,15 @@ from pathlib import Path
 from typing import Any
 
 from tidepool import process_tree
-from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import looks
-from tidepool.host.runtime.folders import hand_over
-from tidepool.host.runtime.init import logs as exit_notes
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
-from tidepool.host.runtime.safe_points import logs
-from tidepool.host.runtime.safe_points.lingering import Lingering
-from tidepool.host.runtime.vm.guest_drive import JOB_USER, MOUNT, Drive
+from tidepool.host.runtime.leftovers import Leftovers
+from tidepool.host.runtime.vm.guest_drive import JOB_USER, Drive
 from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_DESCRIPTOR, OFFER_PATH, SHARED_MEMORY, WORK
 
 CONTROL = Path("/run/tidepool")
 LOOK_SECONDS = 0.5
-GAP_OF_AGE, LONGEST_GAP_SECONDS = 1 / 8, 10.0  # between looks at the job's processes
 STARVED_KIB = 8192
 STARVED_LOOKS = 10
 RESERVE_BYTES = 4 << 20
@@ -66,8 +60,7 @@ def live(
         report(["recovered"])
         ending = ["out_of_memory"]
     drive.look(is_last=True)
-    remove_tree(Path(MOUNT, logs.COPIES))  # the parcel needs their room, which a sync gives back to the host
-    os.sync()
+    os.sync()  # which gives the room of deleted files back to the host, for the parcel
     for pipe, carrier in ((stdout, first), (stderr, second)):
         os.close(pipe)
         if carrier.wait() and ending != ["out_of_memory"]:
@@ -115,21 +108,17 @@ class Job:
         self, order: dict[str, Any], stdout: int, stderr: int, processes: Processes, drive: Drive
     ) -> None:
         self.processes = processes
-        self._command, self._stdout, self._stderr, self._drive = order["command"], stdout, stderr, drive
-        pipes = " ".join(f"pipe:[{os.fstat(pipe).st_ino}]" for pipe in (stdout, stderr))
+        self._command, self._stdout, self._stderr = order["command"], stdout, stderr
         self._success_codes = order.get("success_codes") or [0]
-        self._environment = order["environment"] | {"TIDEPOOL_OUTPUT": pipes}  # for the job's `tee`
-        self._logs = logs.Logs(Path(WORK), Path(MOUNT), 0, lambda folder: hand_over(folder, JOB_USER))
-        self._logs.disown_inputs()
-        self._exits = Exits(on_held=self._note_exit)
-        allocations = Allocations(drive.size, lambda _: drive.look(is_full=True), lambda _: None)
+        self._environment = order["environment"]
+        self._exits = Exits()
+        allocations = Allocations(drive.size, lambda _: drive.look(is_full=True))
         seccomp.listen([self._exits, allocations])
         allocations.make_one()
 
     def run(self) -> News:
         take_new_identity()
         self._exits.forget()
-        self._drive.excuse(Path(MOUNT, logs.COPIES), self._logs.begin)
         try:
             command = subprocess.Popen(
                 self._command,
@@ -145,56 +134,38 @@ class Job:
             )
         except OSError as error:
             return ["cannot_start", f"cannot run {self._command[0]!r}: {error.strerror}"]
-        lingering = Lingering(self.processes.pids)
-        command.returncode = self._wait_for(command.pid, lingering)
-        unfinished = self._let_filters_finish(lingering)
+        command.returncode = self.processes.wait(lambda ended: command.pid in ended)[command.pid]
+        leftovers = self._let_leftovers_finish()
         self.processes.kill()
         if ran_out_of_memory():
             raise OutOfMemory
-        return self._judge(self._exits.meant(command.returncode), unfinished)
+        return self._judge(self._exits.meant(command.returncode), leftovers)
 
-    def _wait_for(self, command: int, lingering: Lingering) -> int:
-        began = next_look = time.monotonic()
-
-        def has_ended(ended: dict[int, int]) -> bool:
-            nonlocal next_look
-            if command not in ended and (now := time.monotonic()) >= next_look and not is_starved():
-                self._logs.look(self.processes.pids(), False)
-                lingering.look()
-                next_look = time.monotonic() + min((now - began) * GAP_OF_AGE, LONGEST_GAP_SECONDS)
-            return command in ended
-
-        return self.processes.wait(has_ended)[command]
-
-    def _let_filters_finish(self, lingering: Lingering) -> str:
+    def _let_leftovers_finish(self) -> Leftovers:
         if len(self.processes.pids()) == 1:
-            return ""
-        verdicts, stopped = list[str](), threading.Event()
+            return Leftovers()
+        found = [Leftovers("the guest could not tell whether its processes had finished", is_output_cut=True)]
+        stopped = threading.Event()
         waiter = threading.Thread(
-            target=lambda: verdicts.append(lingering.finish_filters(stopped)), daemon=True
+            target=lambda: found.append(Leftovers.after_grace(self.processes.pids, stopped)), daemon=True
         )
         waiter.start()
         try:
             self.processes.wait(lambda _: not waiter.is_alive())
         finally:
             stopped.set()
-        return verdicts[0] if verdicts else "the guest could not tell whether its filters had finished"
+        return found[-1]
 
-    def _judge(self, code: int, unfinished: str) -> News:
+    def _judge(self, code: int, leftovers: Leftovers) -> News:
         if code not in (*self._success_codes, RESTART_CODE):
             return ["exited", code]
-        if objection := unfinished or (self._exits.objection() if code != RESTART_CODE else ""):
-            return ["left_off", objection]
-        if lost := self._logs.lost([]):
-            return ["left_off", lost[0]]
+        if leftovers.is_output_cut:
+            return ["left_off", leftovers.note]
         if code == RESTART_CODE:
-            self._logs.list_exited(False)
-        return ["exited", code]
-
-    def _note_exit(self, pid: str) -> None:
-        exit_notes.note(pid)
-        with suppress(OSError):  # the job's `tee` writes there too
-            os.chown(os.path.dirname(exit_notes.NOTES), JOB_USER, JOB_USER)
+            return ["exited", code]
+        if objection := self._exits.objection():
+            return ["left_off", objection]
+        return ["exited", code, leftovers.note * (code == 0)]  # any other code with a detail is a failure
 
 
 def carry(port: int) -> "tuple[int, subprocess.Popen[bytes]]":
@@ -212,10 +183,6 @@ def furnish() -> None:
         (CONTROL / name).touch(0o644)
     (user_base := CONTROL / "lib/python{}.{}".format(*sys.version_info)).mkdir(parents=True)
     (user_base / "site-packages").symlink_to(CONTROL / "python")  # for a script that replaces PYTHONPATH
-    (CONTROL / "bin/tee").chmod(0o755)
-    (CONTROL / looks.FOLDER).mkdir()
-    (found := CONTROL / looks.FOLDER / looks.FOUND).touch()
-    os.utime(found, (0, 1))  # no look has found a checkpoint due
 
     def answer() -> None:
         while offers := ours.recv(4096):

@@ -274,7 +274,7 @@ def guests_ending(news: "dict[str, list[Any]]") -> "Ending | None":
         return None
     code = particulars[0]
     if code >= 0:
-        return "exited", code, ""
+        return "exited", code, "".join(particulars[1:])  # a guest of 0.4.0 names no leftovers
     name = signal.Signals(-code).name if -code in set(signal.Signals) else f"signal {-code}"
     return "exited", 128 - code, f"crashed with {name}"
 

@@ -97,7 +97,6 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         data={str(number): launch.data[name] for number, name in enumerate(names)},
         control_files=control,
         devices=_devices(flavour),
-        is_monitor=True,
     )
 
 

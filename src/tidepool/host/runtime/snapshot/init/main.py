@@ -102,7 +102,7 @@ def main(
             snapshots.open()
             identity.mount_table()
         privileges.keep_only(privileges.FOR_ENGINE)
-        allocations = Allocations(disk, init.end, int)
+        allocations = Allocations(disk, init.end)
         watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK, seccomp.Fixed(refusals.RULES)]
         if first_pid:
             seccomp.listen(watchers)
