@@ -27,6 +27,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |
 | | [output-in-transit](output-in-transit.md) | Pipes, filters and workers at a safe point; offers from any process |
 | | [restart-files](restart-files.md) | Holding a program at its own restart file; saving in a forked child |
+| | [deleting-the-guesses](deleting-the-guesses.md) | Why those two designs went, what stays, and how a checkpoint of 0.4.0 keeps its logs |
 | | [real-programs](real-programs.md) | Whether GROMACS, LAMMPS, R, Java and MPI resume to the same bytes |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [unseen-checkpoints](unseen-checkpoints.md), [checkpoint-signal](checkpoint-signal.md), [seen-machine](seen-machine.md), [watching](watching.md), [idle-priority](idle-priority.md), [sandbox-start](sandbox-start.md), [passing-offers](passing-offers.md), [hidden-exits](hidden-exits.md), [virtual-machines](virtual-machines.md) | Running a job |

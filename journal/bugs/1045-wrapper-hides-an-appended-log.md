@@ -1,6 +1,6 @@
 # 1045: behind a wrapper, a log that was appended to was not watched
 
-State: partly fixed. After `checkpoint_signal` the lines are kept aside, and the log still lacks them. After a look at `TIDEPOOL_DUE` they are lost.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [900](900-script-empties-the-log-that-it-appends-to.md). The manual's wrapper around `echo heading >log; train >>log` succeeded with 5 lines of 40. A log that the program opened with "w" was not set aside either.
 

@@ -1,6 +1,6 @@
 # 1048: a stage is not saved while its driver, which has offered and then written, waits with a timeout
 
-State: open. Nothing is lost, and `status` warns.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [833](833-waits-with-a-timeout-stop-saves.md). `safe_point(); logging.warning(...); subprocess.run(stage, timeout=86400)` was saved once in 20 s.
 

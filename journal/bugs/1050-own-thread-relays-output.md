@@ -1,6 +1,6 @@
 # 1050: output was lost in a pipe that a thread of the same process reads
 
-State: fixed for the pipe. What a relay holds in its memory is awaited as far as the host can tell.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of ordinary jobs. A program that captures its own descriptor 1, as `wurlitzer` does, lost 4 lines of 60 in three restores.
 

@@ -1,6 +1,6 @@
 # 1051: after a restore, `grep` has forgotten that it had matched
 
-State: open. The most promising fix was built, gave a new wrong answer, and was dropped.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of ordinary jobs. `prog | grep --line-buffered WARNING` failed after a restore that followed its last match, and under `if` it took the wrong branch.
 

@@ -1,6 +1,6 @@
 # 1052: with `restart_files`, a Python that was given its own environment lost its lines
 
-State: fixed for whole lines. A stream that the program wraps round its stdout stays with [220](220-buffered-output-lost.md).
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of ordinary jobs. Behind `subprocess.run(..., env={"OMP_NUM_THREADS": "1"})` a restore kept the lines 5 to 14 of 14.
 

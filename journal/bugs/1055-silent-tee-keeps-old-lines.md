@@ -1,6 +1,6 @@
 # 1055: a `tee` that is given nothing in a later start keeps the last round's lines
 
-State: open. It is the rule of the manual's table, which [212](212-tee-doubles-and-empties.md) chose.
+State: fixed when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of jobs for HTCondor. `checker | tee problems.txt; exit 85` still had round 1's problem in round 3, and `[ -s problems.txt ]` gave the wrong verdict.
 

@@ -1,6 +1,6 @@
 # 1067: half a set was saved when a glob of `restart_files` passed through a link
 
-State: partly fixed. Such a job is no longer saved wrongly, but it is not saved either, and `status` says what to name.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of 1065, as its twin. Its script was lost, so the bug was shown again by a test. With `out/b` a link to `runs/b`, `out/*/state` was saved between `out/a/state` and `out/b/state`.
 

@@ -1,6 +1,6 @@
 # 1100: a loop that removes each case's log fails after a restore
 
-State: open. The job fails with a message that names the log.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** following a lead on the repairs of [900](900-script-empties-the-log-that-it-appends-to.md). `for n in 1 2; do prog $n >>log || exit; rm log; done`, skipping its finished cases, failed with "starting again emptied" once case 2 had made a new log.
 

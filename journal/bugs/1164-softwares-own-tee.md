@@ -1,6 +1,6 @@
 # 1164: software with its own `tee` broke `prog | tee log`
 
-State: fixed, unless the job puts another `tee` first on its `PATH`.
+State: fixed when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the clients. Jobs that exit with 85 failed, and others were never saved. `status` said why.
 

@@ -1,6 +1,6 @@
 # 204: exit 0 in answer to a request to save is believed
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** [the journal](../checkpoint-signal.md) and independent testing of the runtime. A program that saved, offered, looked at
 `TIDEPOOL_DUE` once more and exited with 0 succeeded half done. So did one that took half an hour to leave, after a look or a signal. A job

@@ -1,6 +1,6 @@
 # 209: the guard against a safe point without state was fooled
 
-State: partly fixed.
+State: closed when [the guesses were deleted](../deleting-the-guesses.md). A restore no longer does this, and a job's own exit 85 does what it does anywhere. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
 

@@ -1,6 +1,6 @@
 # 210: a plain safe point before the first background call is restored without state
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** the journal, and shown by independent testing of the runtime. The first line of output appeared twice.
 

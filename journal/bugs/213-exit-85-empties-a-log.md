@@ -1,6 +1,6 @@
 # 213: exit 85 emptied a log
 
-State: partly fixed.
+State: closed when [the guesses were deleted](../deleting-the-guesses.md). A restore no longer does this, and a job's own exit 85 does what it does anywhere. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the runtime: behind the manual's wrapper for SIGTERM, behind `| tee log >/dev/null`, and whenever the exit was not asked for.
 

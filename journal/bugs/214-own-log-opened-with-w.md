@@ -1,6 +1,6 @@
 # 214: a log that the program opens with "w" loses its earlier lines
 
-State: partly fixed. The lines are kept, but not in the log.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** [the journal](../hidden-exits.md), and shown by independent testing of the runtime.
 

@@ -1,6 +1,6 @@
 # 216: a filter was killed at the job's end, and a helper failed the job
 
-State: partly fixed.
+State: fixed when [the guesses were deleted](../deleting-the-guesses.md). Leftovers get 30 s, and are then killed and named. The tests are in `tests/runtime/test_leftovers.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the runtime. A report was empty because its program had closed its FIFO before writing. A monitor that had inherited a piped stdin made a job of 0.1 s wait 10 minutes and fail.
 

@@ -1,6 +1,6 @@
 # 217: a worker was saved in mid-step
 
-State: partly fixed. The four ways that were found are closed, and a fifth remains.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the runtime. Lines appeared twice after a restore.
 

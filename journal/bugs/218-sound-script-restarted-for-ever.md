@@ -1,6 +1,6 @@
 # 218: a sound script with restart files was restarted for ever
 
-State: partly fixed. It is fixed for the packaged service and for root, and the remedy now works everywhere.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** [the journal](../hidden-exits.md) and independent testing of the runtime. A script that appended to a log beside brief commands never ended, and the pool's own checkpoint had the same effect. `submit` refused the manual's remedy.
 

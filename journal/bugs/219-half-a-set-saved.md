@@ -1,6 +1,6 @@
 # 219: half a set of restart files was saved
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by.** Independent testing with real programs, and the journal. A job that points `last.ckpt` at each new file was restored with the
 link of the step before, and printed ten steps twice. Another paused for 8 s within its first set, and was restored with one file of two.

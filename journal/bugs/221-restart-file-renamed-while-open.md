@@ -1,6 +1,6 @@
 # 221: a restart file that is renamed before it is closed is never saved
 
-State: partly fixed.
+State: partly fixed. Since [the guesses were deleted](../deleting-the-guesses.md) no restart file needs noticing, and `io_uring` fails as on an older kernel. The engine declines a 32-bit program, and `status` says so. The expected failure is in `tests/snapshot/test_ordinary_scripts.py`.
 
 **Found by.** Independent testing of the runtime. A program wrote a temporary file, synced it, renamed it and then closed it. It was never
 saved, and `status` called the file open.

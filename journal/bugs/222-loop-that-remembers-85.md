@@ -1,6 +1,6 @@
 # 222: a sound script that deals with exit 85 in its own way fails
 
-State: partly fixed. The loop succeeds.
+State: closed as the contract, when [the guesses were deleted](../deleting-the-guesses.md). A script that swallows an exit with 85 fails unless it sets `TIDEPOOL_OWN_85=1`, and so does one whose new start is too brief to be seen. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** [the journal](../hidden-exits.md), and shown by independent testing of the runtime. A loop over cases that passes 85 on at its
 end fails, and so does a script that answers 85 with other arguments. So does one whose new start of the program is very brief.

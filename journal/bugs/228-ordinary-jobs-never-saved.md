@@ -1,6 +1,6 @@
 # 228: two ordinary kinds of job are never saved
 
-State: open. A fix was built, and dropped.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** the journal, on [output in transit](../output-in-transit.md) and [the checkpoint signal](../checkpoint-signal.md). A job with `>log` is declined, and one that saves on SIGTERM and exits with 0 goes back. Both end right, and `status` says why.
 

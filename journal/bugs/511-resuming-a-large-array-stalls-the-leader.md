@@ -14,4 +14,4 @@ steps lost 10 s where `status` gave 4. So nothing was found that the host could 
 
 One cause is known, for a job that saves in the background: after the fork, the kernel copies each page that the job writes. With 512 MiB that took 0.40 s of the job's CPU at each save, and `status` gave 0.02 s.
 The host sees a job's faults and system time, but not which of them a save caused. This does not explain the jobs above, whose state is mapped.
-The expected failure is `tests/acceptance/test_cost_of_large_saves.py`.
+That cause and its expected failure went with forked saves.

@@ -1,6 +1,6 @@
 # 605: `tidepool check` passed a wrong job, and sees only a long job's start
 
-State: partly fixed.
+State: closed when [the guesses were deleted](../deleting-the-guesses.md). A snapshot resumes any stage, as `tests/cli/test_check.py` shows. For a job of files the verdict says how far it got. The rest of this entry is from before that.
 
 **Found by** independent testing of the runtime, and [the journal](../check.md).
 

@@ -1,6 +1,6 @@
 # 815: `tidepool.guest` could not be imported by an older Python
 
-State: partly fixed.
+State: fixed for Python 3.6, as the module now quotes its annotations. The rest of this entry is from before that.
 
 **Found by.** Independent testing of conda environments, with Python 3.8 and 3.7.
 

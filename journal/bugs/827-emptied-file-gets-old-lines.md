@@ -1,6 +1,6 @@
 # 827: a file that was rightly empty got its old lines back
 
-State: partly fixed.
+State: fixed when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of clients and ordinary jobs. The last round of a job had no failures, and its list showed those of the round before. The fix of [213](213-exit-85-empties-a-log.md) caused it.
 

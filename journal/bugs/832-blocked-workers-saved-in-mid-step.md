@@ -1,6 +1,6 @@
 # 832: a worker that was blocked in mid-step passed for idle
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [217](217-worker-saved-in-mid-step.md). Six more ways came from there and from independent testing of clients and ordinary jobs. Each doubled a line or half a step at every restore.
 

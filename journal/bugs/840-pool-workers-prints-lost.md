@@ -1,6 +1,6 @@
 # 840: what a pool's workers had printed was lost at a restore
 
-State: fixed for `multiprocessing`.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of clients and ordinary jobs. After `pool.map` and one offer by the parent, the job had 70 of 120 lines.
 

@@ -1,6 +1,6 @@
 # 841: `restart_files` let a signal cut a long `print` short
 
-State: fixed, but for `-S`, and for a Python that is not Debian's under `-I`, `-E`, or in a venv with the script's own `PYTHONPATH`.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of clients and ordinary jobs. A job with a timer printed 65,537 of 1,000,001 bytes.
 

@@ -1,6 +1,6 @@
 # 972: a background save's writes went to the end of a file that the job had open
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [834](834-background-child-overwrites-log.md), which caused it.
 

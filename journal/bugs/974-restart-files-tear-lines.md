@@ -1,6 +1,6 @@
 # 974: with `restart_files`, workers' lines were torn
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [220](220-buffered-output-lost.md) and [841](841-unbuffered-print-cut-short.md). 1,907 of 2,000 lines were mixed.
 

@@ -1,6 +1,6 @@
 # 975: after a signal, `tee` again doubled one file and emptied another
 
-State: partly fixed.
+State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [822](822-signal-and-tee.md). Rounds in the background summed 420 for 300, and behind a Python driver with a stop file a log kept 10 of 120 lines, which f0639de got right.
 

@@ -1,6 +1,6 @@
 # 997: a move from or to a host of 0.3.0 empties the log of `| tee log` or `>log`
 
-State: open.
+State: closed when [the guesses were deleted](../deleting-the-guesses.md). A move under snapshots empties no log, and hosts of 0.3.0 are no longer served. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
 
 **Found by** independent testing of upgrades. A job that was drained from a host of 0.3.0 to an upgraded one succeeded with 257 of its log's 300 lines. So did one that was drained the other way. From f0639de, `tee` is right in both directions.
 
