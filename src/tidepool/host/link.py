@@ -102,6 +102,11 @@ class ControllerLink:
             self._hang_up(ABSENT)
         self._review()
 
+    def greet_again(self) -> None:
+        """Only a hello carries the offer."""
+        self._hang_up("the host's offer has changed")
+        self._review()
+
     def brokers(self) -> Sequence[Address]:
         return self._memory.known.brokers or self._first_brokers
 

@@ -38,6 +38,8 @@ from tidepool.host.meetings import Contexts, Meetings
 from tidepool.host.memory import Memory
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime import cgroups
+from tidepool.host.runtime.snapshot.offering import Offering
+from tidepool.model.fleet import Offer
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Runtime
@@ -83,7 +85,8 @@ async def run(folder: Folder) -> None:
     await in_thread(memory_folders.sweep, os.geteuid())
     # The agent's end does not wait for it. The next run goes on.
     threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
-    offer = await runtime.with_snapshots(await runtime.added_to(offer, work), work)
+    snapshots = Offering(await runtime.added_to(offer, work), work)
+    offer = await snapshots.prove()
     mishaps = Mishaps()
     copies = await verify_what_is_left(store, mishaps)
     core = HostCore(folder.name, secrets.token_hex(8), offer, time.monotonic(), copies, memory_folders.size())
@@ -115,6 +118,7 @@ async def run(folder: Folder) -> None:
         agent.tell(events.Written(meter.last_day))
         agent.spawn(meter.keep_counting(agent.tell))
         agent.spawn(_keep_probing(agent, runtime, work_folder, problem))
+        agent.spawn(snapshots.keep_proving(lambda offer: _change_offer(core, agent, offer)))
         agent.spawn(footprint.keep_trimmed(lambda: agent.is_busy))
         agent.spawn(memory.keep_written(core.saves))
         agent.spawn(brokers.keep_saved())
@@ -162,6 +166,11 @@ async def _keep_measuring(agent: Agent, disk: HostDisk, lent: int) -> None:
                 gap, told = LEAST_MEASURE_SECONDS if change > usable / 8 else gap, now
         await asyncio.sleep(gap)
         gap = min(2 * gap, MEASURE_DISK_SECONDS if told[0] >= lent else MEASURE_SHORT_DISK_SECONDS)
+
+
+def _change_offer(core: HostCore, agent: Agent, offer: Offer) -> None:
+    core.offer = offer
+    agent.link.greet_again()
 
 
 async def _keep_probing(agent: Agent, runtime: Runtime, work_folder: WorkFolder, problem: str) -> None:

@@ -20,8 +20,6 @@ from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import SNAPSHOTS, VM, JobSpec
 
-log = logging.getLogger(__name__)
-
 
 class Runtimes:
     """Implements `Runtime`."""
@@ -32,7 +30,6 @@ class Runtimes:
         self._vms = vms
         self._process = ProcessRuntime()
         self._snapshots = SnapshotRuntime()
-        self.snapshot_problem = ""  # why `with_snapshots` left them out
         self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))
 
     @property
@@ -43,16 +40,6 @@ class Runtimes:
         """The offer, with the virtual machines that this host can run."""
         flavours = () if self._vms is Vms.OFF else await self._vm.flavours(folder)
         return replace(offer, runtimes=(*offer.runtimes, VM), flavours=flavours) if flavours else offer
-
-    async def with_snapshots(self, offer: Offer, folder: Path) -> Offer:
-        """The offer, with snapshots if this host can save and restore one now."""
-        try:
-            await self._snapshots.probe(folder)
-            offer = replace(offer, features=(*offer.features, SNAPSHOTS), platform=this_platform())
-        except TidepoolError as error:
-            self.snapshot_problem = error.message
-            log.warning("This host takes no snapshots: %s", error.message)
-        return offer
 
     async def probe(self, folder: Path) -> None:
         await self._process.probe(folder)

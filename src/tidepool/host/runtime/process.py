@@ -107,9 +107,12 @@ def _check_machine(folder: Path) -> None:
             raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")
 
 
+def is_under_apparmor() -> bool:
+    return APPARMOR_SWITCH.exists() and APPARMOR_SWITCH.read_text().strip() == "1"
+
+
 def _fix() -> str:
-    restricted = APPARMOR_SWITCH.exists() and APPARMOR_SWITCH.read_text().strip() == "1"
-    return APPARMOR_FIX if restricted else NAMESPACE_FIX
+    return APPARMOR_FIX if is_under_apparmor() else NAMESPACE_FIX
 
 
 def _unfit(problem: str) -> TidepoolError:

@@ -10,12 +10,23 @@ from pathlib import Path
 from tidepool.checkpoint.carried import Carried, Extract
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.interface import Declined, Frozen, Launch, Runtime, SafePoint
+from tidepool.host.runtime.process import is_under_apparmor
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
 PAGE = 4096
+LONGEST_SECONDS = 180.0
+KERNEL_FIX = (
+    "Snapshots need a kernel with CONFIG_CHECKPOINT_RESTORE and CONFIG_TIME_NS, the modules nf_tables, unix_diag "
+    "and tcp_diag, and `sysctl kernel.yama.ptrace_scope` below 3. A container must allow ptrace and mounts."
+)
+APPARMOR_FIX = (
+    "AppArmor denies a sandbox the capabilities in its own user namespace. In place of any other profile for "
+    "bubblewrap, put this in /etc/apparmor.d/bwrap, and load it with `sudo apparmor_parser -r`:\n"
+    "  abi <abi/4.0>, profile bwrap /usr/bin/bwrap flags=(unconfined) { userns, }"
+)
 # The pid is random, and is printed before the snapshot and after it. Opening the FIFO waits for the host.
 _SCRIPT = "mkfifo gate; echo $$; read _ <gate; echo $$"
 _SPEC = JobSpec(("sh", "-c", _SCRIPT), checkpoint="snapshot")
@@ -39,13 +50,14 @@ async def save_and_restore(runtime: Runtime, folder: Path) -> None:
     try:
         own = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
         try:
-            problem = await _problem(runtime, own)
+            async with asyncio.timeout(LONGEST_SECONDS):
+                problem = await _problem(runtime, own)
         finally:
             await asyncio.to_thread(remove_tree, own)
     except (Declined, OSError) as error:
-        problem = str(error)
+        problem = str(error) or "a test job hung"
     if problem:
-        raise TidepoolError(Code.UNFIT_MACHINE, problem)
+        raise TidepoolError(Code.UNFIT_MACHINE, f"{problem}\n{APPARMOR_FIX if is_under_apparmor() else KERNEL_FIX}")
 
 
 async def _problem(runtime: Runtime, folder: Path) -> str:
