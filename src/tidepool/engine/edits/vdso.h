@@ -38,7 +38,8 @@ static int leave_vdso(int thread)
 		while (!failed && start <= regs.rip && regs.rip < end)
 			failed = ++steps > MOST_STEPS || ptrace(PTRACE_SINGLESTEP, thread, 0, 0) ||
 				 waitpid(thread, &status, __WALL) != thread || status >> 8 != SIGTRAP ||
-				 ptrace(PTRACE_GETREGS, thread, 0, &regs);
+				 ptrace(PTRACE_GETREGS, thread, 0, &regs) ||
+				 (long)regs.rax == -513; /* its call needs the shim, and would only be restarted */
 		if (status >> 8 == SIGSTOP)
 			kill(thread, SIGSTOP);
 		failed |= ptrace(PTRACE_SETSIGMASK, thread, sizeof(mask), &mask);

@@ -40,7 +40,7 @@ struct state {
     long handlers[HANDLERS];
     struct additions *additions[16];
     int64_t checked[256];
-    uint8_t *stubs[16];
+    uint8_t *stubs[16], *vdso_copy;
     char *stacks[64];
     int has_table, has_small_stacks, is_rewriting;
 };

@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 
 #define STUB 64
+#define MOST_MOVED 24
 #define REACH 0x70000000L
 
 static int moves_register(const uint8_t *at) { return (at[0] & 0xfa) == 0x48 && at[1] == 0x89 && at[2] >= 0xc0; }
@@ -16,9 +17,9 @@ static int only_moves(const uint8_t *at, const uint8_t *end) {
 }
 
 /* A `mov` with room for a jump: of the call's number, or of the last argument in the C library's `syscall`. */
-static uint8_t *long_move(uint8_t *site, long number, long most) {
-    if (most >= 5 && is_same(site - 5, "\x4c\x8b\x4c\x24\x08", 5)) return site - 5;
-    for (uint8_t *at = site - 5; at > site - most; at--)
+static uint8_t *long_move(uint8_t *site, long number) {
+    if (is_same(site - 5, "\x4c\x8b\x4c\x24\x08", 5)) return site - 5;
+    for (uint8_t *at = site - 5; at > site - MOST_MOVED; at--)
         if (*at == 0xb8 && at[-1] != 0x41 && is_same(at + 1, &number, 4) && only_moves(at, site)) return at;
     return NULL;
 }
@@ -72,28 +73,56 @@ static int is_writable(uint8_t *at) {
     return SYS(futex, word, FUTEX_WAKE_OP_PRIVATE, 0, 0, word, FUTEX_OP(FUTEX_OP_ADD, 0, 0, 0)) != -EFAULT;
 }
 
-static void divert(uint8_t *move, uint8_t *by, uint8_t *site) {
-    long first = (long)move & -PAGE, size = (long)(by ? by : move) + 5 - first;
-    uint8_t *stub, *end;
-    if (is_writable(move) || !(stub = new_stub(site))) return; /* code that a program writes, it may also move */
-    end = (uint8_t *)memcpy(stub, move, site - move) + (site - move);
-    end = emit(end, "\x48\xb9", (long)site + 2, 8);  /* mov to rcx */
-    end = emit(end, "\x49\xbb", (long)from_site, 8); /* mov to r11 */
-    emit(end, "\x41\xff\xe3", 0, 0);                 /* jmp to r11 */
-    if (SYS(mprotect, first, size, PROT_READ | PROT_WRITE | PROT_EXEC)) return;
-    put_jump(by ? by : move, stub);
-    if (by) __atomic_exchange_n((uint16_t *)move, 0xeb | (by - (move + 2)) << 8, __ATOMIC_SEQ_CST);
-    SYS(mprotect, first, size, PROT_READ | PROT_EXEC);
+struct pages { uint8_t *start, *end; };
+
+static void divert(uint8_t *move, uint8_t *by, uint8_t *site, uint8_t *next, struct pages pages) {
+    uint8_t *last = by > move ? by : move, *stub, *end;
+    if (!pages.start) pages = (struct pages){(uint8_t *)((long)move & -PAGE), last + 5};
+    if (is_writable(move)) return; /* code that a program writes, it may also move */
+    if (SYS(mprotect, pages.start, pages.end - pages.start, PROT_READ | PROT_WRITE | PROT_EXEC)) return;
+    if ((stub = new_stub(site))) {
+        end = (uint8_t *)memcpy(stub, move, site - move) + (site - move);
+        end = emit(end, "\x48\xb9", (long)next, 8);      /* mov to rcx */
+        end = emit(end, "\x49\xbb", (long)from_site, 8); /* mov to r11 */
+        emit(end, "\x41\xff\xe3", 0, 0);                 /* jmp to r11 */
+        put_jump(by ? by : move, stub);
+        if (by) __atomic_exchange_n((uint16_t *)move, 0xeb | (by - (move + 2)) << 8, __ATOMIC_SEQ_CST);
+    }
+    SYS(mprotect, pages.start, pages.end - pages.start, PROT_READ | PROT_EXEC);
 }
 
-void rewrite_site(const struct call *call) {
+static int is_kernels(uint8_t *page) { return SYS(madvise, page, PAGE, MADV_DODUMP) == -EINVAL; }
+
+static struct pages vdso_around(uint8_t *site) {
+    struct pages vdso = {(uint8_t *)((long)site & -PAGE), (uint8_t *)((long)site & -PAGE)};
+    if (!is_kernels(vdso.start)) return (struct pages){NULL, NULL};
+    while (!is_same(vdso.start, "\177ELF", 4)) vdso.start -= PAGE;
+    while (is_kernels(vdso.end)) vdso.end += PAGE;
+    return vdso;
+}
+
+/* A call from the vDSO returns into a copy of it, since by then the job may be under a kernel with another. */
+static uint8_t *in_copy(struct pages vdso, uint8_t *at) {
+    uint8_t *copy = STATE->vdso_copy;
+    long size = vdso.end - vdso.start;
+    if (!copy || !is_same(copy, vdso.start, 64) || !is_same(copy + (at - vdso.start), at, vdso.end - at)) {
+        if (!(copy = allocate(size))) return at;
+        SYS(mprotect, memcpy(copy, vdso.start, size), size, PROT_READ | PROT_EXEC);
+    }
+    return (STATE->vdso_copy = copy) + (at - vdso.start);
+}
+
+void rewrite_site(struct call *call) {
     uint8_t *site = call->next - 2, *move, *by = NULL;
+    struct pages vdso = {NULL, NULL};
     uint64_t all = -1, mask;
+    if (call->number == __NR_clock_gettime && (vdso = vdso_around(site)).start) call->next = in_copy(vdso, call->next);
+    if (SYS(rt_sigaction, 0, site - MOST_MOVED, 0, 8) == -EFAULT) return; /* it only tries to read there */
+    if (!(move = long_move(site, call->number)) && !(moves_register(move = site - 3) && (by = padding(site)))) return;
     SYS(rt_sigprocmask, 2, &all, &mask, 8);
     if (!__atomic_exchange_n(&STATE->is_rewriting, 1, __ATOMIC_ACQUIRE)) {
-        long most = SYS(rt_sigaction, 0, site - 24, 0, 8) == -EFAULT ? 0 : 24; /* that can be read before it */
-        if ((move = long_move(site, call->number, most)) || (most && moves_register(move = site - 3) && (by = padding(site))))
-            divert(move, by, site);
+        if (by ? moves_register(move) && by == padding(site) : move == long_move(site, call->number))
+            divert(move, by, site, call->next, vdso);
         __atomic_store_n(&STATE->is_rewriting, 0, __ATOMIC_RELEASE);
     }
     SYS(rt_sigprocmask, 2, &mask, 0, 8);

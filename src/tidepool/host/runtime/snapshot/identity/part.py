@@ -95,8 +95,8 @@ class Identity(Part):
 
     def prepare(self, image: str, record: "Any") -> None:
         self._records = self._open_records(image, 0)
-        self._saved = self._records.load()
-        needed = table.size_for(self._saved, len(record["reserved"]) + len(record["tasks"]))
+        count, names = self._records.load()
+        needed = table.size_for(count + len(record["reserved"]) + len(record["tasks"]), names)
         self._restores, self._size = int(record["restores"]) + 1, max(needed, int(record["table_size"]))
         if self._size > _LARGEST_TABLE or self._size & (self._size - 1) or self._restores < 1:
             raise Decline("its table of identities is malformed")
@@ -106,7 +106,8 @@ class Identity(Part):
         """It comes last, since the other parts change files."""
         known = self._known
         files, known.folders = (set(map(os.fsencode, record[name])) for name in ("files", "folders"))
-        new, self._saved = table.Table(self.shim, self._saved), {}
+        assert self._records
+        new = table.Table(self.shim, self._records)
         new.add({*walking.mount_points(), *known.folders}, files)
         new.reserved.update((device, inode) for device, inode in record["reserved"])
         known.files, known.reserved = {path for path in files if not walking.is_live(path)}, new.reserved

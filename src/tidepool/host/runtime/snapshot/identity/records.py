@@ -3,10 +3,16 @@
 import os
 from array import array
 
-from tidepool.host.runtime.snapshot.identity.layout import RECORD, Record
+from tidepool.host.runtime.snapshot.identity.layout import FOLDER_KEY, KEY, NAME_LENGTH, RECORD
 
 _SIZE = RECORD.size
 _EMPTY = bytes(_SIZE)
+_BATCH = 4096
+
+
+def column(records: bytes, field: int) -> "memoryview[int]":
+    """One of the fields that come before the identity."""
+    return memoryview(records).cast("Q")[field :: _SIZE // 8]
 
 
 class Records:
@@ -20,36 +26,45 @@ class Records:
     def __del__(self) -> None:
         os.close(self._file)
 
-    def load(self) -> dict[int, dict[int, Record]]:
-        """By their folder's key and their own."""
-        with open(self._file, "rb", closefd=False) as file:
-            content = file.read()
-        folders: dict[int, dict[int, Record]] = {}
-        self._count = len(content) // _SIZE
-        for slot, record in enumerate(RECORD.iter_unpack(content)):
-            key, folder = record[:2]
-            if not key:
-                self._free.append(slot)
-                continue
-            if folder not in folders:
-                folders[folder], self._slots[folder] = {}, array("I")
-            folders[folder][key] = record
-            self._slots[folder].append(slot)
-        return folders
+    def load(self) -> tuple[int, int]:
+        """How many records there are, and the length of all their names."""
+        names = 0
+        while content := os.pread(self._file, _BATCH * _SIZE, self._count * _SIZE):
+            for slot, record in enumerate(RECORD.iter_unpack(content), self._count):
+                names += record[NAME_LENGTH]
+                if not record[KEY]:
+                    self._free.append(slot)
+                elif record[FOLDER_KEY] in self._slots:
+                    self._slots[record[FOLDER_KEY]].append(slot)
+                else:
+                    self._slots[record[FOLDER_KEY]] = array("I", [slot])
+            self._count += len(content) // _SIZE
+        return self._count - len(self._free), names
+
+    def __contains__(self, folder: int) -> bool:
+        return folder in self._slots
+
+    def of(self, folder: int) -> bytes:
+        runs = _runs(sorted(self._slots.get(folder, ())))
+        return b"".join(os.pread(self._file, count * _SIZE, first * _SIZE) for first, count in runs)
 
     def put(self, folder: int, content: bytes) -> None:
         if self._hashes.get(folder) == (digest := hash(content)):
             return
-        new = dict.fromkeys(content[at : at + _SIZE] for at in range(0, len(content), _SIZE))
+        new = {key: at * _SIZE for at, key in enumerate(column(content, KEY))}
         kept: list[int] = []
         freed: list[int] = []
-        for first, count in _runs(sorted(self._slots.get(folder, ()))):
+        for first, count in _runs(sorted(self._slots.get(folder, ())), _BATCH):
             old = os.pread(self._file, count * _SIZE, first * _SIZE)
-            for n in range(count):
-                (freed if new.pop(old[n * _SIZE : (n + 1) * _SIZE], True) else kept).append(first + n)
+            for n, key in enumerate(column(old, KEY)):
+                if key in new and content.startswith(old[n * _SIZE : (n + 1) * _SIZE], new[key]):
+                    kept.append(first + n)
+                    del new[key]
+                else:
+                    freed.append(first + n)
         self._release(freed[len(new) :])
         taken = sorted(freed[: len(new)] + [self._take() for _ in range(len(new) - len(freed))])
-        self._write(taken, b"".join(new))
+        self._write(taken, b"".join(content[at : at + _SIZE] for at in new.values()) if kept else content)
         self._slots[folder], self._hashes[folder] = array("I", kept + taken), digest
 
     def keep_only(self, folders: set[int]) -> None:
@@ -77,12 +92,12 @@ class Records:
                 part, at = part[written:], at + written
 
 
-def _runs(slots: list[int]) -> list[list[int]]:
+def _runs(slots: list[int], longest: int = 1 << 24) -> list[list[int]]:
     """The first and the count of each run of neighbours."""
     runs: list[list[int]] = []
     following = -1
     for slot in slots:
-        if slot == following:
+        if slot == following and runs[-1][1] < longest:
             runs[-1][1] += 1
         else:
             runs.append([slot, 1])

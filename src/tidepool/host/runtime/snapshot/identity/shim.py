@@ -21,7 +21,7 @@ class Shim:
         self._checked("set_up", path)
 
     def fill_indexes(self, table: mmap.mmap, entries: int) -> None:
-        self._call("fill_indexes", ctypes.addressof(ctypes.c_char.from_buffer(table)), entries)
+        self._call("fill_indexes", _address(table), entries)
 
     def code(self) -> bytes:
         """As it lies in memory. It has no data that changes, and no relocations."""
@@ -33,7 +33,7 @@ class Shim:
         ):
             if kind == _LOAD and not flags & _WRITABLE:
                 code = code.ljust(address, b"\0") + elf[at : at + size]
-        return code
+        return bytes(4) + code[4:]  # or the engine would take it for a vDSO, and step threads through it
 
     def address_in_job(self, name: str) -> int:
         loaded_at = ctypes.c_long.from_address(self._library._handle).value  # a handle is a `link_map`
@@ -50,14 +50,14 @@ class Shim:
 
     def describe_entries(self, folder: int, key: int, names_all: bool) -> tuple[bytes, list[bytes]]:
         """A record for each name, in order, and the names: all, or only the folders'."""
-        records, names = [], []
+        records, names = bytearray(), []
         at, text = ctypes.addressof(self._records), ctypes.addressof(self._text)
         while count := self._checked("describe_entries", folder, key, at, text, names_all):
-            records.append(ctypes.string_at(at, count * RECORD.size))
+            records += ctypes.string_at(at, count * RECORD.size)
             names += self._text.value.split(b"/")[:-1]
-        whole = ctypes.create_string_buffer(b"".join(records))
-        self._call("drop_needless_links", ctypes.addressof(whole), len(whole) // RECORD.size)
-        return ctypes.string_at(whole, len(whole) - 1), names
+        if records:
+            self._call("drop_needless_links", _address(records), len(records) // RECORD.size)
+        return bytes(records), names
 
     def inode_shown_for(self, beside: bytes, inode: int) -> int:
         return self._call("inode_shown_for", beside, os.stat(beside).st_dev, inode)
@@ -83,3 +83,7 @@ class Shim:
         if (result := self._call(name, *arguments)) < 0:
             raise OSError(-result, os.strerror(-result))
         return result
+
+
+def _address(buffer: bytearray | mmap.mmap) -> int:
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+from array import array
 from itertools import pairwise
 
 from tidepool.host.runtime.snapshot.identity import walking
@@ -28,18 +29,21 @@ from tidepool.host.runtime.snapshot.identity.layout import (
     TYPE,
     Record,
 )
+from tidepool.host.runtime.snapshot.identity.records import Records, column
 from tidepool.host.runtime.snapshot.identity.saving import device_and_mount
 from tidepool.host.runtime.snapshot.identity.shim import Shim
+
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Iterator
 
 _NO_LISTING = (END, 0, 0, 0, 0)
 _REGULAR = 8
 Listing = tuple[int, int, int, int, int]  # as in an entry
 
 
-def size_for(folders: dict[int, dict[int, Record]], others: int) -> int:
+def size_for(entries: int, names: int) -> int:
     """A power of two that is enough. Processes map the table before it is made."""
-    entries = sum(map(len, folders.values())) + others
-    names = sum(record[NAME_LENGTH] for records in folders.values() for record in records.values())
     return 1 << (entries * (ENTRY.size + 1) + names + 12 * _slot_count(entries) + 4 * PAGE).bit_length()
 
 
@@ -54,15 +58,15 @@ def make_empty(file: int, size: int) -> None:
 
 
 class Table:
-    def __init__(self, shim: Shim, folders: dict[int, dict[int, Record]]) -> None:
+    def __init__(self, shim: Shim, records: Records) -> None:
         self.reserved: set[tuple[int, int]] = set()  # of host files in use that have changed, or are not here
-        self._shim, self._folders = shim, folders
+        self._shim, self._records = shim, records
         self._entries, self._names = bytearray(), bytearray(1)
         self._listings: dict[bytes, Listing] = {}
 
     def add(self, tops: set[bytes], files: set[bytes]) -> None:
         """Inner folders come first, so that each entry of a folder has its listing."""
-        paths = [path for path in tops if self._shim.key(0, path) in self._folders]
+        paths = [path for path in tops if self._shim.key(0, path) in self._records]
         found = {}
         for path in paths:
             try:
@@ -75,10 +79,10 @@ class Table:
             inner = (
                 os.path.join(path, name) for name, kind in zip(names, kinds, strict=True) if kind == FOLDER
             )
-            paths += [each for each in inner if each not in tops and self._shim.key(0, each) in self._folders]
+            paths += [each for each in inner if each not in tops and self._shim.key(0, each) in self._records]
         for path in sorted(found, reverse=True):
             self._listings[path] = self._add_listing(path, *found.pop(path))
-        loose = self._folders.get(LOOSE, {})
+        loose = {record[KEY]: record for record in RECORD.iter_unpack(self._records.of(LOOSE))}
         for path in sorted(files, key=walking.is_live):
             if saved := loose.get(self._shim.key(LOOSE, path)):
                 self._add_loose(path, saved)
@@ -97,11 +101,10 @@ class Table:
             self._shim.fill_indexes(table, count)
 
     def _add_listing(self, path: bytes, content: bytes, names: list[bytes]) -> Listing:
-        places = {key: at for at, key in enumerate(memoryview(content).cast("Q")[:: RECORD.size // 8])}
-        saved = _in_order(self._folders.pop(self._shim.key(0, path)))
+        places = {key: at for at, key in enumerate(column(content, KEY))}
         is_hosts = walking.is_under(path, walking.HOSTS)
-        first, positions = len(self._entries) // ENTRY.size, []
-        for record in saved:
+        first, positions = len(self._entries) // ENTRY.size, array("q")
+        for record in _in_order(self._records.of(self._shim.key(0, path))):
             if (at := places.get(record[KEY])) is None:
                 continue
             real, name = RECORD.unpack_from(content, at * RECORD.size), names[at]
@@ -111,7 +114,7 @@ class Table:
                 if not record[IS_LATER]:
                     positions.append(record[POSITION])
         descends = 2 * sum(a > b for a, b in pairwise(positions[2:])) > len(positions) - 3
-        return saved[-1][NEXT], first, len(positions), descends, len(positions) == len(names)
+        return record[NEXT], first, len(positions), descends, len(positions) == len(names)
 
     def _add_loose(self, path: bytes, saved: Record) -> None:
         real = RECORD.unpack(self._shim.describe(path)) if os.path.exists(path) else None
@@ -138,15 +141,19 @@ def _for_hosts_file(saved: Record, real: Record) -> bytes:
     return IDENTITY.pack(*old)
 
 
-def _in_order(records: dict[int, Record]) -> list[Record]:
-    by_position = {record[POSITION]: record for record in records.values()}
-    ordered, position = [], 0
-    while record := by_position.pop(position, None):
-        ordered.append(record)
-        position = record[NEXT]
-    if len(ordered) == len(records):
-        return ordered
-    return sorted(records.values(), key=lambda record: (record[IS_LATER], record[POSITION], record[NEXT]))
+def _in_order(records: bytes) -> "Iterator[Record]":
+    """By their links if they have any, and otherwise by their positions."""
+    positions, links = column(records, POSITION), column(records, NEXT)
+    order = []
+    if all(links):
+        places, position = {position: at for at, position in enumerate(positions)}, 0
+        while position in places:
+            order.append(places.pop(position))
+            position = links[order[-1]]
+    if len(order) < len(positions):
+        is_later = records[RECORD.size - 2 :: RECORD.size]
+        order = sorted(range(len(positions)), key=lambda at: is_later[at] << 64 | positions[at])
+    return (RECORD.unpack_from(records, at * RECORD.size) for at in array("I", order))
 
 
 def mounts(shim: Shim, saved: dict[str, list[int]]) -> bytes:
