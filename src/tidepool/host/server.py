@@ -38,16 +38,16 @@ from tidepool.host.meetings import Contexts, Meetings
 from tidepool.host.memory import Memory
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime import cgroups
-from tidepool.host.runtime.snapshot.offering import Offering
-from tidepool.model.fleet import Offer
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Runtime
+from tidepool.host.runtime.snapshot.offering import Offering
 from tidepool.host.runtime.space import RESERVE_BYTES
 from tidepool.host.store_adapter import verify_what_is_left
 from tidepool.host.tasks import in_thread
 from tidepool.host.work_folder import WorkFolder
 from tidepool.model.errors import TidepoolError
+from tidepool.model.fleet import Offer
 from tidepool.net.http import client_session, serve
 from tidepool.node.folder import Folder
 from tidepool.node.known_brokers import KnownBrokers

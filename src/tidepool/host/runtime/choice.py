@@ -1,6 +1,5 @@
 """All of a host's runtimes behind one interface. Each job gets the one that it names."""
 
-import logging
 import os
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
@@ -12,13 +11,11 @@ from tidepool.host import memory_folders
 from tidepool.host.runtime.host_disk import FASTEST_MEMORY_FILL_BYTES_A_SECOND, HostDisk
 from tidepool.host.runtime.interface import Launch, Runtime, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.host.runtime.vm.runtime import VmRuntime
-from tidepool.model.errors import TidepoolError
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
-from tidepool.model.spec import SNAPSHOTS, VM, JobSpec
+from tidepool.model.spec import VM, JobSpec
 
 
 class Runtimes:

@@ -18,7 +18,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SOFTWARE
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import FILES, JobSpec
 
 OLDEST_LINUX = (5, 5)  # for seccomp to let a held call go on
 ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by number
@@ -46,7 +46,7 @@ class ProcessRuntime:
 
     async def probe(self, folder: Path) -> None:
         _check_machine(folder)
-        outcome = await self.try_job(JobSpec(("true",)), folder)
+        outcome = await self.try_job(JobSpec(("true",), checkpoint=FILES), folder)
         if outcome.cause is Cause.LOST:
             raise _unfit(f"{outcome.detail}. Free some, and try again.")
         if outcome != Outcome(Cause.EXITED, 0):

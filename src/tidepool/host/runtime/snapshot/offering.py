@@ -55,7 +55,9 @@ class Offering:
         while True:
             await asyncio.sleep(LOOK_SECONDS)
             before = self._latest
-            if (time.monotonic() >= self._retry_at or _signs() != self._signs) and await self.prove() != before:
+            if (
+                time.monotonic() >= self._retry_at or _signs() != self._signs
+            ) and await self.prove() != before:
                 on_change(self._latest)
 
 

@@ -19,8 +19,9 @@ from tidepool.model.spec import JobSpec
 PAGE = 4096
 LONGEST_SECONDS = 180.0
 KERNEL_FIX = (
-    "Snapshots need a kernel with CONFIG_CHECKPOINT_RESTORE and CONFIG_TIME_NS, the modules nf_tables, unix_diag "
-    "and tcp_diag, and `sysctl kernel.yama.ptrace_scope` below 3. A container must allow ptrace and mounts."
+    "Snapshots need a kernel with CONFIG_CHECKPOINT_RESTORE and CONFIG_TIME_NS, the modules nf_tables, "
+    "unix_diag and tcp_diag, and `sysctl kernel.yama.ptrace_scope` below 3. "
+    "A container must allow ptrace and mounts."
 )
 APPARMOR_FIX = (
     "AppArmor denies a sandbox the capabilities in its own user namespace. In place of any other profile for "
@@ -57,7 +58,9 @@ async def save_and_restore(runtime: Runtime, folder: Path) -> None:
     except (Declined, OSError) as error:
         problem = str(error) or "a test job hung"
     if problem:
-        raise TidepoolError(Code.UNFIT_MACHINE, f"{problem}\n{APPARMOR_FIX if is_under_apparmor() else KERNEL_FIX}")
+        raise TidepoolError(
+            Code.UNFIT_MACHINE, f"{problem}\n{APPARMOR_FIX if is_under_apparmor() else KERNEL_FIX}"
+        )
 
 
 async def _problem(runtime: Runtime, folder: Path) -> str:

@@ -18,7 +18,6 @@ from tidepool.host.runtime.snapshot.identity.layout import (
     LOOSE,
     MODIFIED,
     MOUNT,
-    NAME_LENGTH,
     NEXT,
     PAGE,
     POSITION,
