@@ -197,7 +197,10 @@ class Drill:
             while not self._over.is_set():
                 steps = random.choice([1, 20, 60])
                 job = self._submit(
-                    client, JobSpec(("sh", "-c", COUNT), env={"STEPS": str(steps)}, checkpoint_every=1)
+                    client,
+                    JobSpec(
+                        ("sh", "-c", COUNT), env={"STEPS": str(steps)}, checkpoint="files", checkpoint_every=1
+                    ),
                 )
                 client.wait(job, timeout=PATIENCE_SECONDS)
                 _check_job(client, job, steps)

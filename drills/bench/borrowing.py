@@ -42,7 +42,7 @@ def main() -> None:
     parser.add_argument("--state", type=int, default=400, help="MiB")
     command = ("python3", "-c", JOB, str(parser.parse_args().state), str(GROWS_BY_MIB))
     with local_pool(regular_fleet(1, 3, 1)) as pool, connect(pool) as client:
-        job = client.submit(JobSpec(command, checkpoint_every=8))
+        job = client.submit(JobSpec(command, checkpoint="files", checkpoint_every=8))
         wait_until("its saves", lambda: client.status(job).saved_checkpoint >= SAVES, every=0.5)
         host = next(each for each in pool.with_role(Role.HOST) if each.name == client.status(job).host)
         folder, agent = pool.folder(host), pid_of(pool, host)

@@ -78,7 +78,9 @@ def main() -> None:
     source = Path(__file__).with_name("large_job.py").read_text()
     command = ("python3", "-c", source, str(options.mb), str(options.random_mb), options.fill)
     disk = options.mb * 10**6 + GIB
-    spec = JobSpec(command, results=("step",), disk=disk, checkpoint_every=SAVE_EVERY_SECONDS)
+    spec = JobSpec(
+        command, checkpoint="files", results=("step",), disk=disk, checkpoint_every=SAVE_EVERY_SECONDS
+    )
     fleet = regular_fleet(1, 3, 1)
     (campus,) = fleet.campuses
     labs = tuple(replace(lab, disk=LENT_BYTES) for lab in campus.labs)

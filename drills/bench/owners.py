@@ -145,7 +145,10 @@ def network() -> None:
     with _limited_pool(labs=3, network_rate=rate) as (pool, client):
         (pool.path / "input").write_bytes(os.urandom(size))
         script = "date +%s.%N; while sleep 0.2; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
-        job = client.submit(JobSpec(("sh", "-c", script), checkpoint_every=1), inputs=[pool.path / "input"])
+        job = client.submit(
+            JobSpec(("sh", "-c", script), checkpoint="files", checkpoint_every=1),
+            inputs=[pool.path / "input"],
+        )
         began = time.time()
         saved_at = wait_until("a save", lambda: client.status(job).saved_at)
         started = float(b"".join(client.logs(job)))

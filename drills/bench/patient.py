@@ -29,7 +29,11 @@ class Patient:
             "working_set": size,
             "change_time": CHANGE_SECONDS,
         }
-        spec = JobSpec(("python3", "-S", "standard.py", json.dumps(plan)), checkpoint_every=save_every)
+        spec = JobSpec(
+            ("python3", "-S", "standard.py", json.dumps(plan)),
+            checkpoint="files",
+            checkpoint_every=save_every,
+        )
         self._client = client
         self.id = client.submit(spec, inputs=[standard.__file__, scratch / standard.INPUT])
 

@@ -147,7 +147,7 @@ async def _watch_loop(lags: list[float]) -> None:
 async def measure(top: Path, mib: int, files: int, rounds: list[str], memory: int) -> None:
     source = Path(__file__).with_name("pause_job.py").read_text()
     command = ("python3", "-c", source, str(mib), str(files), *rounds)
-    spec = JobSpec(command, disk=(3 * mib + files // 64 + 64) * MIB)
+    spec = JobSpec(command, checkpoint="files", disk=(3 * mib + files // 64 + 64) * MIB)
     lags: list[float] = []
     async with asyncio.TaskGroup() as tasks:
         bench = Bench(top, spec, tasks, memory)

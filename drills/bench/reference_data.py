@@ -44,7 +44,7 @@ def main(size: int, way: str, rest: float) -> None:
                     return view
 
                 files = [folder / "reference"]
-                spec = JobSpec(("bash", "-c", SCRIPT))
+                spec = JobSpec(("bash", "-c", SCRIPT), checkpoint="files")
                 job = client.submit(spec, data=files) if way == "data" else client.submit(spec, inputs=files)
                 note("submitted after", job, lambda view: True)
                 note("started after", job, lambda view: view.epoch)

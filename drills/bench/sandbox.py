@@ -30,7 +30,7 @@ async def running(*command: str) -> AsyncIterator[tuple[Sandbox, Path]]:
     with tempfile.TemporaryDirectory() as folder:
         work, scratch, stdout, stderr = (Path(folder, name) for name in ("work", "scratch", "out", "err"))
         work.mkdir()
-        spec = JobSpec(command)
+        spec = JobSpec(command, checkpoint="files")
         launch = Launch(JobId("1"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
         sandbox = await ProcessRuntime().start(launch)
         try:

@@ -46,7 +46,14 @@ def measure(pool: LocalPool, client: Client, name: str, saves: int, smaller: int
     size, working, changed = (max(mib // smaller, 1) for mib in CLASSES[name])
     command = ("python3", "-c", source, *map(str, (size, working, changed)))
     job = client.submit(
-        JobSpec(command, results=("sum",), memory=200 * MIB, disk=(size + 100) * MIB, checkpoint_every=2)
+        JobSpec(
+            command,
+            checkpoint="files",
+            results=("sum",),
+            memory=200 * MIB,
+            disk=(size + 100) * MIB,
+            checkpoint_every=2,
+        )
     )
     tmp = wait_until("the job", lambda: next(pool.path.glob("nodes/*/data/work/*/scratch/tmp"), None))
     hosts = sorted(pool.with_role(Role.HOST), key=lambda host: not tmp.is_relative_to(pool.folder(host)))

@@ -28,7 +28,11 @@ class Program:
     def flags(self) -> list[str]:
         """A dump is in memory once, and in the directory twice while it replaces the last."""
         versions = 1 if self.style == "mapped" else 2
-        return [f"--memory={self.state_mib + 300}MB", f"--disk={versions * self.state_mib + 300}MB"]
+        return [
+            "--checkpoint=files",
+            f"--memory={self.state_mib + 300}MB",
+            f"--disk={versions * self.state_mib + 300}MB",
+        ]
 
 
 @dataclass(frozen=True)

@@ -65,7 +65,7 @@ class World:
     def record(self, *flags, **variables):
         """Submits recorder.sh, which runs until `finish`."""
         settings = [f"--env={name}={value}" for name, value in variables.items()]
-        flags = ("-i", RECORDER, "--checkpoint-every", "1s", *flags, *settings)
+        flags = ("-i", RECORDER, "--checkpoint=files", "--checkpoint-every", "1s", *flags, *settings)
         return self.submit(*flags, "--", "sh", RECORDER.name)
 
     def until(self, condition):

@@ -21,7 +21,7 @@ while [ $(wc -l < lines) -lt {_STEPS} ]; do
     printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.25
 done
 cat lines >&2"""
-_JOB = JobSpec(("sh", "-c", _SCRIPT), memory=128 * MB, disk=64 * MB, checkpoint_every=1.0)
+_JOB = JobSpec(("sh", "-c", _SCRIPT), memory=128 * MB, disk=64 * MB, checkpoint="files", checkpoint_every=1.0)
 
 
 async def resume_jobs(scene: Scene) -> None:

@@ -1,6 +1,7 @@
 """The machines of a pool and the links between them. Rates are bytes a second."""
 
 from enum import StrEnum
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -8,7 +9,7 @@ from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.job import JobRecord
 from tidepool.model.platforms import Platform
-from tidepool.model.spec import SNAPSHOTS, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT, SNAPSHOTS, JobSpec, Resources
 
 GBIT = 125_000_000
 LENT_DISK_IS_FULL = "the host's lent disk is full"
@@ -76,6 +77,21 @@ def describe_platform(platform: Platform) -> str:
     return f"{platform.os or 'any OS release'} on CPU class {platform.cpu.name}"
 
 
+class Requirements(Protocol):
+    """What a job asks of a host, besides room."""
+
+    @property
+    def architecture(self) -> str: ...
+    @property
+    def runtime(self) -> str: ...
+    @property
+    def flavour(self) -> Flavour | None: ...
+    @property
+    def labels(self) -> tuple[str, ...]: ...
+    @property
+    def features(self) -> tuple[str, ...]: ...
+
+
 class Offer(Struct, frozen=True):
     """What a host lends when nothing is on it."""
 
@@ -104,17 +120,23 @@ class Offer(Struct, frozen=True):
         return own.lacks(saved) if own else "a working snapshot engine"
 
     def has(self, features: tuple[str, ...]) -> bool:
-        return all(feature in self.features for feature in features)
+        """A host of 0.4.0 runs a job that leaves out `checkpoint` as it always has, until it is upgraded."""
+        waived = None if CHECKPOINT in self.features else SNAPSHOTS
+        return all(feature in self.features or feature == waived for feature in features)
+
+    def can_run(self, job: Requirements) -> bool:
+        return (
+            job.architecture == self.architecture
+            and job.runtime in self.runtimes
+            and (job.flavour is None or job.flavour in self.flavours)
+            and all(label in self.labels for label in job.labels)
+            and self.has(job.features)
+        )
 
     def suits(self, spec: JobSpec) -> bool:
         """Whether the job could run here, the sizes that it asks for aside."""
-        return (
-            spec.architecture == self.architecture
-            and spec.runtime in self.runtimes
-            and (spec.flavour is None or spec.flavour in self.flavours)
-            and all(label in self.labels for label in spec.labels)
-            and self.has(spec.features)
-            and (not (spec.data or spec.job_data) or spec.disk + spec.data_disk <= self.total.disk)
+        return self.can_run(spec) and (
+            not (spec.data or spec.job_data) or spec.disk + spec.data_disk <= self.total.disk
         )
 
 

@@ -19,6 +19,7 @@ HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 RESUME = "resume"
 RESUME_END = "resume_end"
 RESTART_FILES = "restart_files"
+CHECKPOINT = "checkpoint"
 SNAPSHOTS = "snapshots"  # offered only by a host that has saved and restored one since it started
 FEATURES = (
     RESUME,
@@ -27,7 +28,7 @@ FEATURES = (
     "software_links",
     "ext4_drives",
     RESTART_FILES,
-    "checkpoint",
+    CHECKPOINT,
     SNAPSHOTS,
     "success_codes",
     "each",
@@ -118,7 +119,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     resume: Origin | None = None  # what it starts from in place of its inputs; the broker sets it
     data: dict[str, Bundle] = {}  # like software, but each at /data/NAME. A bundle has one entry, DATA_ENTRY.
     restart_files: tuple[str, ...] = ()  # globs: finishing such a file is a safe point
-    checkpoint: str | None = None  # SNAPSHOT or FILES
+    checkpoint: str | None = None  # SNAPSHOT or FILES. None is SNAPSHOT, but admits hosts of 0.4.0 too.
     success_codes: tuple[int, ...] = ()  # empty means 0 alone
     each: Bundle | str | None = None  # the table of an array's rows. The client uploads one that is a path.
     excerpts: tuple[Excerpt, ...] = ()
@@ -144,11 +145,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def snapshots(self) -> bool:
         """Whether its processes are saved. A VM's memory is one of its files."""
-        return self.checkpoint == SNAPSHOT and self.runtime != VM
+        return self.checkpoint != FILES and self.runtime != VM
 
     @property
     def checkpoint_kind(self) -> str:
-        return SNAPSHOT if self.snapshots or self.runtime == VM else FILES
+        return self.checkpoint or SNAPSHOT
 
     @property
     def software_links(self) -> tuple[SoftwareLink, ...]:

@@ -25,7 +25,7 @@ from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
-from tidepool.model.spec import CONTENTS, VM, Bundle, JobSpec
+from tidepool.model.spec import CONTENTS, SNAPSHOTS, VM, Bundle, JobSpec
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
@@ -70,7 +70,9 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
     if demand.flavour and not any(demand.flavour in offer.flavours for offer in offers):
         return f"no host has virtual machines of the flavour {demand.flavour}"
     for feature in demand.features:
-        if not any(feature in offer.features for offer in offers):
+        if not any(offer.has((feature,)) for offer in offers):
+            if feature == SNAPSHOTS:
+                return 'no host can take snapshots. Run `tidepool doctor` on one, or set checkpoint = "files"'
             return f"no host, with its site controller, is of a release that knows `{feature}`"
     for label in demand.labels:
         if not any(label in offer.labels for offer in offers):

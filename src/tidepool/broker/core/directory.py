@@ -16,7 +16,7 @@ from tidepool.broker.core.schema import Snapshot, Submission, Table, is_oversize
 from tidepool.model.flavours import Flavour
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.ids import CampusName, HostName, LabName
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import Resources
 from tidepool.model.views import Member
 
 Counted = TypeVar("Counted")
@@ -46,15 +46,7 @@ class Demand(Struct, frozen=True, cache_hash=True):
         )
 
     def suited_by(self, offer: Offer) -> bool:
-        return offer.has(self.features) and offer.suits(
-            JobSpec(
-                (),
-                architecture=self.architecture,
-                runtime=self.runtime,
-                labels=self.labels,
-                flavour=self.flavour,
-            )
-        )
+        return offer.can_run(self)
 
     def met_by(self, offer: Offer) -> bool:
         has_disk = self.needs.disk + self.data_disk <= offer.total.disk
