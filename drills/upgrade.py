@@ -1,13 +1,12 @@
 """Upgrades a real pool from one commit to another, node by node and under load, and checks every answer.
 
-    python -m drills.upgrade --old e820cf2 [--new HEAD] [--brokers 3] [--hosts-first]
+    python -m drills.upgrade --old e6ae0a1 [--new HEAD] [--brokers 3] [--hosts-first]
 
 Users keep the old client throughout. Long jobs run across the whole upgrade, and short ones keep arriving.
 """
 
 import argparse
 import signal
-import subprocess
 import sys
 import tempfile
 import threading
@@ -29,7 +28,6 @@ LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
 SHORT_SECONDS = 2.0
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
-SAVES_FOR_NEWER_HOSTS = "f0639de"  # the first release whose controllers do
 KIND = JobClass("upgrade", (1.0,), memory=256 * MB, disk=256 * MB, checkpoint_every=2.0, input_size=MB)
 
 
@@ -38,8 +36,6 @@ class Drill:
         self.pool = folder / "pool"
         self.old = Version(old, folder / "old", self.pool / "client.toml")
         self.new = Version(new, folder / "new", self.pool / "client.toml")
-        is_later = ["git", "merge-base", "--is-ancestor", SAVES_FOR_NEWER_HOSTS, old]
-        self._old_can_save = subprocess.run(is_later, cwd=Path(__file__).parent).returncode == 0
         self._folder = folder
         self._upgraded = threading.Event()
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
@@ -92,10 +88,7 @@ class Drill:
         """A job may wait for a controller that can save it, but must never run on without saving."""
         hosts = self._nodes("host")
         for lab in sorted({host["lab"] for host in hosts}):
-            self._restart([host for host in hosts if host["lab"] == lab], may_wait=not self._old_can_save)
-        if self._old_can_save:
-            self._upgrade_servers()
-            return
+            self._restart([host for host in hosts if host["lab"] == lab], may_wait=True)
         for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
             self.new("brokers", "--timeout", "5m")
             self._restart([node], may_wait=True)

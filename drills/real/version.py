@@ -49,10 +49,12 @@ class Version:
         return json.loads(self(*arguments, "--json"))
 
     def submit(self, key: str, kind: JobClass, length: float) -> str:
-        """The standard job."""
+        """The standard job, as every release takes it: with the default kind of checkpoint."""
         batch = Batch("admin", kind, (Task(length, 8 * MB),))
         with tempfile.TemporaryDirectory() as scratch:
-            return self("submit", *submit_arguments(key, batch, Path(scratch))).strip()
+            arguments = submit_arguments(key, batch, Path(scratch))
+            arguments.remove(f"--checkpoint={kind.checkpoint}")
+            return self("submit", *arguments).strip()
 
     def check(self, job: str, kind: JobClass, length: float, output: str, folder: Path) -> None:
         """That the standard job succeeds, and that its results and history go with that output."""

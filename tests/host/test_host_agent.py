@@ -116,7 +116,9 @@ class Controller:
             async for message in channel:
                 if isinstance(message, Hello):
                     visitor = Visitor(channel, message)
-                    channel.send(self.first_message or Welcome(5, (self.address,), (), deputy_within=60))
+                    channel.send(
+                        self.first_message or Welcome(5, (self.address,), (), deputy_within=60, can_save=True)
+                    )
                     self.visitors.put_nowait(visitor)
                 elif not isinstance(message, Beat):
                     visitor.heard.put_nowait(message)

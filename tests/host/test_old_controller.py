@@ -1,4 +1,4 @@
-"""A controller of 0.3.0 cannot save a newer host's captures, so that host must run nothing for it."""
+"""A controller of 0.4.0 cannot save a newer host's snapshots, so that host must run nothing for it."""
 
 from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
 from tidepool.model.host_messages import Holding, Prepare, Vitals, Welcome
@@ -6,7 +6,7 @@ from tidepool.model.job import Cause
 
 # ruff: noqa: F811
 
-OLD, NEW = Welcome(5, (), ()), Welcome(5, (), (), deputy_within=60)
+OLD, NEW = Welcome(5, (), ()), Welcome(5, (), (), can_save=True)
 
 
 async def test_a_host_takes_no_job_until_its_controller_can_save_it(pool):

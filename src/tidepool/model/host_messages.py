@@ -170,11 +170,7 @@ class Welcome(Message, frozen=True):
     near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
     deputy_within: float | None = None  # over which the campus's hosts are to connect to it
     inside: dict[Address, Address] = {}  # where the campus's own servers listen, by what they advertise
-
-    @property
-    def can_save(self) -> bool:
-        """A controller of 0.3.0, which sends no `deputy_within`, does not read `Holding.in_memory`."""
-        return self.deputy_within is not None
+    can_save: bool = False  # not if it or the leader is of 0.4.0, and would forget a snapshot's platform
 
 
 class Summons(Message, frozen=True):

@@ -257,6 +257,7 @@ class Roster(Message, frozen=True):
     controllers: tuple[Address, ...]
     brokers: tuple[Address, ...]
     inside: dict[CampusName, dict[Address, Address]] = field(default_factory=dict)  # see `Welcome`
+    can_save: bool = False  # likewise
 
 
 FromSite: TypeAlias = SiteHello | Beat | FromCampus

@@ -326,7 +326,7 @@ class ControllerCore:
             campus.begin_grace(now, is_busy=is_busy)
 
     def _take_roster(self, roster: Roster, now: float) -> None:
-        moved = _told_to_hosts(roster) != _told_to_hosts(self._roster) or roster.inside != self._roster.inside
+        moved = _told_to_hosts(roster) != _told_to_hosts(self._roster)
         replaced = {(p.campus, p.generation) for p in self._roster.postings}
         replaced -= {(p.campus, p.generation) for p in roster.postings}
         for (other, _), campus in product(sorted(replaced), self._campuses.values()):
@@ -410,13 +410,14 @@ class ControllerCore:
     def _welcome(self, campus: CampusName) -> Welcome:
         generation, stamp = self._appointed[campus]
         sparing = len(self._open) > MANY_HOSTS
-        controllers, brokers, deputies = _told_to_hosts(self._roster)
-        near = next((each.brokers for each in self._roster.postings if each.campus == campus), ())
+        roster = self._roster
+        near = next((each.brokers for each in roster.postings if each.campus == campus), ())
         within = handshake_seconds(
             sum(len(lab.hosts) for lab in self._campuses[campus].state.fleet.home_labs)
         )
-        deputy, inside = deputies.get(campus), self._roster.inside.get(campus, {})
-        return Welcome(generation, controllers, brokers, stamp, sparing, deputy, near, within, inside)
+        deputy, inside = _deputies(roster).get(campus), roster.inside.get(campus, {})
+        servers = roster.controllers, roster.brokers
+        return Welcome(generation, *servers, stamp, sparing, deputy, near, within, inside, roster.can_save)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:
@@ -425,11 +426,12 @@ class ControllerCore:
             self._effects.append(ToConnection(session.connection, farewell))
 
 
-def _told_to_hosts(
-    roster: Roster,
-) -> tuple[tuple[Address, ...], tuple[Address, ...], dict[CampusName, Address]]:
-    deputies = {each.campus: each.deputy for each in roster.postings if each.yours and each.deputy}
-    return roster.controllers, roster.brokers, deputies
+def _deputies(roster: Roster) -> dict[CampusName, Address]:
+    return {each.campus: each.deputy for each in roster.postings if each.yours and each.deputy}
+
+
+def _told_to_hosts(roster: Roster) -> tuple[object, ...]:
+    return roster.controllers, roster.brokers, _deputies(roster), roster.inside, roster.can_save
 
 
 def _later(known: Stamp | None, other: Stamp | None) -> Stamp | None:

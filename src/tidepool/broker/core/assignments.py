@@ -282,6 +282,7 @@ class Assignments:
             tuple(addresses[name] for name in sorted(addresses)),
             self._members.brokers(),
             self._members.inside_addresses(),
+            can_save=True,
         )
 
     def _assign(self, campus: CampusName) -> Assign:
