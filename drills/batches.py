@@ -1,0 +1,202 @@
+"""Runs a sweep or a workflow through the command, while hosts and the leader are killed.
+
+python -m drills.batches sweep|workflow
+
+It fails unless every answer is right and no job is left out.
+"""
+
+import hashlib
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from tidepool.client import Client
+from tidepool.local.bring_up import bring_up
+from tidepool.local.plan import new_plan, regular_fleet
+from tidepool.local.pool import LocalPool
+from tidepool.model.fleet import HostInfo
+
+TIDEPOOL = Path(sys.executable).with_name("tidepool")
+PATIENCE = "40m"
+BAD_ROWS = 3
+SMALL = ("--memory", "128MB", "--disk", "64MB")
+FIT = """ls >seen; grep -q ^spoilt "$1.dat" && exit 3
+read -r unique </proc/sys/kernel/random/uuid; echo "$1 $2 $(sha256sum <"$1.dat") $unique" >out"""
+# Each stage notes the hash of what it read and wrote. No two runs of one write the same.
+MAKE = "mkdir parts; for n in $(seq $1); do head -c $2 /dev/urandom >parts/$n; sha256sum <parts/$n; done"
+WORK = "sha256sum <$1; sleep 10; { head -c 16 /dev/urandom; cat $1; } >out; sha256sum <out"
+GATHER = "for n in $(seq 0 $(($2 - 1))); do sha256sum </data/$1/$1.$n/out; sleep 2; done"
+
+
+class Researcher:
+    def __init__(self, pool: LocalPool, folder: Path) -> None:
+        self.pool, self.folder = pool, folder
+
+    def run(self, *words: object, code: int = 0) -> str:
+        done = subprocess.run(
+            [TIDEPOOL, *map(str, words)],
+            env=os.environ | {"TIDEPOOL_CONFIG": str(self.pool.client_file)},
+            cwd=self.folder,
+            capture_output=True,
+            text=True,
+        )
+        require(done.returncode == code, f"`{words[0]}` exited with {done.returncode}: {done.stderr[-2000:]}")
+        return done.stdout.strip()
+
+    def wait(self, job: str, code: int = 0) -> None:
+        self.run("wait", job, "--timeout", PATIENCE, code=code)
+
+
+def require(holds: bool, problem: str) -> None:
+    if not holds:
+        raise click.ClickException(problem)
+
+
+@contextmanager
+def timed(what: str) -> Iterator[None]:
+    began = time.monotonic()
+    yield
+    print(f"{what}: {time.monotonic() - began:.1f} s, at a load of {os.getloadavg()[0]:.0f}", flush=True)
+
+
+@contextmanager
+def researcher(keep: Path | None) -> Iterator[Researcher]:
+    with tempfile.TemporaryDirectory(prefix="tidepool-") as scratch:
+        folder = keep or Path(scratch)
+        pool = bring_up(folder / "pool", replace(new_plan(regular_fleet(1, 3, 2)), brokers=3))
+        try:
+            yield Researcher(pool, folder)
+            for node in pool.nodes:
+                log = (pool.folder(node) / "node.log").read_text()
+                require("Unexpected error" not in log, f"{node.name} logged an unexpected error.")
+        finally:
+            pool.kill(*(node.name for node in pool.nodes))
+
+
+@contextmanager
+def killing(pool: LocalPool, chance: random.Random, gap: float) -> Iterator[None]:
+    """Every third victim is the leader, and the others are hosts that run a job."""
+    is_over, kills = threading.Event(), Counter[str]()
+
+    def kill() -> None:
+        with Client(pool.client_file) as client:
+            while not is_over.wait(chance.uniform(0.5, 1.5) * gap):
+                if kills.total() % 3 == 1:
+                    kind, names = "leaders", [node.name for node in pool.ps() if node.leader is True]
+                else:
+                    kind, names = "hosts", [host.name for host in client.hosts() if _is_busy(host)]
+                if names:
+                    pool.kill(victim := chance.choice(names))
+                    pool.start(victim)
+                    kills[kind] += 1
+
+    with ThreadPoolExecutor() as threads:
+        killer = threads.submit(kill)
+        try:
+            yield
+        finally:
+            is_over.set()
+            killer.result()
+    print(f"Killed {kills['hosts']} busy hosts and {kills['leaders']} leaders.")
+    require(len(kills) == 2, "It was over before both a host and a leader had been killed.")
+
+
+def _is_busy(host: HostInfo) -> bool:
+    return bool(host.offer and host.room and host.room.slots < host.offer.slots)
+
+
+@click.group(help=__doc__)
+@click.option("--seed", default=random.randrange(10**6))
+@click.option("--keep", type=click.Path(path_type=Path), help="A new folder for the pool, which is kept.")
+@click.pass_context
+def main(context: click.Context, seed: int, keep: Path | None) -> None:
+    print(f"Seed {seed}.")
+    context.obj = random.Random(seed), keep
+
+
+@main.command()
+@click.option("--rows", default=10_000)
+@click.option("--file-bytes", default=10_000)
+@click.option("--gap", default=15.0, help="Seconds between kills.")
+@click.pass_obj
+def sweep(given: tuple[random.Random, Path | None], rows: int, file_bytes: int, gap: float) -> None:
+    """A file for each row. Three rows fail and are mended, and one job gathers all the results."""
+    chance, keep = given
+    files = {f"s{number:05}": chance.randbytes(file_bytes) for number in range(rows)}
+    bad = chance.sample(sorted(files), BAD_ROWS)
+    with researcher(keep) as user, killing(user.pool, chance, gap):
+        (inputs := user.folder / "in").mkdir()
+        for name, content in files.items():
+            (inputs / f"{name}.dat").write_bytes(b"spoilt" if name in bad else content)
+        (user.folder / "t.csv").write_text("sample,note\n" + "".join(f'{n},"of,{n}"\n' for n in files))
+        own = ("-i", "in/{sample}.dat")
+        with timed("Submitted"):
+            command = ("sh", "-c", FIT, "fit", "{sample}", "{note}")
+            array = user.run("submit", "--each", "t.csv", *own, *SMALL, "--", *command)
+        gather = user.run("submit", "--data", f"job:{array}", "--", "sh", "-c", f"cat /data/{array}/*/out")
+        with timed("Ran"):
+            user.wait(array, code=1)
+        require("held" in user.run("status", gather), "The gathering job was not held for the failed rows.")
+        with timed("Fetched"):
+            user.run("fetch", array, "--into", "out/{sample}", code=1)
+        require(set(os.listdir(user.folder / "out")) == files.keys() - bad, "The wrong rows were fetched.")
+        for name in bad:
+            (inputs / f"{name}.dat").write_bytes(files[name])
+        user.wait(again := user.run("rerun", array, *own))
+        with timed("Gathered"):
+            user.wait(gather)
+        user.run("fetch", again, "--into", "out/{sample}")
+        lines = []
+        for name, content in files.items():
+            out, seen = ((user.folder / "out" / name / file).read_text() for file in ("out", "seen"))
+            require(
+                out.startswith(f"{name} of,{name} {hashlib.sha256(content).hexdigest()}"), f"{name}: {out}"
+            )
+            require(seen.split() == [f"{name}.dat", "seen"], f"{name} was given {seen[:200]!r}")
+            lines.append(out.strip())
+        require(sorted(user.run("logs", gather).splitlines()) == lines, "It gathered other results.")
+    print(f"All {rows:,} answers were right, and were gathered once each.")
+
+
+@main.command()
+@click.option("--megabytes", default=1024, help="Between each two stages.")
+@click.option("--parts", default=4, help="Jobs of the middle stage.")
+@click.option("--gap", default=20.0, help="Seconds between kills.")
+@click.pass_obj
+def workflow(given: tuple[random.Random, Path | None], megabytes: int, parts: int, gap: float) -> None:
+    """Prepare, fan out and gather. The commands that submit it have all ended before the first stage has."""
+    chance, keep = given
+    with researcher(keep) as user:
+        (user.folder / "t.csv").write_text("n\n" + "\n".join(map(str, range(1, parts + 1))))
+        with timed("Submitted"):
+            first = user.run("submit", "--", "sh", "-ec", MAKE, "make", parts, (megabytes << 20) // parts)
+            own = ("--each", "t.csv", "-i", f"job:{first}/parts/{{n}}")
+            second = user.run("submit", *own, "--", "sh", "-ec", WORK, "work", "{n}")
+            last = user.run(
+                "submit", "--data", f"job:{second}", "--", "sh", "-ec", GATHER, "g", second, parts
+            )
+        with killing(user.pool, chance, gap):
+            for number, job in enumerate((first, second, last), 1):
+                with timed(f"Stage {number}"):
+                    user.wait(job)
+        made, worked, gathered = (user.run("logs", job).splitlines() for job in (first, second, last))
+        require(len(made) == parts and made == worked[::2], "The second stage read other bytes.")
+        require(worked[1::2] == gathered, "The last stage read other bytes.")
+        print(user.run("users"))
+    print("Each stage read exactly what the one before had committed.")
+
+
+if __name__ == "__main__":
+    main()
