@@ -22,6 +22,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--streams", is_flag=True, help="Hosts keep captures and drafts in memory, and relay.")
 @click.option("--crowd", is_flag=True, help="Instead, add queues, large and growing jobs, and cuts of pairs.")
 @click.option("--networks", is_flag=True, help="Also add NATs, firewalls, slow hosts and dying relays.")
+@click.option("--workflows", is_flag=True, help="Jobs also wait for others, which are rerun and removed.")
 def main(
     seeds: str,
     jobs: int,
@@ -32,6 +33,7 @@ def main(
     streams: bool,
     crowd: bool,
     networks: bool,
+    workflows: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -40,7 +42,15 @@ def main(
         raise click.BadParameter("give one seed, or a rising range such as 0-999", param_hint="--seeds")
     chosen = range(int(bounds[1]), int(bounds[2] or bounds[1]) + 1)
     logging.disable(logging.WARNING)
-    run = partial(run_seed, upkeep=upkeep, damage=damage, streams=streams, crowd=crowd, networks=networks)
+    run = partial(
+        run_seed,
+        upkeep=upkeep,
+        damage=damage,
+        streams=streams,
+        crowd=crowd,
+        networks=networks,
+        workflows=workflows,
+    )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]
     else:

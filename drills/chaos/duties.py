@@ -50,6 +50,7 @@ class Duties:
             each
             for each in active
             if each.state is not JobState.HELD
+            and not world.oracle.lineage.awaited_by(each.id)
             and ((run := runs[each.id]) is None or not self._may_stay(run, hosts))
         ]
         # A host that could run some waiting job, and has not the room for it yet, may be kept for it.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from drills.chaos.disk import Key
 from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop
+from drills.chaos.lineage import Lineage
 from drills.chaos.program import Lines, State, digest_of
 from drills.chaos.run import Run
 from drills.chaos.stage import Stage
@@ -47,6 +48,7 @@ class Oracle:
         self.ever_drained: set[str] = set()
         self.faults_stopped_at = inf
         self.changes_of_state: Counter[str] = Counter()  # by user
+        self.lineage = Lineage(world, self.records, self._require)
         self._world = world
         self._labels: dict[JobId, set[str]] = {}
         self._changed_at: dict[JobId, float] = {}
@@ -88,6 +90,7 @@ class Oracle:
 
     def written(self, batch: Batch) -> None:
         """One write may stand for several changes to a job. Those before the last show only in its news."""
+        self.lineage.written(batch)
         parcels = (message.items for _, message in batch.messages if isinstance(message, ToCampus))
         told = [item.record for items in parcels for item in items if isinstance(item, JobNews)]
         kept = {key[5:]: value for key, value in batch.writes.items() if key.startswith("kept/")}
@@ -164,6 +167,7 @@ class Oracle:
             (job, run.epoch) not in self._started, "rule 7", f"{job} started epoch {run.epoch} again"
         )
         self._started.add((job, run.epoch))
+        self.lineage.starting(job)
         truth = self._captures[job, run.origin][1].lines if run.origin else ()
         require(run.began_with == truth, "P2", f"{job} started from a corrupt copy on {machine.node}")
         require(executing <= machine.desktop.slots, "slots", f"{machine.node} runs more than it offers")

@@ -20,6 +20,7 @@ from drills.chaos.usage import Usage
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken, require
 from drills.chaos.watchdog import watchdog
+from drills.chaos.workflows import Workflows
 from drills.chaos.world import World
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import RESYNC_SECONDS
@@ -50,6 +51,7 @@ def run_seed(
     streams: bool = False,
     crowd: bool = False,
     networks: bool = False,
+    workflows: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -71,7 +73,17 @@ def run_seed(
     try:
         with watchdog(SEED_CPU_SECONDS):
             mix = Crowd if crowd else Damage if damage else Upkeep if upkeep else Faults
-            _run(world, random, mix, old_ledger=seed % 10 == 9 and not (damage or crowd), networks=networks)
+            users = (Workflows if workflows else Users)(
+                world, Random(random.random()), brings_software=mix is Upkeep
+            )
+            _run(
+                world,
+                random,
+                users,
+                mix,
+                old_ledger=seed % 10 == 9 and not (damage or crowd),
+                networks=networks,
+            )
     except Broken as broken:
         promise, how = broken.promise, str(broken)
     except Exception:
@@ -79,8 +91,9 @@ def run_seed(
     return Result(seed, promise, how, world.clock.now, world.reached)
 
 
-def _run(world: World, random: Random, mix: type[Faults], *, old_ledger: bool, networks: bool) -> None:
-    users = Users(world, Random(random.random()), brings_software=mix is Upkeep)
+def _run(
+    world: World, random: Random, users: Users, mix: type[Faults], *, old_ledger: bool, networks: bool
+) -> None:
     if mix is Crowd:
         users.new_spec = demanding_spec
     faults, usage = mix(world, Random(random.random())), Usage(world)

@@ -1,6 +1,6 @@
 """Researchers who submit, read and control jobs through the faults, and check what they are told."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import TypeVar
 
@@ -28,6 +28,7 @@ AMPLE_QUOTA = 1 << 40
 class Users:
     def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
         self.new_spec: Callable[[Random, World], JobSpec] = random_spec
+        self.names: Sequence[str] = USERS  # of those who submit
         self.owners: dict[JobId, str] = {}  # of every acknowledged job that nobody has asked to remove
         self.specs: dict[JobId, JobSpec] = {}
         self.busy = 0
@@ -95,7 +96,7 @@ class Users:
 
     async def _submit(self) -> None:
         world, random = self._world, self._random
-        user, spec = random.choice(USERS), self.new_spec(random, world)
+        user, spec = random.choice(self.names), self.new_spec(random, world)
         if self._brings_software and random.random() < 0.5:
             spec = replace(spec, software=Bundle(digest_of(f"software {random.randrange(2)}"), 2 * MIB))
         self._keys += 1
@@ -167,17 +168,18 @@ class Users:
         require(is_latest or world.oracle.ledger_went_back, "P2", f"{job} gave an older checkpoint")
         world.oracle.exported(job, Origin(view.files, view.number))
         if self._rescuing.random() < 0.5:
-            await self._resume(user, job)
+            await self._rerun(user, job, resume=True)
 
-    async def _resume(self, user: str, job: JobId) -> None:
+    async def _rerun(self, user: str, job: JobId, *, resume: bool) -> bool:
         self._keys += 1
-        request = RerunRequest(f"key{self._keys}", resume=True)
+        request = RerunRequest(f"key{self._keys}", resume)
         answer = await self.call(lambda core: core.admission.rerun(user, job, request).id)
         if not isinstance(answer, TidepoolError):
-            self._world.note("a user resumed a job", job, answer)
+            self._world.note(f"a user {'resumed' if resume else 'reran'} a job", job, answer)
             self._acknowledged.add(answer)
             new = answer + job.removeprefix(submission_of(job))
             self.owners[new], self.specs[new] = user, self.specs[job]
+        return not isinstance(answer, TidepoolError)
 
     async def _read(self) -> None:
         if self.owners:

@@ -11,13 +11,15 @@ from drills.chaos.run import Run
 from drills.chaos.shell import Shell
 from drills.chaos.vault import SIGNER
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.vault.questions import Answer, ReadInputs, WriteForJob
+from tidepool.broker.vault.questions import Answer, ListResults, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
 from tidepool.host.retry import PASSING_CODES, RETRY_SECONDS
 from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
+from tidepool.model.limits import MAX_PAGE
 from tidepool.model.spec import Bundle
 
 PAUSE_SECONDS = 0.01
@@ -101,6 +103,8 @@ class Worker:
             return self._fail(Cause.HOST_FAULT, "its host is broken")
         if agent.disk.is_full:
             return self._fail(Cause.NO_ROOM if run.origin else Cause.LOST, "its host's disk is full")
+        for parent in self._order.spec.job_data:
+            await self._read_results(parent)
         if run.origin:
             state = agent.read((run.job, run.origin))
             if state is None:
@@ -115,6 +119,14 @@ class Worker:
                 run.fate = Outcome(Cause.EXITED, 0)
         self._is_prepared = True
         return agent.tell(events.Prepared(*self._names))
+
+    async def _read_results(self, parent: JobId) -> None:
+        host, job = self._agent.machine.desktop.name, self.run.job
+        given = []
+        for each in (await self._ask_vault(ListResults(host, job, parent, 0, MAX_PAGE).put_to)).results:
+            grant = (await self._ask_vault(ReadInputs(host, job, of=each.job).put_to)).grant
+            given.append(replace(each, bundle=grant and grant.bundle))
+        self._world.oracle.lineage.reading(job, parent, given)
 
     async def _execute(self) -> None:
         agent, run, program, random = self._agent, self.run, self.run.program, self._world.random

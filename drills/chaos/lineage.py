@@ -1,0 +1,77 @@
+"""Holds a job that waits for others to the ledger's records of those, and of their reruns."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence
+
+import msgspec
+
+from drills.chaos.stage import Stage
+from tidepool.broker.core import Batch
+from tidepool.broker.core.family import Family
+from tidepool.broker.core.schema import Submission, Table
+from tidepool.model.ids import JobId, submission_of
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.parents import JobResults
+
+PROMISE = "dependencies"
+
+
+class Lineage:
+    def __init__(
+        self, world: Stage, records: Mapping[JobId, JobRecord], require: Callable[[object, str, str], None]
+    ) -> None:
+        self._world, self._records, self._require = world, records, require
+        self._parents: dict[JobId, tuple[JobId, ...]] = {}  # by submission, like the next
+        self._jobs: dict[JobId, list[JobId]] = {}
+        self._reruns: dict[JobId, list[JobId]] = {}
+        self._seen: dict[tuple[JobId, JobId], Sequence[JobResults]] = {}
+
+    def written(self, batch: Batch) -> None:
+        for key, value in batch.writes.items():
+            table, _, number = key.partition("/")
+            if table == Table.SUBMISSION and value and number not in self._jobs:
+                family = Family.of(int(number), new := msgspec.msgpack.decode(value, type=Submission))
+                self._parents[number] = new.spec.parents
+                self._jobs[number] = list(map(family.job_id, family.tasks))
+                for job in self._jobs[number] if new.rerun_of else ():
+                    earlier = submission_of(new.rerun_of or "") + job.removeprefix(number)
+                    self._reruns.setdefault(earlier, []).append(job)
+
+    def runs_of(self, job: JobId) -> Iterator[JobId]:
+        yield job
+        for rerun in self._reruns.get(job, ()):
+            yield from self.runs_of(rerun)
+
+    def awaited_by(self, child: JobId) -> list[JobId]:
+        """Its owner lets it go on without one of an array's jobs by removing that."""
+        lacking = [
+            (parent, job)
+            for parent in self._parents.get(submission_of(child), ())
+            for job in self._jobs.get(parent, [parent])
+            if not self._successes(job)
+        ]
+        was_removed = self._world.ledger.reread().storage.was_removed if lacking else bool
+        return [
+            job for parent, job in lacking if job == parent or not all(map(was_removed, self.runs_of(job)))
+        ]
+
+    def starting(self, job: JobId) -> None:
+        awaited = self.awaited_by(job)
+        self._require(not awaited, PROMISE, f"{job} started before {awaited} had succeeded")
+        if self._parents.get(submission_of(job)):
+            self._world.note("a job started after its parents", job)
+
+    def reading(self, child: JobId, parent: JobId, listing: Sequence[JobResults]) -> None:
+        made = list(filter(None, map(self._successes, self._jobs.get(parent, [parent]))))
+        is_right = len(made) == len(listing) and all(
+            (given.job, given.bundle) in [(each.id, each.results) for each in records]
+            for given, records in zip(listing, made, strict=True)
+        )
+        self._require(is_right, PROMISE, f"{child} was not given the committed results of {parent}")
+        is_same = self._seen.setdefault((submission_of(child), parent), listing) == listing
+        self._require(is_same, PROMISE, f"{child} was given two sets of the results of {parent}")
+        if any(submission_of(each.job) != submission_of(parent) for each in listing):
+            self._world.note("a job read a rerun's results", child)
+
+    def _successes(self, job: JobId) -> list[JobRecord]:
+        records = filter(None, map(self._records.get, self.runs_of(job)))
+        return [record for record in records if record.state is JobState.SUCCEEDED]
