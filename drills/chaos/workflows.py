@@ -29,6 +29,11 @@ class Workflows(Users):
         for work in 3 * (self._submit, self._rerun_any, self._remove_a_parent):
             self._later(self._random.uniform(0, seconds), work)
 
+    async def see_jobs_through(self) -> None:
+        if self._world.oracle.ledger_went_back:  # and with it parents that had been removed
+            self.owners |= dict.fromkeys(self.specs, self.names[0])
+        await super().see_jobs_through()
+
     def _child_spec(self, random: Random, world: World) -> JobSpec:
         chosen = random.sample(list(self.owners), min(len(self.owners), random.choice((0, 1, 1, 2))))
         parents = tuple(dict.fromkeys(random.choice((job, submission_of(job))) for job in chosen))
@@ -50,10 +55,10 @@ class Workflows(Users):
         if not all(each.is_over for each in views if each):
             return
         world.oracle.being_removed.update(jobs)
-        for job in jobs:
-            self.owners.pop(job, None)
+        owners = {job: self.owners.pop(job) for job in jobs if job in self.owners}
         if isinstance(await self.call(lambda core: core.control.remove(user, parent)), TidepoolError):
             world.note("a parent's removal was refused", parent)
+            self.owners |= owners
         elif (view := await self._status(user, child)) and not world.oracle.ledger_went_back:
             require(view.is_over, PROMISE, f"{parent} was removed from under {child}")
 

@@ -2,6 +2,7 @@
 
 from drills.history import (
     admission,
+    dependencies,
     disruption,
     links,
     output,
@@ -49,6 +50,10 @@ PROMISES: dict[str, list[Check]] = {
         admission.no_other_jobs_exist,
         admission.refusals_have_a_true_reason,
         admission.an_end_is_final,
+    ],
+    "Dependencies": [
+        dependencies.a_child_waits_for_its_parents_and_their_reruns,
+        dependencies.a_child_reads_its_parents_committed_results,
     ],
     "Progress": [
         admission.every_job_finishes,

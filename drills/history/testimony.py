@@ -3,6 +3,7 @@
 The pool answered each request at some moment between `sent` and `at`.
 """
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeAlias
 
@@ -166,6 +167,19 @@ class Resumed(Entry, frozen=True):
     problem: str
 
 
+class Gathered(Entry, frozen=True):
+    """A job read the results of a sweep, of which one job had failed and was rerun."""
+
+    job: str
+    problem: str
+    state_after_failure: str = ""
+    parent_was_removed: bool = False  # which its owner tried at that time
+    parents_ended_at: float = 0.0
+    started_at: float = 0.0
+    made: Sequence[str] = ()  # the lines of its parents' results, as fetched
+    read: Sequence[list[str]] = ()  # those that it found, at each look
+
+
 class Hold(Entry, frozen=True):
     """Written just before the release."""
 
@@ -183,7 +197,7 @@ class Decay(Entry, frozen=True):
 
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
 _OfErrands: TypeAlias = (
-    Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Unanswered
+    Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Gathered | Unanswered
 )
 Testimony: TypeAlias = (
     Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults

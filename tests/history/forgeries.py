@@ -2,9 +2,22 @@
 
 from msgspec import structs
 
-from drills.history import admission, disruption, links, output, reach, resume, saved, upkeep, usage, vault
+from drills.history import (
+    admission,
+    dependencies,
+    disruption,
+    links,
+    output,
+    reach,
+    resume,
+    saved,
+    upkeep,
+    usage,
+    vault,
+)
 from drills.history.testimony import (
     Attempt,
+    Gathered,
     ReadBack,
     Refusal,
     Resumed,
@@ -74,6 +87,8 @@ from tests.history.sound_run import (
     vault_hit,
     with_sentinels,
 )
+
+GATHERED = Gathered("9", "", "held", False, 5, 6, ["a", "b"], [["a", "b"]] * 2, at=9)
 
 FORGERIES = {
     saved.two_labs_hold_each_save: [
@@ -148,6 +163,14 @@ FORGERIES = {
     resume.a_cancelled_job_keeps_its_latest_save: [
         {"resumed": Resumed("7", b"ab", *rest, at=9)}
         for rest in [(b"a", b"c", b"abc", ""), (b"ab", b"c", b"ac", ""), (b"ab", b"c", b"abc", "8 failed")]
+    ],
+    dependencies.a_child_waits_for_its_parents_and_their_reruns: [
+        {"gathered": structs.replace(GATHERED, **change)}
+        for change in [{"problem": "it is held"}, {"state_after_failure": "running"}, {"started_at": 4}]
+    ],
+    dependencies.a_child_reads_its_parents_committed_results: [
+        {"gathered": structs.replace(GATHERED, **change)}
+        for change in [{"parent_was_removed": True}, {"read": []}, {"read": [["a", "b"], ["a", "c"]]}]
     ],
     output.output_is_one_unbroken_chain: [
         {"stdout": b"".join(LINES[:2] + LINES[1:])},

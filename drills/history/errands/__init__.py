@@ -13,6 +13,7 @@ from drills.history.errands.resuming import resume_jobs
 from drills.history.errands.scene import Scene
 from drills.history.errands.signals import signal_jobs
 from drills.history.errands.vaults import read_back, rot_shelves, take_stock
+from drills.history.errands.workflows import run_workflows
 
 __all__ = ["ERRANDS", "Scene"]
 
@@ -26,6 +27,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
     "promises-holds": [hold_jobs],
     "promises-resume": [resume_jobs],
+    "promises-workflows": [run_workflows],
     "promises-decay": [decay_copies],
     "promises-stale": [decay_every_holder],
     "promises-flips": [take_stock, read_back],
