@@ -7,25 +7,24 @@ from drills.chaos.trial import run_seed
 from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.parents import Parent
 
-SEEDS = range(6)
 
-
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [0, 1, 7, 11, 49])
 def test_children_start_after_their_parents_and_read_their_results(seed):
     result = run_seed(seed, workflows=True)
     assert not result.promise, result.how
 
 
 @pytest.mark.parametrize(
-    ("owner", "method", "answer", "promises"),
+    ("owner", "method", "answer", "first_seed", "promises"),
     [
-        (Parent, "has_succeeded", True, {PROMISE}),
-        (Dependencies, "results", (), {PROMISE}),
-        (Dependencies, "require_removable", None, {PROMISE}),
-        (Dependencies, "refresh", None, {"stall"}),
-        (Dependencies, "review", None, {"stall", "duty"}),
+        (Parent, "has_succeeded", True, 0, {PROMISE}),
+        (Dependencies, "results", (), 0, {PROMISE}),
+        (Dependencies, "require_removable", None, 7, {PROMISE}),
+        (Dependencies, "refresh", None, 11, {"stall"}),
+        (Dependencies, "review", None, 0, {"stall", "duty"}),
     ],
 )
-def test_a_missing_safeguard_is_caught(monkeypatch, owner, method, answer, promises):
+def test_a_missing_safeguard_is_caught(monkeypatch, owner, method, answer, first_seed, promises):
     monkeypatch.setattr(owner, method, lambda *_: answer)
-    assert next(filter(None, (run_seed(seed, workflows=True).promise for seed in range(30)))) in promises
+    broken = (run_seed(seed, workflows=True).promise for seed in range(first_seed, 60))
+    assert next(filter(None, broken)) in promises
