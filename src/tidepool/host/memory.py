@@ -34,6 +34,7 @@ class Memory:
     def __init__(self, path: Path, on_damage: Callable[[str], None] = lambda _: None) -> None:
         self.path = path
         self.on_brokers: Callable[[tuple[Address, ...]], None] = lambda brokers: None
+        self.on_inside: Callable[[dict[Address, Address]], None] = lambda inside: None
         self.known = self._written = recall(path, Known, on_damage)
         self._changed = asyncio.Event()
         self._writing = asyncio.Lock()
@@ -54,6 +55,7 @@ class Memory:
             brokers=welcome.brokers,
         )
         self.on_brokers(welcome.brokers)
+        self.on_inside(welcome.inside)
         if welcome.stamp:
             self.witness(welcome.stamp)
         self._changed.set()

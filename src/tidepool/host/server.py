@@ -76,7 +76,7 @@ async def run(folder: Folder) -> None:
     damage = Damage()
     memory = Memory(folder.data / "known.json", damage.found)
     brokers = KnownBrokers(folder)
-    memory.on_brokers = brokers.learn
+    memory.on_brokers, memory.on_inside = brokers.learn, brokers.learn_inside
     meter = WriteMeter(folder.data, offer.daily_writes, damage.found)
     store = await in_thread(CopyStore, folder.data / "copies", offer.total.disk, damage.found)
     work_folder = WorkFolder(work)
