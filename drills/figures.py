@@ -221,7 +221,7 @@ def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
     stalls = []
     for fault in only(record.Fault, events):
         servers = [nodes[name] for name in fault.nodes if nodes[name].role != "host"]
-        if not servers or not fault.begins or fault.action is Action.START:
+        if not servers or not fault.begins or fault.action in (Action.START, Action.KILL_RELAY):
             continue
         only_sites = all(server.role == "site" for server in servers)
         campuses = {node.campus for node in (servers if only_sites else begin.nodes)}

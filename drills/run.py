@@ -16,7 +16,7 @@ from drills.real.api import DrillError
 from drills.real.drill import Setting, run_drill
 from drills.record import read_record
 from drills.report import describe
-from drills.scenario import Scenario, read_scenario
+from drills.scenario import Scenario, behind_nat, read_scenario
 from tidepool.model.errors import TidepoolError
 
 MOST_REAL_HOSTS = 1000
@@ -27,10 +27,22 @@ MOST_REAL_HOSTS = 1000
 @click.option("--seed", type=int, help="Decides the faults and the jobs.  [default: a fresh one]")
 @click.option("--tidepool", metavar="PATH", help="The command to drive.  [default: this Python's]")
 @click.option("--out", type=click.Path(file_okay=False, path_type=Path), help="A new folder for the record.")
+@click.option(
+    "--nat",
+    type=click.FloatRange(0, 1),
+    metavar="SHARE",
+    help="Put the campuses behind NAT, close that share of the labs, and keep killing relays.",
+)
 @click.option("--keep-data", is_flag=True, help="Leave the nodes' folders there too.")
 @click.option("--hook", metavar="MODULE:FUNCTION", help="Called with each event while the pool is up.")
 def main(
-    file: Path, seed: int | None, tidepool: str | None, out: Path | None, keep_data: bool, hook: str | None
+    file: Path,
+    seed: int | None,
+    tidepool: str | None,
+    out: Path | None,
+    nat: float | None,
+    keep_data: bool,
+    hook: str | None,
 ) -> None:
     """Run a scenario, and print its figures. Exits 0 only if every answer was right."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
@@ -38,7 +50,7 @@ def main(
     try:
         setting = Setting(
             name=file.stem,
-            scenario=_real_scenario(file),
+            scenario=_real_scenario(file, nat),
             seed=random.randrange(1_000_000) if seed is None else seed,
             command=[_command(tidepool)],
             keep_data=keep_data,
@@ -58,11 +70,11 @@ def main(
     sys.exit(1 if figures.problems else 0)
 
 
-def _real_scenario(file: Path) -> Scenario:
+def _real_scenario(file: Path, nat: float | None) -> Scenario:
     scenario = read_scenario(file)
     if sum(lab.hosts for lab in scenario.labs) > MOST_REAL_HOSTS:
         raise DrillError(f"{file} has over {MOST_REAL_HOSTS} hosts, too many for one machine. Simulate it.")
-    return scenario
+    return scenario if nat is None else behind_nat(scenario, nat)
 
 
 def _command(given: str | None) -> str:

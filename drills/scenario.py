@@ -6,6 +6,7 @@ of a uniform draw.
 
 import tomllib
 from enum import StrEnum
+from math import ceil
 from pathlib import Path
 from typing import Annotated, Literal, TypeAlias
 
@@ -19,7 +20,9 @@ from tidepool.model.errors import Code, TidepoolError
 
 DAY = 86400.0
 MB = 1 << 20
+SLOW_SHARE = 0.01
 
+_RELAY_LIFE_SECONDS = 8.0
 _RANGE = Meta(min_length=1, max_length=2)
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Natural: TypeAlias = Annotated[int, Meta(ge=0)]
@@ -33,6 +36,8 @@ class Action(StrEnum):
     RECLAIM = "reclaim"
     WIPE = "wipe"  # a kill that also erases the node's data
     START = "start"  # ends every fault that the nodes are under
+    SLOW = "slow"  # a host's own link keeps SLOW_SHARE of its rate
+    KILL_RELAY = "kill_relay"  # only a controller's child, which that starts again
     # Only a broker's child. A broker that exits because of it is started again when the fault ends.
     KILL_VAULT = "kill_vault"
     PAUSE_VAULT = "pause_vault"
@@ -47,6 +52,7 @@ class Action(StrEnum):
     CLONE = "clone"  # the image runs beside the node
 
 
+ON_NETWORK = frozenset({Action.SLOW, Action.KILL_RELAY})
 ON_VAULTS = frozenset({Action.KILL_VAULT, Action.PAUSE_VAULT})
 ON_FOLDERS = frozenset(
     {Action.FILL_DISK, Action.FLIP_BITS, Action.BREAK, Action.COPY_DISK, Action.OLD_DISK, Action.CLONE}
@@ -179,6 +185,11 @@ class Hosts(Struct, frozen=True):
     cores: Count = 4  # that the machine has, in a simulation
 
 
+class Firewalls(Struct, frozen=True):
+    nat: bool = False  # in front of each campus, with its servers' ports forwarded and no loopback
+    closed: Share = 0.0  # of the labs, whose hosts accept no connection
+
+
 class Node(Struct, frozen=True):
     name: str
     role: Literal["broker", "site", "host"]
@@ -197,6 +208,7 @@ class Scenario(Struct, frozen=True):
     checkpoint: Literal["files", "snapshot"] | None = None  # replaces every class's
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
     hosts: Hosts = Hosts()
+    firewalls: Firewalls = Firewalls()
     shared_power: tuple[tuple[Name, ...], ...] = ()  # groups of labs, as `power` names them in a fleet file
     campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
     sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
@@ -212,6 +224,12 @@ class Scenario(Struct, frozen=True):
     @property
     def labs(self) -> list[LabEntry]:
         return [lab for campus in self.campuses for lab in campus.labs]
+
+    @property
+    def closed_labs(self) -> set[str]:
+        """Evenly spaced, from the first."""
+        share = self.firewalls.closed
+        return {lab.name for n, lab in enumerate(self.labs) if ceil((n + 1) * share) > ceil(n * share)}
 
     @property
     def unfinished_jobs(self) -> int:
@@ -250,6 +268,13 @@ def read_scenario(path: Path) -> Scenario:
     if problem := _problem_with(scenario):
         raise TidepoolError(Code.INVALID, f"{path}: {problem}")
     return scenario
+
+
+def behind_nat(scenario: Scenario, closed: float) -> Scenario:
+    """With that share of the labs closed, and a relay killed again and again."""
+    seconds = _RELAY_LIFE_SECONDS
+    kills = Fault(seconds, Action.KILL_RELAY, Group.CONTROLLERS, every=seconds, jitter=seconds / 2, count=1)
+    return structs.replace(scenario, firewalls=Firewalls(True, closed), faults=(*scenario.faults, kills))
 
 
 def _read_with_bases(path: Path, extended_by: tuple[Path, ...]) -> Scenario:
@@ -292,6 +317,7 @@ def _problem_with(scenario: Scenario) -> str | None:
     }:
         return f"`shared_power` names {min(unknown)}, and no lab has that name."
     servers = [node.name for node in scenario.nodes() if not node.lab]
+    controllers = [node.name for node in scenario.nodes() if node.role == "site"]
     for fault in scenario.faults:
         if fault.target not in known:
             return f"no target is called {fault.target}. Name a node, a lab, a campus or: {', '.join(Group)}."
@@ -299,4 +325,8 @@ def _problem_with(scenario: Scenario) -> str | None:
             return f"{fault.target} cannot be cloned. Name a server, brokers or controllers."
         if fault.action in ON_VAULTS and fault.target not in (Group.LEADER, Group.FOLLOWER, Group.BROKERS):
             return f"{fault.target} has no vault. Aim {fault.action} at the leader, a follower or brokers."
+        if fault.action is Action.KILL_RELAY and fault.target not in (Group.CONTROLLERS, *controllers):
+            return f"{fault.target} has no relay. Name a controller, or controllers."
+        if fault.action is Action.SLOW and not scenario.caps:
+            return "a link that is not capped cannot be slowed. Set `caps = true`."
     return None

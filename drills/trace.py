@@ -238,7 +238,8 @@ def _timed(scenario: Scenario, seed: int) -> list[Outage]:
         nodes = _targets(scenario, fault.target, out, chance)
         if fault.count is not None and fault.count < len(nodes):
             nodes = chance.sample(nodes, fault.count)
-        lasts = 0.0 if fault.action is Action.START else math.inf if fault.lasts is None else fault.lasts
+        is_instant = fault.action in (Action.START, Action.KILL_RELAY)
+        lasts = 0.0 if is_instant else math.inf if fault.lasts is None else fault.lasts
         cause = LABS_AT_ONCE if fault.target in labs and labs_hit[at] > 1 else fault.target
         found.append(Outage(at, at + lasts, fault.action, tuple(nodes), cause, fault.job, fault.count))
     return found

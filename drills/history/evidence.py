@@ -231,9 +231,10 @@ def regressions(requests: list[R], value: Callable[[R], int]) -> Iterator[tuple[
 
 
 def _outages(faults: list[Fault]) -> Iterator[Outage]:
+    """A relay's death is none, so it excuses nothing."""
     endings = [fault for fault in faults if not fault.begins]
     for fault in faults:
-        if fault.begins and fault.nodes:
+        if fault.begins and fault.nodes and fault.action is not Action.KILL_RELAY:
             same = (end for end in endings if (end.action, end.nodes) == (fault.action, fault.nodes))
             if ending := next(same, None):
                 endings.remove(ending)

@@ -20,7 +20,7 @@ from drills.real.network import Loopback, Namespaces, Network, may_make_namespac
 from drills.real.pool import Pool
 from drills.real.researcher import Researchers, probe
 from drills.record import Begin, Cores, Crash, End, Erred, Fault, Hook, Lent, Links, Recorder
-from drills.scenario import ON_VAULTS, Action, Group, Scenario
+from drills.scenario import ON_VAULTS, Action, Firewalls, Group, Scenario
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -45,6 +45,8 @@ class Setting:
 def run_drill(setting: Setting) -> None:
     """Leaves the record in the setting's folder."""
     network = Namespaces(setting.scenario) if may_make_namespaces() else Loopback(setting.scenario)
+    if not network.isolates and setting.scenario.firewalls != Firewalls():
+        raise DrillError("Only root can make firewalls. Run this scenario as root.")
     log.info("Network: %s.", network.description)
     with closing(network), network.at(None), ThreadPoolExecutor(1) as thread:
         pool = Pool(setting.scenario, network, setting.command, setting.folder, setting.seed)
@@ -196,6 +198,9 @@ class _Drill:
                 nodes = self._outages.end(outage)
             event = Fault(begins, outage.action, outage.cause, nodes)
             self._record.write(event)
+            if outage.action is Action.KILL_RELAY:
+                await self._on_pool(self._pool.kill_relays, nodes if begins else ())
+                continue
             changed += nodes
             if begins and outage.cause not in ("churn", "class-change"):
                 log.info("%4.0f s  %s of %s (%d nodes)", self._now(), outage.action, outage.cause, len(nodes))

@@ -56,7 +56,7 @@ class Pool:
             (folder / part).mkdir()
 
     def address(self, node: str) -> str:
-        return f"{self._network.ips[node]}:{self._network.port}"
+        return self._network.forwarded.get(node) or self._listen(node)
 
     def with_role(self, *roles: str) -> list[str]:
         return [node.name for node in self.nodes.values() if node.role in roles]
@@ -131,6 +131,7 @@ class Pool:
         under = {name: outages.actions(name) for name in self.nodes}
         silent = {name for name, actions in under.items() if Action.POWER_OFF in actions}
         self._network.isolate(silent, outages.islands())
+        self._network.slow({name for name in self.with_role("host") if Action.SLOW in under[name]})
         wanted = {name: under[name] for name in changed}
         self._obey_owners(wanted)
         for name, actions in wanted.items():
@@ -139,6 +140,10 @@ class Pool:
         for name, actions in wanted.items():
             if Action.WIPE in actions:
                 self._erase_data(name)
+
+    def kill_relays(self, controllers: Iterable[str]) -> None:
+        for name in self._processes.keys() & controllers:
+            self._processes[name].kill_relay()
 
     def crashes(self) -> dict[str, int]:
         """The exit codes of the nodes that have ended by themselves since the last call."""
@@ -278,7 +283,17 @@ class Pool:
         self._run(node.name, node.role, "join", self._dir(node.name), token, *self._identity(node), *lent)
 
     def _identity(self, node: Node) -> list[str]:
-        return ["--name", node.name, "--listen", self.address(node.name)]
+        public = self._network.forwarded.get(node.name)
+        return [
+            "--name",
+            node.name,
+            "--listen",
+            self._listen(node.name),
+            *(["--advertise", public] if public else ()),
+        ]
+
+    def _listen(self, node: str) -> str:
+        return f"{self._network.ips[node]}:{self._network.port}"
 
     def _dir(self, name: str) -> str:
         return str(self._folder / "nodes" / name)

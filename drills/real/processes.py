@@ -50,6 +50,11 @@ class NodeProcess:
                 _send(pid, signal.SIGKILL if kill else signal.SIGSTOP)
                 self._frozen += [] if kill else [pid]
 
+    def kill_relay(self) -> None:
+        for pid in _tree(self._process.pid):
+            if "tidepool.relay" in _read(f"/proc/{pid}/cmdline").split("\0"):
+                _send(pid, signal.SIGKILL)
+
     def thaw(self) -> None:
         frozen, self._frozen = self._frozen, []
         wake(frozen)

@@ -176,6 +176,10 @@ class Desktop:
         """At once, unless it is paused."""
         self._if_alive(self._boots, self.handle, (event,))
 
+    def report(self, failure: TransferFailed) -> None:
+        if self.connected:
+            self._around.hear(self, failure)
+
     def drain(self, order: SetResultRate) -> None:
         for run in self.runs.values():
             if run.job == order.job:
@@ -239,8 +243,7 @@ class Desktop:
         around = self._around
         peers = [around.desktops[peer.name] for peer in order.nearby]
         sharer = next((peer.name for peer in peers if inputs.digest in peer.inputs), None)
-        if sharer:
-            wires = around.wires.between(sharer, self.name)
+        if sharer and (wires := around.wires.by_way_of(order.rendezvous, sharer, self.name)):
             run.stream = Stream(Load(self._clock, inputs.size, lambda: self._unpack(run, inputs)), wires)
             run.pace(order.input_rate)
         elif order.from_vault or inputs.size < UNGRANTED_RATE:

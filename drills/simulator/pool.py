@@ -17,7 +17,7 @@ from drills.simulator.runs import Run
 from drills.simulator.servers import Servers
 from drills.simulator.transfers import Transfers
 from drills.simulator.vaults import Vaults
-from drills.simulator.wires import Wires
+from drills.simulator.wires import Wires, address_of
 from drills.trace import Arrivals, Outage, Outages, outages, timeline
 from tidepool.config.fleet_file import LabEntry
 from tidepool.host.core import events
@@ -80,14 +80,18 @@ class Pool:
         faults = outages(scenario, seed)
         for outage in faults:
             is_on_hosts = outage.nodes and all(node in self.desktops for node in outage.nodes)
-            if not is_on_hosts and outage.cause not in (Group.RUNNER, Group.HOLDERS):
+            if not (
+                is_on_hosts
+                or outage.cause in (Group.RUNNER, Group.HOLDERS)
+                or outage.action is Action.KILL_RELAY
+            ):
                 raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
         self._timeline = timeline(faults, begin)[::-1]  # kept off the agenda, which stays small
         while self._timeline and self._timeline[-1][0] < begin:
             outage = self._timeline.pop()[2]
             self._outages.begin(outage, outage.nodes)
         for desktop in self.desktops.values():
-            self._lending.note(desktop.name, begin, absent=bool(self._outages.on(desktop.name)))
+            self._lending.note(desktop.name, begin, absent=bool(self._absences(desktop)))
             self._boot(desktop, 0)
         self._plan_next_fault()
         seconds = scenario.load.filling if begin else scenario.load.ramp
@@ -185,6 +189,10 @@ class Pool:
             self.clock.at(at, self._plan_next_fault)
 
     def _begin(self, outage: Outage) -> None:
+        if outage.action is Action.KILL_RELAY:
+            for controller in outage.nodes:
+                self.transfers.kill_relay(address_of(controller))
+            return
         nodes = outage.nodes or self._victims(outage)
         self._outages.begin(outage, nodes)
         self._apply(outage, nodes)
@@ -204,7 +212,10 @@ class Pool:
 
     def _apply(self, outage: Outage, nodes: tuple[str, ...]) -> None:
         for name in nodes:
-            desktop, actions = self.desktops[name], self._outages.actions(name)
+            desktop = self.desktops[name]
+            if self.wires.set_slow(name, Action.SLOW in self._outages.actions(name)):
+                self.transfers.repace(desktop)
+            actions = self._absences(desktop)
             was_connected, was_busy = desktop.connected, desktop.core is not None and desktop.core.is_busy
             runs = list(desktop.runs.values())
             self._lending.note(name, self.clock.now, absent=bool(actions))
@@ -228,6 +239,9 @@ class Pool:
             if was_connected and not desktop.connected:
                 self._lose_touch(desktop, runs, was_busy, reset=bool(actions & {Action.KILL, Action.WIPE}))
 
+    def _absences(self, desktop: Desktop) -> set[Action]:
+        return self._outages.actions(desktop.name) - {Action.SLOW}
+
     def _lose_touch(self, desktop: Desktop, runs: list[Run], was_busy: bool, *, reset: bool) -> None:
         beat = BUSY_BEAT_SECONDS if was_busy else IDLE_BEAT_SECONDS
         last_heard = self.clock.now - self._random.uniform(0, beat)
@@ -247,15 +261,18 @@ class Pool:
             campus.host_silent(self._host(desktop), last_heard, self.clock.now)
 
     def _boot(self, desktop: Desktop, turn: int) -> None:
-        if turn == self._turns[desktop.name] and not self._outages.on(desktop.name):
+        if turn == self._turns[desktop.name] and not self._absences(desktop):
             desktop.boot()
             self._connect(desktop)
 
     def _connect(self, desktop: Desktop) -> None:
         assert desktop.core
         now, desktop.connected = self.clock.now, True
-        hello = replace(desktop.core.hello(1, 0, None, now), streams=True)
-        self._servers.campuses[desktop.campus].host_joined(self._host(desktop), hello, desktop.name, now)
+        hello = replace(desktop.core.hello(1, 0, None, now), streams=True, own_address=desktop.name)
+        campus, host = self._servers.campuses[desktop.campus], self._host(desktop)
+        campus.host_joined(host, hello, desktop.name, now)
+        if desktop.name in self.wires.closed:
+            campus.host_probed(host, None, now)
 
 
 def _offer(lab: LabEntry, cores: int) -> Offer:

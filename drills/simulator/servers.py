@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from drills.scenario import Scenario
 from drills.simulator.clock import Clock
+from drills.simulator.wires import address_of
 from drills.trace import Batch, users
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.core.uplinks import Shares, Way
@@ -64,11 +65,11 @@ class Servers:
             clock.after(EARLY_SECONDS, self._replan, scenario.fleet.plans)
         nodes = scenario.nodes()
         for node in nodes:
-            address = None if node.lab else f"{node.name}:1"
+            address = None if node.lab else address_of(node.name)
             broker.members.add(Member(node.name, Role(node.role), node.campus, node.lab, node.name, address))
         for node in nodes:
             if node.role == "site":
-                broker.sites.connect(node.name, SiteHello(f"{node.name}:1", None))
+                broker.sites.connect(node.name, SiteHello(address_of(node.name), None, has_relay=True))
         self._tick()
 
     def submit(self, batch: Batch) -> list[str]:
@@ -132,6 +133,8 @@ class Servers:
                 if isinstance(message, Roster):
                     for posting in message.postings:
                         self.campuses[posting.campus].state.fleet.has_broker = bool(posting.brokers)
+                        for campus in self.campuses.values():
+                            campus.place_controller(posting)
                 elif isinstance(message, ToCampus):
                     self._routes[message.campus] = (link, message.generation)
                     for item in message.items:

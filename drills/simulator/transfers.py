@@ -13,9 +13,17 @@ from drills.simulator.costs import Costs
 from drills.simulator.hardware import Hardware
 from drills.simulator.store import Store
 from drills.simulator.streams import Load, Stream
-from drills.simulator.wires import Wires
+from drills.simulator.wires import Wire, Wires
 from tidepool.host.core import events
-from tidepool.model.host_messages import Transfer, TransferFault
+from tidepool.host.meetings import REACH_SECONDS
+from tidepool.model.host_messages import (
+    CRAWL_FACTOR,
+    CRAWL_SECONDS,
+    Transfer,
+    TransferFailed,
+    TransferFault,
+    crawl_report,
+)
 from tidepool.model.job import Checkpoint
 
 
@@ -34,6 +42,8 @@ class End(Protocol):
 
     def tell(self, event: events.Event) -> None: ...
 
+    def report(self, failure: TransferFailed) -> None: ...
+
 
 class Carriage:
     def __init__(self, order: Transfer) -> None:
@@ -44,6 +54,8 @@ class Carriage:
         self.arrival: Arrival | None = None
         self.stream: Stream | None = None
         self.upstream: Arrival | None = None
+        self.wires: list[Wire] = []
+        self.is_measured = False  # its target is about to find out whether it crawls
 
 
 class Arrival:
@@ -92,7 +104,19 @@ class Transfers:
         carriage.rate = rate
         if carriage.target and carriage.stream:
             is_awake = end.paused_at is None and carriage.target.paused_at is None
-            carriage.stream.pace(min(rate, self._disk_rate) if is_awake else 0)
+            self._pace(carriage, carriage.stream, rate if is_awake else 0)
+
+    def repace(self, end: End) -> None:
+        """After its link has changed."""
+        for carriage in end.carriages.values():
+            if carriage.source and carriage.stream:
+                carriage.stream.pace(0)
+                self.set_rate(carriage.source, carriage.order.id, carriage.rate)
+
+    def kill_relay(self, address: str) -> None:
+        for carriage in list(self._carriages.values()):
+            if (rendezvous := carriage.order.rendezvous) and rendezvous.relay == address:
+                self.end(carriage, TransferFault.BROKEN)
 
     def leave(self, end: End, transfer_id: str) -> None:
         """Its other end hears nothing of it."""
@@ -120,7 +144,10 @@ class Transfers:
         arrival = target.arrivals.get(key) or Arrival(
             order, target, self._accounts[order.job], self._clock.now
         )
-        if not source.store.can_serve(order.job, order.checkpoint, target.store):
+        carriage.wires = self._wires.by_way_of(order.rendezvous, source.name, target.name) or []
+        if not carriage.wires:
+            target.later(REACH_SECONDS, self.end, carriage, TransferFault.UNREACHABLE)
+        elif not source.store.can_serve(order.job, order.checkpoint, target.store):
             target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.NO_BASE)
         elif order.in_memory and arrival.changed > target.room_for_draft(order.job):
             target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.FULL)
@@ -149,8 +176,23 @@ class Transfers:
             arrival.target.arrivals[order.job, order.checkpoint] = arrival
         arrival.carriages.append(carriage)
         carriage.arrival = arrival
-        carriage.stream = Stream(arrival.load, self._wires.between(order.source.name, order.target.name))
-        carriage.stream.pace(min(carriage.rate, self._disk_rate))
+        carriage.stream = Stream(arrival.load, carriage.wires)
+        self._pace(carriage, carriage.stream, carriage.rate)
+
+    def _pace(self, carriage: Carriage, stream: Stream, rate: int) -> None:
+        wanted = min(rate, self._disk_rate)
+        stream.pace(wanted)
+        if carriage.target and not carriage.is_measured and 0 < CRAWL_FACTOR * stream.rate < wanted:
+            carriage.is_measured = True
+            carriage.target.later(CRAWL_SECONDS, self._measure, carriage)
+
+    def _measure(self, carriage: Carriage) -> None:
+        carriage.is_measured = False
+        if carriage.target and (stream := carriage.stream) and stream.rate:
+            size = int(stream.rate * CRAWL_SECONDS)
+            if crawl := crawl_report(carriage.order, carriage.rate, size, CRAWL_SECONDS):
+                carriage.target.report(crawl)
+            self._pace(carriage, stream, carriage.rate)
 
     def _complete(self, arrival: Arrival) -> None:
         if arrival.is_complete or not (arrival.load and arrival.load.has_arrived):

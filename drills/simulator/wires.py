@@ -3,8 +3,9 @@
 from collections import deque
 from itertools import cycle
 
-from drills.scenario import Scenario
+from drills.scenario import SLOW_SHARE, Scenario
 from drills.simulator.accounts import HOUR, Hour
+from tidepool.model.host_messages import Rendezvous
 
 WINDOW_SECONDS = 10.0
 
@@ -53,16 +54,22 @@ class Wires:
         self._read: dict[Wire, float] = {}
         self._ways: dict[str, list[tuple[Wire, Wire]]] = {}
         self._by_campus: dict[str, tuple[Wire, Wire]] = {}
+        self._relays: dict[str, tuple[Wire, str]] = {}  # by address: its server's link, and its campus
+        self._is_routed = not scenario.firewalls.nat
         by_lab: dict[str | None, tuple[int, tuple[Wire, Wire], tuple[Wire, Wire]]] = {}
         for campus in scenario.campuses:
             uplink = self._by_campus[campus.name] = _both_ways(campus.name, campus.uplink, campus.share)
             self.uplinks += uplink
+            server = Wire(f"{campus.name} relay", max(campus.host_link, campus.uplink), 1.0, metered=False)
+            self._relays[address_of(f"{campus.name}-site")] = server, campus.name
             for lab in campus.labs:
                 link = _both_ways(lab.name, lab.link, campus.share)
                 self.labs += link
                 by_lab[lab.name] = (campus.host_link, link, uplink)
         nodes = scenario.nodes()
         self.campus_of = {node.name: node.campus for node in nodes}
+        closed_labs = scenario.closed_labs
+        self.closed = {node.name for node in nodes if node.lab in closed_labs}
         self.brokers = [node.name for node in nodes if node.role == "broker"]
         self.broker_of: dict[str, str] = {}  # a host uses its campus's own, or else any
         near, any_broker = {self.campus_of[name]: name for name in self.brokers}, cycle(self.brokers)
@@ -85,6 +92,29 @@ class Wires:
             crossed += (leaving[0], entering[1])
         return crossed
 
+    def by_way_of(self, rendezvous: Rendezvous | None, source: str, target: str) -> list[Wire] | None:
+        """None if neither host can dial the other, and they were sent to no relay."""
+        here, there = self.campus_of[source], self.campus_of[target]
+        if rendezvous and rendezvous.relay:
+            server, middle = self._relays[rendezvous.relay]
+            ends = [way[0] for way in self._ways[source][:2]] + [way[1] for way in self._ways[target][:2]]
+            return [
+                *ends,
+                *self.between_campuses(here, middle),
+                server,
+                *self.between_campuses(middle, there),
+            ]
+        if (source in self.closed and target in self.closed) or not (self._is_routed or here == there):
+            return None
+        return self.between(source, target)
+
+    def set_slow(self, host: str, is_slow: bool) -> bool:
+        """Whether that is a change."""
+        out, back = self._ways[host][0]
+        before = out.capacity
+        out.capacity = back.capacity = out.budget * (SLOW_SHARE if is_slow else 1.0)
+        return out.capacity != before
+
     def between_campuses(self, source: str, target: str) -> list[Wire]:
         return [] if source == target else [self._by_campus[source][0], self._by_campus[target][1]]
 
@@ -106,6 +136,10 @@ class Wires:
             hour.worst_use[kind] = max(hour.worst_use.get(kind, 0.0), *(wire.worst for wire in wires))
             for wire in wires:
                 wire.worst = 0.0
+
+
+def address_of(node: str) -> str:
+    return f"{node}:1"
 
 
 def _both_ways(name: str, capacity: float, share: float, *, metered: bool = True) -> tuple[Wire, Wire]:

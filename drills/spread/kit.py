@@ -15,7 +15,7 @@ from msgspec import Struct, field, structs
 
 from drills.real.api import DrillError
 from drills.record import NodeEntry
-from drills.scenario import ON_FOLDERS, ON_VAULTS, Group, Scenario, read_scenario
+from drills.scenario import ON_FOLDERS, ON_NETWORK, ON_VAULTS, Firewalls, Group, Scenario, read_scenario
 from tidepool.client.deployment import ADMIN_FILE, admin_config, init_pool
 from tidepool.config.reader import read_toml
 from tidepool.durable import write_file
@@ -113,6 +113,10 @@ def prepare(scenario_file: Path, layout_file: Path, seed: int, folder: Path) -> 
         raise DrillError(
             "Only a drill on one machine can aim at a follower, a vault alone or a node's folder."
         )
+    if kit.scenario.firewalls != Firewalls() or any(
+        each.action in ON_NETWORK for each in kit.scenario.faults
+    ):
+        raise DrillError("Only a drill on one machine makes firewalls, slows a host or kills a relay.")
     if folder.exists():
         raise DrillError(f"{folder} exists. Name a new folder.")
     founder = init_pool(folder / FOUNDER, FOUNDER, brokers[0].grant.campus, brokers[0].settings)

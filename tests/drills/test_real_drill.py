@@ -7,11 +7,12 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from drills import record
 from drills.figures import figures_of
 from drills.real.network import Namespaces, may_make_namespaces
-from drills.scenario import read_scenario
+from drills.scenario import Firewalls, read_scenario
 
 ROOT = Path(__file__).parents[2]
 QUICK = ROOT / "drills" / "scenarios" / "quick.toml"
@@ -28,10 +29,11 @@ def test_jobs_outlive_the_quick_drill(tmp_path):
 
 
 @pytest.fixture
-def network():
+def network(request):
     if not may_make_namespaces():
         pytest.skip("only root can make network namespaces")
-    with closing(Namespaces(read_scenario(QUICK))) as made:
+    scenario = replace(read_scenario(QUICK), firewalls=getattr(request, "param", Firewalls()))
+    with closing(Namespaces(scenario)) as made:
         yield made
 
 
@@ -65,3 +67,29 @@ def test_a_fault_is_silence_and_an_island_reaches_only_itself(network):
     reachable += connect(network, "north-2-host1", "north-1-host1", timeout=60)
     for end in reachable:
         end.close()
+
+
+@pytest.mark.parametrize("network", [Firewalls(nat=True, closed=0.1)], indirect=True)
+def test_behind_nat_only_a_servers_port_is_open_and_only_from_outside(network):
+    for source, target in (("south-1-host1", "north-2-host1"), ("north-2-host1", "north-1-host1")):
+        with pytest.raises(OSError, match=r"timed out|unreachable"):
+            connect(network, source, target, timeout=0.2)
+    for end in connect(network, "north-1-host1", "north-2-host1", timeout=60):
+        end.close()
+    public = tuple(network.forwarded["north-site"].split(":"))
+    with network.at("north-site"), socket.create_server((network.ips["north-site"], network.port)):
+        with network.at("south-1-host1"):
+            socket.create_connection(public, 60).close()
+        with network.at("north-2-host1"), pytest.raises(TimeoutError):
+            socket.create_connection(public, 0.2)
+
+
+def test_a_slow_host_has_a_hundredth_of_its_link(network):
+    rate = read_scenario(QUICK).campuses[0].host_link // 100
+    network.slow({"north-2-host1"})
+    sender, receiver = connect(network, "north-1-host1", "north-2-host1", timeout=60)
+    began = time.monotonic()
+    with sender, receiver, ThreadPoolExecutor() as threads:
+        threads.submit(sender.sendall, bytes(rate))
+        assert len(receiver.recv(rate, socket.MSG_WAITALL)) == rate
+    assert time.monotonic() - began > 0.8

@@ -4,7 +4,7 @@ from random import Random
 
 import numpy as np
 
-from drills.scenario import Action, Scenario
+from drills.scenario import ON_NETWORK, Action, Firewalls, Scenario
 from drills.simulator.accounts import Account, Part
 from drills.simulator.baselines.network import FETCH_LANE
 from drills.simulator.baselines.placement import Host
@@ -36,6 +36,8 @@ class BaselinePool:
         self._clock = Clock(begin)
         self._chance = Random(seed)
         self._arrivals = Arrivals(scenario, seed, begin)
+        if scenario.firewalls != Firewalls() or any(each.action in ON_NETWORK for each in scenario.faults):
+            raise TidepoolError(Code.INVALID, "The baselines know no firewalls, relays or slow hosts.")
         self._outages = Outages()
         self._scheduler = self.scheduler_class(scenario, plan, costs, self._clock, self.wires, self._chance)
         self.accounts = self._scheduler.accounts
