@@ -1,4 +1,4 @@
-"""Kills hosts at random under jobs that count through pipes, workers, restart files and background saves.
+"""Kills hosts at random under jobs written for 0.4.0, which count through pipes and workers.
 
 python -m drills.pipelines [--seed N]
 

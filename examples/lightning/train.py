@@ -1,12 +1,7 @@
-"""An ordinary Lightning script, which knows nothing of Tidepool. It goes on from its last checkpoint file."""
-
-import os
+"""An ordinary Lightning script, which knows nothing of Tidepool."""
 
 import lightning
 import torch
-from lightning.pytorch.callbacks import ModelCheckpoint
-
-LAST = "checkpoints/last.ckpt"
 
 
 class Model(lightning.LightningModule):
@@ -16,7 +11,6 @@ class Model(lightning.LightningModule):
         self.network = torch.nn.Sequential(*layers)
 
     def training_step(self, batch, index):
-        torch.manual_seed(self.global_step)  # Lightning's checkpoints do not hold the generator
         noisy = batch + 0.01 * torch.randn_like(batch)
         loss = torch.nn.functional.mse_loss(self.network(noisy), batch.sin().sum(1, keepdim=True))
         if self.trainer.is_last_batch:
@@ -31,13 +25,11 @@ torch.manual_seed(0)
 model, batches = Model(), list(torch.randn(1000, 64, 32))
 trainer = lightning.Trainer(
     max_epochs=30,
-    callbacks=[ModelCheckpoint("checkpoints", save_last=True, enable_version_counter=False)],
+    enable_checkpointing=False,
     logger=False,
     enable_progress_bar=False,
     enable_model_summary=False,
 )
-trainer.fit(
-    model, torch.utils.data.DataLoader(batches, None), ckpt_path=LAST if os.path.exists(LAST) else None
-)
+trainer.fit(model, torch.utils.data.DataLoader(batches, None))
 with open("weights.txt", "w") as file:
     print([weights.tolist() for weights in model.parameters()], file=file)

@@ -5,12 +5,9 @@ spliced from two histories, or that lost or repeated a line, fails the check.
 """
 
 import hashlib
-import json
 import random
 import sys
 from pathlib import Path
-
-STATE = Path("state.json")
 
 
 def link(previous: str, text: str) -> str:
@@ -18,17 +15,13 @@ def link(previous: str, text: str) -> str:
 
 
 def estimate(rounds: int, points: int) -> None:
-    from tidepool import guest  # every sandbox has it; the check runs where it may be missing
-
-    done, hits, chain = json.loads(STATE.read_text()) if STATE.exists() else (0, 0, "")
-    while done < rounds:
+    hits, chain = 0, ""
+    for done in range(1, rounds + 1):
         hits += sum(random.random() ** 2 + random.random() ** 2 < 1 for _ in range(points))
-        done += 1
         text = f"round {done}/{rounds} hits {hits} pi {4 * hits / (done * points):.6f}"
         chain = link(chain, text)
-        print(text, chain)
-        STATE.write_text(json.dumps([done, hits, chain]))
-        guest.safe_point()
+        print(text, chain, flush=True)
+    Path("pi.txt").write_text(f"{4 * hits / (rounds * points)}\n")
 
 
 def check(lines: list[str]) -> None:

@@ -1,8 +1,6 @@
-"""Each example is killed at a safe point, and resumed from a copy of its directory in a new sandbox."""
+"""Each example of files is killed at a safe point, and resumed from a copy of its directory."""
 
 import shutil
-import subprocess
-import sys
 import tomllib
 from pathlib import Path
 
@@ -28,22 +26,6 @@ async def interrupt_and_resume(start, job, folder):
     resumed = await start(job.launch.spec.command, work=folder, checkpoint=1)
     assert await resumed.finish() == SUCCESS
     return job.stdout[: positions.stdout] + resumed.stdout
-
-
-def chain_holds(output):
-    command = [sys.executable, EXAMPLES / "pi" / "pi.py", "--check"]
-    return subprocess.run(command, input=output, text=True, capture_output=True).returncode == 0
-
-
-async def test_the_pi_chain_survives_a_restore_and_shows_a_splice(start, tmp_path):
-    histories = []
-    for name in "ab":
-        job = await start_example(start, tmp_path / name, "pi", {"200": "20", "1000000": "1000"})
-        output = await interrupt_and_resume(start, job, tmp_path / f"{name}-copy")
-        assert chain_holds(output)
-        histories.append(output.splitlines(keepends=True))
-    assert not chain_holds("".join(histories[0][:10] + histories[1][10:]))
-    assert not chain_holds("".join(histories[0][:10]))
 
 
 async def test_the_heat_plate_is_the_same_after_a_restore(start, tmp_path):

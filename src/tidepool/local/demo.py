@@ -80,7 +80,9 @@ class _Demo:
             architecture=platform.machine(),
         )
         array = self._client.submit(spec, inputs=[JOB])
-        self._say(f"The pool is ready. Submitted {TASKS} jobs that search for primes.")
+        self._say(
+            f"The pool is ready. Submitted {TASKS} jobs of an ordinary script that searches for primes."
+        )
         jobs = self._narrate_until(array, lambda job: job.saved_checkpoint > 0 or job.is_over)
         victims = self._cut_power(jobs)
         jobs = self._narrate_until(array, lambda job: job.is_over)

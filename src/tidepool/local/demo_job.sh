@@ -1,6 +1,7 @@
 #!/bin/sh
 # Lists the primes in BLOCKS blocks of WIDTH numbers from FIRST on, by trial division.
 # Usage: demo_job.sh FIRST WIDTH BLOCKS. Each task of an array takes the next stretch of numbers.
+# It does nothing to be saved.
 set -eu
 width=$2 blocks=$3
 first=$(($1 + TIDEPOOL_TASK * width * blocks))
@@ -14,9 +15,7 @@ is_prime() {
     done
 }
 
-# The working directory is the whole state, so a restored job carries on from here.
 block=0 found=0
-if [ -f progress ]; then read -r block found <progress; fi
 
 while [ "$block" -lt "$blocks" ]; do
     number=$((first + block * width))
@@ -30,10 +29,5 @@ while [ "$block" -lt "$blocks" ]; do
     done
     block=$((block + 1))
     echo "$found primes from $first below $end"
-    echo "$block $found" >progress
-
-    # A safe point: the files and the output agree, so the pool may take a checkpoint.
-    printf x >&"$TIDEPOOL_FD"
-    read -r _ <&"$TIDEPOOL_FD"
     sleep 0.2 # slow enough to watch
 done
