@@ -55,7 +55,7 @@ async def test_so_they_do_when_every_snapshot_is_declined(start, program):
     assert job.declines and not job.saves
 
 
-@pytest.mark.parametrize("kind", ["sends", "devices", "copies"])
+@pytest.mark.parametrize("kind", ["sends", "receives", "devices", "copies"])
 def test_so_they_do_under_the_freezes_of_checkpoints_of_files(program, kind, tmp_path):
     with subprocess.Popen([program, *CASES[kind].split()], stdout=subprocess.PIPE, cwd=tmp_path) as job:
         frozen = 0

@@ -11,12 +11,14 @@ from tidepool.client.inputs import as_file_name, input_sources, results_named
 from tidepool.client.job_file import JobFile
 from tidepool.model.job_paths import WORK
 from tidepool.model.rows import Row, names_in
-from tidepool.model.spec import CONTENTS
+from tidepool.model.spec import CONTENTS, FILES
 
 _SHELL = re.compile(r"(?:^|[\s/])(?:ba|da|k|z|c|tc)?sh(?!\S)")
 _WORD = re.compile(r"[^\s\"'`;&|()<>=]+")
 _OPTION = re.compile(r"(?<=\s)-\w*o +[a-z]+(?=\s)|(?<=\s)-[\w-]*")  # as in `bash -eo pipefail run`
 _SHELL_SYNTAX = re.compile(r"[^\w@%+=:,./-]")
+_EXIT_85 = re.compile(r"(?:exit|-eq|-ne|=) 85\b")
+_EMPTYING_TEE = re.compile(r"\|&?\s*(tee +(?!-|/dev/|>)[^\s;|&)]+)")
 _MARK = "\ufeff"
 _SCRIPT_BYTES = 64 << 10
 
@@ -36,8 +38,12 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     program, *arguments = map(str, job.command or ("",))
     files = [path for path in job.inputs if not results_named(path) and os.path.exists(path)]
     input_at = cache(partial(_input_at, input_sources(files)))
-    for script in _windows_scripts(" ".join([program, *arguments]), input_at):
+    texts = [" ".join([program, *arguments])]
+    for script in _windows_scripts(texts, input_at):
         yield f"{script.name} was saved in Windows's way, which a shell cannot read. Run: dos2unix {script}"
+    text = "\n".join(texts)
+    if (job.checkpoint == FILES or _EXIT_85.search(text)) and (tee := _EMPTYING_TEE.search(text)):
+        yield f"`{tee[1][:60]}` empties its file at each start of the command. If it is a log, use `tee -a`."
     if file := input_at(program):
         yield from _of_own_program(program, file)
     elif " " in program and not arguments:
@@ -66,9 +72,12 @@ def _of_own_program(program: str, file: Path) -> Iterator[str]:
         yield f"{program} is not executable. Run: chmod +x {file}"
 
 
-def _windows_scripts(command: str, input_at: Callable[[str], Path | None]) -> Iterator[Path]:
-    """Among the inputs that the command names, and those that its shell scripts name in turn."""
-    texts, judged = [command], set()
+def _windows_scripts(texts: list[str], input_at: Callable[[str], Path | None]) -> Iterator[Path]:
+    """Among the inputs that the command names, and those that its shell scripts name in turn.
+
+    `texts` has the command, and gains each such script.
+    """
+    judged = set()
     for text in texts:
         for before, word in dict.fromkeys(pairwise(["", *_WORD.findall(_OPTION.sub("", text))])):
             if not (file := input_at(word)) or file in judged:
