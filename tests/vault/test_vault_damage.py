@@ -20,7 +20,7 @@ from tidepool.broker.vault.questions import CollectionVerdict
 from tidepool.broker.vault.upkeep import mend, scrub
 from tidepool.files import blobs, segments
 from tidepool.model.errors import TidepoolError
-from tidepool.model.job import Gap, Head, Output, Stream, end_of_loss
+from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.views import Role
 
 LINES = [b"line %d\n" % number * 9 for number in range(6)]
@@ -48,7 +48,7 @@ async def read_around_losses(vaults, broker, job, head):
             part = await vaults.running[broker].output_part("ada", job, head, offset)
             offset, printed = offset + len(part), printed + part
         except TidepoolError as error:
-            losses.append((offset, offset := end_of_loss(error)))
+            losses.append((offset, offset := error.next_offset))
     return printed, losses
 
 

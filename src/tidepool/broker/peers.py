@@ -17,10 +17,11 @@ from msgspec import Struct
 from tidepool.broker.replication.cold_start import Rest
 from tidepool.broker.room import lack_of_room
 from tidepool.broker.tasks import first_success
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.model.job import Stamp
+from tidepool.model.problem import error_in
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
@@ -126,7 +127,7 @@ class BrokerPeers:
         self._session = session
         self._refusals: Counter[Address] = Counter()
         self._misses: Counter[Address] = Counter()
-        self._objections: dict[Address, str] = {}  # their own reasons for giving no report
+        self._objections: dict[Address, TidepoolError] = {}  # their own reasons for giving no report
         self._run = secrets.token_hex(8)
         self._has_rival: bool | None = None  # until it has looked
         self._copies: dict[tuple[str, str], float] = {}  # by name and place, when each last called
@@ -248,7 +249,7 @@ class BrokerPeers:
 
     def say(self, waiting: str) -> None:
         """What this broker waits for, in its log and to its clients."""
-        if waiting and any(RETIRED in objection for objection in self._objections.values()):
+        if waiting and any(each.subcode == Subcode.BROKER_RETIRED for each in self._objections.values()):
             waiting = RETIRED  # any advice on going on without the others would make a second pool
         if waiting and waiting != self.standing.waiting:
             log.warning("%s", waiting)
@@ -349,13 +350,13 @@ class BrokerPeers:
             timeout=aiohttp.ClientTimeout(total=ANSWER_SECONDS),
         ) as response:
             if not response.ok:
-                raise TidepoolError(Code.UNAVAILABLE, (await response.text())[:300])
+                raise error_in(response.status, await response.read())
             return await response.read()
 
     def _of_this_pool(self, report: Report) -> Report:
         """Brokers from before and after a restore share their keys, and must share nothing else."""
         if report.restored_at < self._restored_at:
-            raise TidepoolError(Code.FORBIDDEN, RETIRED)
+            raise TidepoolError(Code.FORBIDDEN, RETIRED, Subcode.BROKER_RETIRED)
         if report.restored_at > self._restored_at:
             raise TidepoolError(Code.FORBIDDEN, f"{self._folder.name} is from before the pool was restored.")
         return report
@@ -376,8 +377,8 @@ class BrokerPeers:
             objects = isinstance(error, TidepoolError)
             if self._misses[address] == 1 or (objects and address not in self._objections):
                 log.warning("No report from the broker at %s: %s", address, str(error) or "it is silent")
-            if objects:
-                self._objections[address] = str(error)
+            if isinstance(error, TidepoolError):
+                self._objections[address] = error
             if isinstance(getattr(error, "os_error", None), ConnectionRefusedError):
                 self._refusals[address] += 1
             if not objects and self.is_dead(address):

@@ -21,7 +21,7 @@ from tidepool.broker.vault.leader_client import LocalCore
 from tidepool.broker.vault.process import VaultProcess
 from tidepool.broker.vault.routes import routes as vault_routes
 from tidepool.broker.web.routes import page_routes
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.routes import REVOKE_MEMBER
 from tidepool.model.upkeep import HEALTH_PATH
 from tidepool.net.http import require_member
@@ -104,4 +104,4 @@ class Routes:
 
     def _refuse_retired(self, request: web.Request) -> None:
         if require_member(request, Role.BROKER).name in self._retired:
-            raise TidepoolError(Code.FORBIDDEN, peers.RETIRED)
+            raise TidepoolError(Code.FORBIDDEN, peers.RETIRED, Subcode.BROKER_RETIRED)

@@ -12,7 +12,6 @@ from tidepool.cli.options import DURATION, complete_job, connect, json_option, s
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, JobState, JobView, Stream, TidepoolError
 from tidepool.client.ahead import ahead
-from tidepool.model.job import end_of_loss
 from tidepool.model.reasons import Reason
 from tidepool.model.routes import OutputPart
 
@@ -44,7 +43,7 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
             try:
                 return client.output(view.id, stream, 0)
             except TidepoolError as error:
-                if not end_of_loss(error):  # which is named when its turn comes
+                if not error.next_offset:  # which is named when its turn comes
                     raise
         return None
 
@@ -141,7 +140,7 @@ def _print_output(
 
 def _past_loss(error: TidepoolError) -> int:
     """Names lost output, and gives the offset after it. Any other error is raised."""
-    if not (end := end_of_loss(error)):
+    if not (end := error.next_offset):
         raise error
     note(f"Warning: {error.message}")
     return end

@@ -18,7 +18,7 @@ from tidepool.client.inputs import Inputs, Rows, data_sources, input_sources
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.model import routes
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId, UserName, task_of
 from tidepool.model.job import JobState, Stream
@@ -118,7 +118,7 @@ class Client:
             try:
                 return self._call(routes.SUBMIT, _submission_of(complete, key)).id
             except TidepoolError as error:
-                if not (may_upload_again and error.message == routes.INPUTS_ARE_GONE):
+                if not (may_upload_again and error.subcode == Subcode.INPUTS_GONE):
                     raise _with_key(error, key) from None
             may_upload_again = False
 
@@ -135,7 +135,7 @@ class Client:
         try:
             for batch in batches(requests):
                 for each in self._call(routes.SUBMIT_BATCH, batch).outcomes:
-                    outcomes.append(each if isinstance(each, str) else TidepoolError(each.code, each.message))
+                    outcomes.append(each if isinstance(each, str) else each.error())
         except TidepoolError as error:  # raising it would lose the ids so far
             outcomes += [_with_key(error, key)] * (len(requests) - len(outcomes))
         answers = iter(outcomes)

@@ -17,8 +17,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import msgspec
-
 from tidepool import linux
 from tidepool.client import handshakes
 from tidepool.client.config import ClientConfig
@@ -28,7 +26,7 @@ from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, UserName
 from tidepool.model.limits import check_name
-from tidepool.model.problem import HTTP_STATUS, Problem
+from tidepool.model.problem import HTTP_STATUS, error_in
 from tidepool.model.routes import ACT_AS_HEADER, FORGOTTEN, POSITION_HEADER, STAMP_HEADER
 from tidepool.net.addresses import LEADER_HEADER, split_address
 from tidepool.net.identity import Role, tls_name
@@ -148,7 +146,7 @@ class Transport:
                 if response.status < 400:
                     return response
                 position = response.headers.get(POSITION_HEADER)
-                raise _error_in(response)
+                raise error_in(response.status, response.body)
             except _StrangerError as error:
                 if not (
                     is_waiting or self._has_met_pool
@@ -234,7 +232,10 @@ class Transport:
         if response.status < 400:
             self._told = False
             self._last_stamp.keep(answer.headers.get(STAMP_HEADER))
-        elif _error_in(response).code is Code.UNAVAILABLE and POSITION_HEADER not in response.headers:
+        elif (
+            error_in(response.status, response.body).code is Code.UNAVAILABLE
+            and POSITION_HEADER not in response.headers
+        ):
             self._shun(connection.address)
         return response
 
@@ -305,12 +306,3 @@ def _read_body(answer: http.client.HTTPResponse) -> bytes:
     if answer.length:
         raise http.client.IncompleteRead(b"", answer.length)
     return body
-
-
-def _error_in(response: Response) -> TidepoolError:
-    try:
-        problem = msgspec.json.decode(response.body, type=Problem)
-    except msgspec.DecodeError:
-        code = Code.UNAVAILABLE if response.status >= 500 else Code.INVALID
-        return TidepoolError(code, f"The broker answered with HTTP status {response.status}.")
-    return TidepoolError(problem.code, problem.message)

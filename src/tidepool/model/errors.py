@@ -19,13 +19,23 @@ class Code(StrEnum):
     UNFIT_MACHINE = "unfit_machine"  # something must be installed or configured first
 
 
+class Subcode(StrEnum):
+    """Of the errors that a program must tell from others with their code."""
+
+    OUTPUT_LOST = "output_lost"
+    INPUTS_GONE = "inputs_gone"
+    BROKER_RETIRED = "broker_retired"
+
+
 class TidepoolError(Exception):
     """`message` is written for the person who can fix it, and names the remedy."""
 
-    def __init__(self, code: Code, message: str) -> None:
+    def __init__(self, code: Code, message: str, subcode: str = "", next_offset: int | None = None) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
+        self.subcode = subcode
+        self.next_offset = next_offset  # where output goes on after a loss
 
     def __str__(self) -> str:
         return self.message

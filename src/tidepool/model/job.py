@@ -1,13 +1,12 @@
 """A job as the ledger records it, and the facts that change it."""
 
-import re
 from collections.abc import Iterable
 from enum import StrEnum
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
 from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
@@ -71,14 +70,10 @@ def lost_output(what: str, offset: int, end: int) -> TidepoolError:
     return TidepoolError(
         Code.NOT_FOUND,
         f"{end - offset:,} bytes of {what} were lost with the brokers' disks, from offset {offset}. "
-        f"It goes on at offset {end}.",
+        f"It goes on at offset {end}.",  # clients of 0.4.0 read this sentence
+        Subcode.OUTPUT_LOST,
+        end,
     )
-
-
-def end_of_loss(error: TidepoolError) -> int | None:
-    """Where a reader can go on, if the error is `lost_output`."""
-    found = re.search(r"It goes on at offset ([0-9]+)\.\Z", error.message)
-    return int(found[1]) if found and error.code is Code.NOT_FOUND else None
 
 
 class SegmentReceipt(Struct, frozen=True):

@@ -47,7 +47,6 @@ POSITION_HEADER = "Tidepool-Position"  # of the ledger: in the answer to such a 
 FORGOTTEN = "forgotten"  # in place of a position, if no repeat can learn what became of the change
 LINGER_HEADER = "Tidepool-Linger"  # the seconds to which a `wait` may be drawn out, with signs of life
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
-INPUTS_ARE_GONE = "The vault does not have these inputs. Upload the inputs again."
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
 Offset: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]

@@ -60,7 +60,7 @@ async def exchange(
     except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
         why = str(error) or type(error).__name__
         raise TidepoolError(Code.UNAVAILABLE, f"The broker at {address} did not answer: {why}.") from None
-    raise TidepoolError(problem.code, problem.message)
+    raise problem.error()
 
 
 async def _read_long(response: aiohttp.ClientResponse, moved: Callable[[], None]) -> bytes:

@@ -13,6 +13,7 @@ from contextlib import closing, suppress
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, TypeVar
 
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.problem import Problem
 
 MAX_WAITING_CALLS = 10_000
 _LENGTH_BYTES = 4
@@ -87,7 +88,7 @@ async def answer_calls(target: object, line: socket.socket) -> None:
         try:
             _send(writer, (number, await method(target, *args, **kwargs), None))
         except TidepoolError as error:
-            _send(writer, (number, None, TidepoolError(error.code, error.message)))
+            _send(writer, (number, None, Problem.of(error).error()))
         except Exception as error:  # a bug fails its request alone, as it would in a handler
             log.exception("A call from this node's other process failed")
             _send(writer, (number, None, RuntimeError(f"the other process raised {error!r}")))

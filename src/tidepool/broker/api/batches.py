@@ -53,5 +53,5 @@ def _submit(core: BrokerCore, user: UserName, request: BatchRequest) -> BatchAns
         except TidepoolError as error:
             if error.code is Code.UNAVAILABLE:  # which is no answer, so the batch must be repeated
                 raise
-            outcomes.append(Problem(error.code, error.message))
+            outcomes.append(Problem.of(error))
     return BatchAnswer(tuple(outcomes))

@@ -73,7 +73,7 @@ class Call:
             except NeedsPositionError as error:
                 return error, str(core.callers.position)
             if isinstance(outcome, Problem):
-                return TidepoolError(outcome.code, outcome.message), str(core.callers.position)
+                return outcome.error(), str(core.callers.position)
             return msgspec.msgpack.decode(outcome, type=route.answer), str(core.callers.position)
 
         answer, position = await self.leadership.call(carry_out)

@@ -11,7 +11,7 @@ _CODES = {404: Code.NOT_FOUND, 413: Code.TOO_LARGE}
 
 
 def refusal_for(error: TidepoolError) -> web.Response:
-    return json_response(Problem(error.code, error.message), HTTP_STATUS[error.code])
+    return json_response(Problem.of(error), HTTP_STATUS[error.code])
 
 
 @web.middleware

@@ -12,7 +12,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
-from tidepool.model.job import Stream, end_of_loss, lost_output, readable_head
+from tidepool.model.job import Stream, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
 from tidepool.model.routes import (
     A,
@@ -111,9 +111,9 @@ async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -
                 await call.vault(Vault.require_join, view.user, view.id, gap)
         return await call.vault(Vault.output_part, view.user, view.id, head, offset, in_gap)
     except TidepoolError as error:
-        if error.code is Code.NOT_FOUND and (in_gap or end_of_loss(error)):
+        if error.code is Code.NOT_FOUND and (in_gap or error.next_offset):
             await call.run(lambda core, user: _one_job(core, user, view.id))  # or it was only removed
-            raise lost_output(f"{view.id}'s {stream}", offset, end_of_loss(error) or head.length) from None
+            raise lost_output(f"{view.id}'s {stream}", offset, error.next_offset or head.length) from None
         raise
 
 

@@ -104,7 +104,7 @@ class Callers:
         except TidepoolError as error:
             if error.code is Code.UNAVAILABLE:
                 raise
-            refusal = Problem(error.code, error.message)
+            refusal = Problem.of(error)
         finally:
             self._outbox.answer_early = None
         record(answer, refusal)

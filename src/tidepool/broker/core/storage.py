@@ -17,10 +17,9 @@ from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Inputs, SkippedNumbers, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Digest, HostName, JobId, UserName, submission_of, task_of
 from tidepool.model.job import JobRecord
-from tidepool.model.routes import INPUTS_ARE_GONE
 from tidepool.model.spec import Bundle
 from tidepool.model.units import format_size
 
@@ -190,7 +189,11 @@ class Storage:
 
     def require_inputs(self, user: UserName, bundle: Bundle) -> None:
         if not self.has_inputs(user, bundle):
-            raise TidepoolError(Code.INVALID, INPUTS_ARE_GONE)
+            raise TidepoolError(
+                Code.INVALID,
+                "The vault does not have these inputs. Upload the inputs again.",  # which 0.4.0 looks for
+                Subcode.INPUTS_GONE,
+            )
 
     def charge_again(self, user: UserName, bundles: Iterable[Bundle]) -> None:
         """Those of them that are spare."""

@@ -36,14 +36,18 @@ class Hole(NamedTuple):
 def _lost(namespace: Namespace, offset: int, end: int) -> TidepoolError:
     lost = lost_output("output", offset, end)
     return TidepoolError(
-        lost.code, f"No broker has an intact copy of a segment in {namespace}. {lost.message}"
+        lost.code,
+        f"No broker has an intact copy of a segment in {namespace}. {lost.message}",
+        lost.subcode,
+        end,
     )
 
 
 class _BrokenChain(TidepoolError):
     def __init__(self, namespace: Namespace, offset: int, heads: list[Head]) -> None:
         """`heads` are those that lead on from the lost segment, its own first."""
-        super().__init__(Code.NOT_FOUND, _lost(namespace, offset, heads[0].length).message)
+        lost = _lost(namespace, offset, heads[0].length)
+        super().__init__(lost.code, lost.message, lost.subcode, lost.next_offset)
         self.heads = heads
 
 

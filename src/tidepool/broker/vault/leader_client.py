@@ -46,7 +46,7 @@ class LocalCore:
         except TidepoolError as error:
             if error.code is Code.UNAVAILABLE:
                 raise
-            return Answer(refusal=Problem(error.code, error.message))
+            return Answer(refusal=Problem.of(error))
         return replace(answer, brokers=self._voters())
 
 
@@ -74,7 +74,7 @@ class LeaderClient:
             self._routine.submit(question) if isinstance(question, Routine) else self._ask(question)
         )
         if answer.refusal:
-            raise TidepoolError(answer.refusal.code, answer.refusal.message)
+            raise answer.refusal.error()
         self._peers.named_by_leader = answer.brokers
         return answer
 

@@ -240,7 +240,7 @@ def _answer_or_refusal(question: Routine, core: BrokerCore) -> Answer:
     try:
         return question.put_to(core)
     except TidepoolError as error:
-        return Answer(refusal=Problem(error.code, error.message))
+        return Answer(refusal=Problem.of(error))
 
 
 def _go_on_uploading(core: BrokerCore, user: UserName, bundle: Digest) -> Answer:

@@ -49,7 +49,7 @@ def refusal_of_room(disk: Disk, namespace: Namespace, size: int) -> Problem | No
     try:
         disk.require_room(namespace, size)
     except TidepoolError as error:
-        return Problem(error.code, error.message)
+        return Problem.of(error)
     return None
 
 
@@ -203,7 +203,7 @@ class Replicas:
             refusal = min(
                 refusals, key=lambda each: each.code is Code.UNAVAILABLE
             )  # one that waiting won't end
-            raise TidepoolError(refusal.code, refusal.message)
+            raise refusal.error()
 
     async def not_on_majority(
         self, namespace: Namespace, digests: list[Digest], brokers: Brokers
