@@ -2,13 +2,16 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, TypeVar
+from contextlib import suppress
+from typing import Any, TypeAlias, TypeVar
 
 from tidepool.model.errors import Code, TidepoolError
 
 POLL_SECONDS = 0.1
 
 T = TypeVar("T")
+E = TypeVar("E", bound=Exception)
+Attempt: TypeAlias = Callable[[], Coroutine[Any, Any, T]]
 
 
 async def first_of(*work: Coroutine[Any, Any, object]) -> None:
@@ -25,31 +28,39 @@ async def first_of(*work: Coroutine[Any, Any, object]) -> None:
             raise outcome
 
 
-async def first_success(attempts: Iterable[Callable[[], Coroutine[Any, Any, T]]], hedge: float) -> T:
-    """Each attempt begins when the one before has failed, or after `hedge` seconds.
+async def hedged(attempts: Iterable[Attempt[T]], hedge: float, failure: type[E], failures: list[E]) -> T:
+    """Each attempt begins when one before has failed, or after `hedge` seconds. Earlier ones stay open.
 
-    If all fail, the error is NOT_FOUND only if each of them said so.
+    It adds to `failures` as they come. If all fail it raises the last, so that list must not start empty.
     """
-    waiting = list(attempts)
+    waiting = iter(attempts)
     running: set[asyncio.Task[T]] = set()
-    failure = TidepoolError(Code.NOT_FOUND, "No broker has it.")
     try:
-        while waiting or running:
-            if waiting:
-                running.add(asyncio.create_task(waiting.pop(0)()))
+        while (attempt := next(waiting, None)) or running:
+            if attempt:
+                running.add(asyncio.create_task(attempt()))
             done, _ = await asyncio.wait(
-                running, timeout=hedge if waiting else None, return_when=asyncio.FIRST_COMPLETED
+                running, timeout=hedge if attempt else None, return_when=asyncio.FIRST_COMPLETED
             )
             for task in done:
                 running.remove(task)
                 try:
                     return task.result()
-                except TidepoolError as error:
-                    if error.code is not Code.NOT_FOUND:
-                        failure = TidepoolError(Code.UNAVAILABLE, error.message)
-        raise failure
+                except failure as error:
+                    failures.append(error)
+        raise failures[-1]
     finally:
         await cancel_all(running)
+
+
+async def first_success(attempts: Iterable[Attempt[T]], hedge: float) -> T:
+    """As `hedged`. If all fail, the error is NOT_FOUND only if each of them said so."""
+    failures = [TidepoolError(Code.NOT_FOUND, "No broker has it.")]
+    with suppress(TidepoolError):
+        return await hedged(list(attempts), hedge, TidepoolError, failures)
+    if others := [each for each in failures if each.code is not Code.NOT_FOUND]:
+        raise TidepoolError(Code.UNAVAILABLE, others[-1].message)
+    raise failures[0]
 
 
 async def cancel_all(tasks: Iterable[asyncio.Future[Any]]) -> None:

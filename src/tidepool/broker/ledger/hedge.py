@@ -7,9 +7,12 @@ attempts stay open while the next is made.
 import asyncio
 import itertools
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeAlias, TypeVar
+
+from tidepool.broker import tasks
 
 T = TypeVar("T")
 Attempt: TypeAlias = Callable[[int], Coroutine[Any, Any, T]]  # is given its number, from 0
@@ -55,26 +58,22 @@ async def first_answer(attempt: Attempt[T], hedge: float, patience: float) -> T:
 
 
 async def _in_turn(attempt: Attempt[T], hedge: float, patience: float, problem: Unanswered) -> T:
-    attempts: set[asyncio.Task[T]] = set()
-    numbers = itertools.count(1)
-    try:
-        while patience > 0:
+    problems, turn = [problem], hedge + RETRY_SECONDS
+
+    async def after_a_pause(number: int) -> T:
+        await asyncio.sleep(RETRY_SECONDS)
+        return await attempt(number)
+
+    def while_patient(left: float) -> Iterator[tasks.Attempt[T]]:
+        numbers = itertools.count(1)
+        while left > 0:
             started = time.monotonic()
-            await asyncio.sleep(RETRY_SECONDS)
-            attempts.add(asyncio.create_task(attempt(next(numbers))))
-            done, _ = await asyncio.wait(attempts, timeout=hedge, return_when=asyncio.FIRST_COMPLETED)
-            for task in done:
-                attempts.remove(task)
-                try:
-                    return task.result()
-                except Unanswered as error:
-                    problem = error
+            yield partial(after_a_pause, next(numbers))
             # Time for which this process was itself paused says nothing about the members.
-            patience -= min(time.monotonic() - started, hedge + RETRY_SECONDS)
-        raise problem
-    finally:
-        for task in attempts:
-            _discard(task)
+            left -= min(time.monotonic() - started, turn)
+        raise problems[-1]
+
+    return await tasks.hedged(while_patient(patience), turn, Unanswered, problems)
 
 
 def _discard(task: asyncio.Task[T]) -> None:
