@@ -18,6 +18,13 @@ from tidepool.node.folder import ADMIN_FILE, Folder
 from tidepool.node.tokens import JoinToken
 
 
+def accepted(submit):
+    try:
+        return submit()
+    except TidepoolError:
+        return None
+
+
 def use_new_admin_token(pool, broker="broker1"):
     """As the administrator of that local pool must after a restore."""
     token = ClientConfig.load(pool.path / "nodes" / broker / ADMIN_FILE).token

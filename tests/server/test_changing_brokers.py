@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from tests.server.test_ledger_open_bugs import accepted
+from tests.server.conftest import accepted
 from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import start_without
 from tidepool.model.errors import Code, TidepoolError

@@ -8,8 +8,8 @@ from contextlib import suppress
 import pytest
 
 from tests.broker_core.harness import Pool
+from tests.server.conftest import accepted
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
-from tests.server.test_ledger_open_bugs import accepted
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import verify_backup
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tests.server.conftest import accepted
 from tests.server.test_damaged_and_copied_folders import (
     controllers,
     database_of,
@@ -15,7 +16,6 @@ from tests.server.test_damaged_and_copied_folders import (
     roll_back_whole_disks,
     warnings_of,
 )
-from tests.server.test_ledger_open_bugs import accepted
 from tests.server.test_newest_disk import wait_for_every_job
 from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import recover, start_without

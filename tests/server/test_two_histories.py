@@ -12,7 +12,7 @@ from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from tests.server.conftest import use_new_admin_token
-from tests.server.test_damaged_and_copied_folders import controllers
+from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
 from tests.server.test_group_commit import leading
 from tests.server.test_newest_disk import wait_for_every_job
 from tidepool.broker.api.mount import api_routes
@@ -109,3 +109,25 @@ def test_only_the_node_that_a_restore_took_back_can_repeat_its_join(brokers, tid
     with pytest.raises(TidepoolError, match="Another machine"):
         join_pool(tmp_path / "stranger", token, host.name, host.settings)
     assert join_pool(pool.folder(host.name).path, token, host.name, host.settings).name == host.name
+
+
+def test_a_local_pool_comes_up_again_with_the_token_that_a_recovery_gave_it(brokers):
+    pool = brokers(1)
+    pool.submit(1)
+    old, [site] = {"broker1": pool.photograph("broker1")}, controllers(pool)
+    pool.pool.kill(site)
+    pool.submit(1)
+    (stamp := pool.folder(site).data / "stamp.json").unlink(missing_ok=True)
+    pool.pool.start(site)
+    pool.eventually(stamp.exists)  # so it knows of that job
+    roll_back_whole_disks(pool, old)
+    pool.pool.start("broker1")
+    pool.wait_until_it_says("broker1", "lost writes")
+    pool.pool.kill(site)
+    for _ in range(2):  # the halt, and then the wait for a controller
+        recover(pool.folder("broker1"))
+        pool.eventually(lambda: not (pool.folder("broker1").data / "recover").exists())
+    pool.eventually(lambda: "new token" in pool.log("broker1"))
+    pool.grow(1)
+    with pool.client() as client:
+        assert client.admin.members()

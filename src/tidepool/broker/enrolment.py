@@ -64,7 +64,7 @@ def hand_over_rescue_token(folder: Folder, token: str) -> None:
     if not (path.exists() and token.encode() in path.read_bytes()):
         config = {"brokers": folder.admin_addresses, "token": token, "ca": folder.pool_keys().authority}
         write_file(path, msgspec.toml.encode(config))
-        log.warning("The pool was left with no administrator. %s has a token for one.", path)
+        log.warning("%s has a new token for the user admin.", path)
 
 
 def enrolment_routes(

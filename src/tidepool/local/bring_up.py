@@ -17,7 +17,7 @@ from tidepool.local.pool import PLAN_FILE, LocalPool
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
 from tidepool.node.create import write_settings
-from tidepool.node.folder import Folder, Layout, writing_in
+from tidepool.node.folder import ADMIN_FILE, Folder, Layout, writing_in
 from tidepool.node.running import locked
 from tidepool.node.tokens import JoinToken
 
@@ -87,8 +87,12 @@ def _start_founder(pool: LocalPool) -> ClientConfig:
         init_pool(pool.folder(founder), founder.name, founder.grant.campus, founder.settings)
     addresses = tuple(broker.settings.listen for broker in brokers)
     config = msgspec.structs.replace(admin_config(Folder.load(pool.folder(founder))), brokers=addresses)
-    write_file(pool.client_file, config.to_toml().encode())
     joined = [broker for broker in brokers if _has_joined(pool, broker)]
+    # After a recovery, whichever broker led has the only token that is still an administrator's.
+    if files := [file for broker in joined if (file := pool.folder(broker) / ADMIN_FILE).exists()]:
+        newest = max(files, key=lambda file: file.stat().st_mtime)
+        config = msgspec.structs.replace(config, token=ClientConfig.load(newest).token)
+    write_file(pool.client_file, config.to_toml().encode())
     pool.launch(joined)
     pool.wait_until_listening(joined)
     return config

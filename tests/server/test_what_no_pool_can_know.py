@@ -5,18 +5,7 @@ import pytest
 from tests.broker_core.harness import Pool, refused
 from tests.broker_core.test_core_trust import restart_a_running_pool
 from tidepool.broker.core.schema import LEAST_SKIP
-from tidepool.model.errors import Code, TidepoolError
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def accepted(submit):
-    try:
-        return submit()
-    except TidepoolError:
-        return None
+from tidepool.model.errors import Code
 
 
 @pytest.mark.parametrize("ends_with", ["most hosts", "the administrator's word"])
