@@ -1,6 +1,6 @@
 # 102: a request that waited in a paused follower was carried out when it woke
 
-State: partly fixed.
+State: fixed.
 
 Found by independent testing of the clients.
 
@@ -28,13 +28,25 @@ Records are forgotten after an hour or beyond 1 MB a user. A floor is kept, so a
 blobs are named by content, and `FinishInputs` names its upload's number. A late join can set a node's earlier address, and is now dropped if its caller has hung up.
 A late offer of inputs can pin them for an hour, which changes no job.
 
-**What is left.** A request with no name, from an earlier client or a plain HTTP caller that sends no header, cannot be told from a new one. A follower or leader drops it if
-the socket shows that the caller has hung up, which covers a paused broker and not a network that hides the hang-up.
-An abandoned change can still follow another caller's change to something unrelated, such as a submission under another key.
+**A change with no name,** from plain HTTP, was at first dropped only if its socket showed that the caller had hung up. A network can hide that.
+
+| Option | Verdict |
+|---|---|
+| Refuse every change without the headers | Safe, but it breaks the manual's own `curl` line, and every program like it. |
+| A `Date` header, or a limit on a request's age | It rests on clocks, and a paused machine's may stand still. |
+| Date it by its connection (`broker/api/dates.py`) | Chosen. |
+
+A caller can send only after the broker's part of the TLS handshake, and sends its next request only after the last answer. So the position that the broker knew at that moment serves for rule 2, and a follower passes it on.
+The date is taken at the client's hello. The handshake's end would be too late, as that message can be delayed along with the request. A change may follow an identical one, or parallel submissions of one key would refuse each other.
+
+The date errs early, so a live caller can get a needless 503: on a connection that was idle while another changed the same thing, or at a follower that has not yet heard of that change. Its repeat then succeeds.
+Pipelined changes, and a proxy that ends TLS and then delays, defeat the date. Such callers need the headers.
+
+**What is left.** An abandoned change can still follow another caller's change to something unrelated, such as a submission under another key.
 A change that takes several writes, and loses its leader between them, is finished by the repeat, whose count is then of what was left.
 
 **Cost.** A command, or a thread's first change in a minute, makes one more round trip. Each change writes one more record of about 100 bytes. Two new headers,
 and a new table in the ledger, which earlier releases ignore.
 
 **Tests.** `tests/api/test_late_requests.py` delivers a copy of every request again at the end, to a real broker. `tests/broker_core/test_core_callers.py` has new leaders and forgetting.
-The unnamed change is an expected failure in `tests/server/test_open_access_faults.py`.
+`tests/server/test_late_plain_requests.py` holds back a plain request's bytes, at a leader and at a follower. The expected failure that it replaces sent its "late" copy afresh, so only refusing every plain change could have passed it.

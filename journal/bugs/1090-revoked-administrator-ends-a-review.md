@@ -1,6 +1,6 @@
 # 1090: a revoked administrator ended the review of a restored ledger
 
-State: fixed where `admin` had been retired. Open for a revocation of `admin` itself.
+State: fixed.
 
 **Found by** reading the fix of [1001](1001-restore-deaf-to-other-administrators.md), and then shown on a real pool.
 
@@ -8,11 +8,15 @@ State: fixed where `admin` had been retired. Open for a revocation of `admin` it
 
 **Cause.** The review took any administrator's word that nothing more was withdrawn, though she may be the one who was.
 
-**Fix.** Another administrator's word ends the review only if she is the only one. Otherwise it counts only when it shows a lost withdrawal, and the review ends with `admin.toml`, which nobody can have revoked.
+**The first fix** let only `admin`, or a sole administrator, end the review. But `admin` itself may be the one who was revoked. Waiting for every administrator would have stopped the restore of each pool that has two.
 
-**Cost.** One more command in the restore of a pool that has retired `admin`, has several administrators, and whose controllers were all restarted.
+**Fix.** Only a token that is newer than the lost writes cannot have been revoked in them. So a restore issues one, in `admin.toml`, and only it is served during the review or can end it.
+Administrators' older tokens keep an ordinary user's rights. Their clients may still show a lost withdrawal, which can only make the pool more careful. Revoking them outright would also have cut off the jobs and scripts of every administrator who did nothing wrong.
 
-**Still open,** by reading. If `admin` itself was revoked unheard, its request ends the review, until the one who revoked it calls and so opens it again. Waiting for every administrator was not built: it would stop
-the manual's restore in each pool that has a second one. An administrator who is newer than the backup is no witness at all ([706](706-restore-forgets-an-unwitnessed-revocation.md)).
+A recovery from a halt does the same, and gives the rights back if a controller kept running. One that was cut off cannot know what it missed, which is [706](706-restore-forgets-an-unwitnessed-revocation.md).
 
-**Tests.** The first two of `tests/acceptance/test_after_a_restore.py`, and an expected failure in `tests/broker_core/test_core_access.py`.
+**Found by review of this fix.** `local up` derived its token from the pool's keys, and so had only a demoted one after such a recovery. It now takes the newest `admin.toml`.
+
+**Cost.** Administrators need new client files after a restore.
+
+**Tests.** `tests/acceptance/test_after_a_restore.py`, `tests/broker_core/test_core_access.py`, and the last of `tests/server/test_two_histories.py`.

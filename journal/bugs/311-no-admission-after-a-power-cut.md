@@ -1,6 +1,6 @@
 # 311: after a power cut no job is admitted until most desktops return
 
-State: open.
+State: no bug. It is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** the independent record of clients' requests, and the journal.
 
@@ -29,4 +29,7 @@ and putting the newest disk back takes away the only disks that have it. Only a 
 
 **Not reproduced or tried:** the five minutes without a quorum that were seen once, and the member that was killed at its promotion (journal/old-disks.md).
 
-**Test.** An expected failure in `tests/server/test_ledger_open_bugs.py`.
+**A second reading** tried the merge of ledgers, which did not exist then: admit at once under skipped ids, and merge if the disks prove old. It fails twice. A merge needs both ledgers, and a return to a snapshot or to the newest disk removes the one that took the job.
+And an old ledger would meanwhile admit a revoked user's jobs, and run a second job under a key that had been used. The argument stands.
+
+**Test.** `tests/server/test_what_no_pool_can_know.py` has the wait, and both ways to end it.

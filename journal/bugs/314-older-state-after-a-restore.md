@@ -1,13 +1,13 @@
 # 314: after a restore, a job whose holders were away went on from an older state
 
-State: fixed, unless the job's controller has lost its disk too.
+State: fixed.
 
 **Found by.** The manual, which admitted it.
 
 **Cause.** The restored ledger did not know that a later save existed, and the job's first new save outlived it. A rollback that only a
 client's stamp proves was said not to halt the pool, and ids to overlap after two restores; those were not reproduced.
 
-**Weighed, and not built.** A later save that comes back after the job has committed anew cannot win, as that would take back output that was shown. So the job
+**Weighed.** A later save that comes back after the job has committed anew cannot win, as that would take back output that was shown. So the job
 must wait, and a restored ledger does not know for whom: any two hosts in different labs may be the holders, even hosts that joined after the backup. Waiting for
 every known host would stop all unfinished jobs after each restore, since some desktops are always off.
 
@@ -15,10 +15,12 @@ every known host would stop all unfinished jobs after each restore, since some d
 A review already waits for every controller, so no job starts first. The job is then stranded on the right hosts. Controllers and holders that joined since the backup were
 missed at first (950, 951). The list is also written to the controller's disk every 2 s (`site/saves_file.py`), for a restore after a power cut.
 
-**Not covered.** If a job's controller is lost with the brokers, or loses power within 2 s of the job's last save, while the holders stay off, nothing in reach knows of that save. In the second case the job waits for the holders of the save before.
+**When that list may be missing.** If a job's controller is lost with the brokers, or loses power within 2 s of the job's last save, nothing in reach knows of that save. Holding every job had been rejected, since a release with the holders off loses the same save.
+But then the owner chooses that, and not the pool. So unless every controller kept running and has a stamp of the lost ledger, all unfinished jobs are held as `later_save_possible` (`core/unheard_hosts.py`). That is every job, as one that was queued at the backup may have run on any campus.
+They go on by themselves once each host that the ledger knows has connected or been revoked. An owner's own hold stays. In a large pool some host is always off, so expect to release them by hand.
 
-Holding every job after a restore that has lost one controller was weighed. A job that was queued at the backup may have run on any campus, so all would be held, and a release with the holders off would lose the same save.
+Holders that all joined after the backup, and are off, are known to nobody then. That is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Cost.** About 500 bytes for each saved job in each hello, and in a file that is rewritten while saves go on.
 
-**Tests.** `tests/broker_core/test_core_absent_holders.py`, with an expected failure for what is not covered, and `tests/acceptance/test_restore_without_holders.py`.
+**Tests.** `tests/broker_core/test_core_absent_holders.py` and `tests/acceptance/test_restore_without_holders.py`.

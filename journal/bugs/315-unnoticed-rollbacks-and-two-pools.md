@@ -1,6 +1,6 @@
 # 315: some rollbacks go unnoticed, and an override can make two pools
 
-State: partly fixed. What is left cannot be.
+State: fixed as far as it can be. The rest is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** the manual's own list of what is not promised.
 
@@ -20,7 +20,7 @@ which halts the broker. If all stay silent for 2.4 s it goes on without, since a
 ## Every disk rolled back, or a snapshot resumed with no controller in reach
 
 **No fix is possible.** Every byte that any node in reach can read is then what it would be after a power cut at the time of the snapshot, and a pool must go on after that. Only something outside can tell the two apart,
-and that is done: a client's stamp halts the pool. A random skip of ids at every start would stop their reuse though not the loss, and would make every restart look like a restore. An expected failure in `tests/server/test_ledger_open_bugs.py` shows it.
+and that is done: a client's stamp halts the pool. A random skip of ids at every start would stop their reuse though not the loss, and would make every restart look like a restore.
 
 ## `recover --without` brokers that are only cut off
 
@@ -30,4 +30,16 @@ It does wait for every controller, so it takes jobs only if they are all on its 
 **What was fixed.** The two groups gave out the same ids, and when they met the older generation's writes were dropped without a word. A cold start that gives up enough brokers to have missed a write now makes ids jump by a million or more.
 Each broker's report has the last stamp of the generation that it led, and a leader of a later generation that lacks that write halts.
 
-**Tests.** The second of `tests/server/test_two_histories.py`, and an expected failure in `tests/server/test_ledger_open_bugs.py`.
+**Test.** The second of `tests/server/test_two_histories.py`.
+
+## A second reading
+
+| Attempt to refute | Outcome |
+|---|---|
+| Compare the wall clock with the last write's time | A long power cut shows the same gap. |
+| A counter in a TPM, or at an outside service | It works, but is a disk that was not rolled back. A virtual TPM goes back with its machine. |
+| Ids from the clock, or skipped when every server has restarted | That would end the reuse of ids, so this half is a choice and no impossibility. The jobs are lost all the same, and the client that was given an id halts the pool before it can use it. |
+| Let only the side with most controllers take jobs | An override is needed most when a site has burnt, with its controllers. |
+| Let both sides take jobs, and lose neither's | Built: [921](921-newest-disk-erased-on-its-return.md). The test above now goes on to find every job of both. |
+
+`tests/server/test_what_no_pool_can_know.py` shows that a client's stamp halts a pool that went back whole, however far it has gone since.

@@ -1,6 +1,6 @@
 # 706: a restore undid a revocation that no controller heard of
 
-State: partly fixed.
+State: fixed as far as it can be. The rest is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 Found by independent testing of the operator's tools.
 
@@ -15,6 +15,10 @@ only cut off cannot know, so then the review ends, and that request opens it aga
 **Rejected.** Refusing to revoke with no controller connected would leave a leaked token good during an outage. Distrusting every restarted controller would hold all jobs after any restore that follows a power cut.
 Believing any user's stamp would let one cancellation stop the pool.
 
-**Still open.** If no controller heard of it, and no administrator's client was answered after it, nothing that the pool believes knows of it. That leaves another user's cancellation, or a restore with a new client file.
+**What cannot be known.** If no controller heard of it, and no administrator's client was answered after it, nothing that the pool believes knows of it. That leaves another user's cancellation, or a restore with a new client file.
 
-**Tests.** Three in `tests/broker_core/test_core_access.py`, the last an expected failure, and the third of `tests/server/test_two_histories.py`.
+**A second reading** found no way to know. Hosts hear only through controllers. Acknowledging a revocation only once a controller has it changes what the administrator is told, and not what a restore does. Every surviving byte is the same with it as without.
+But the harm can be bounded without knowing. A restore gives no older token an administrator's rights ([1090](1090-revoked-administrator-ends-a-review.md)), and `--revoke-tokens` ends every user's token and join token.
+That is not the default, as it locks out every user and every lab's disk image. It does not cover a revoked machine's certificate.
+
+**Tests.** `tests/broker_core/test_core_access.py`, `tests/acceptance/test_after_a_restore.py`, and the third of `tests/server/test_two_histories.py`.

@@ -1,6 +1,6 @@
 # 854: the manual promised that saves made by 0.3.0 come back after a restore
 
-State: the manual is corrected. No fix is possible.
+State: no bug of this release. It is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** `drills.procedures restore-0.3.0`: the three jobs that had saved since the backup were held, because every copy of the backed-up checkpoint was gone.
 
@@ -8,4 +8,4 @@ State: the manual is corrected. No fix is possible.
 
 **What the drill asks.** Of a backup of 0.3.0, every input and every job that had ended must read back whole, and a running job must be right or be held. Of f0639de's, running jobs must resume with all their output.
 
-**Test.** An expected failure in `tests/broker_core/test_core_absent_holders.py`.
+**Test.** The last of `tests/broker_core/test_core_absent_holders.py`: a copy without its signed record is not resumed from.

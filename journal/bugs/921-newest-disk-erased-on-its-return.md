@@ -1,6 +1,6 @@
 # 921: putting the newest disk back erased its ledger
 
-State: fixed, unless both ledgers have taken work. Then the administrator has both, and chooses.
+State: fixed.
 
 **Found by** independent testing of the fix of 313. After `recover --without`, the pool halted and asked for the newest ledger. Its broker was started, joined the halted generation and deleted its own ledger unread.
 
@@ -27,12 +27,25 @@ Its terms and appointments pass to its successor, so the stamps that it gave out
 
 **Found by reading:** once believed, that ledger had the lost jobs' files deleted, since it called every number below its counter removed. The numbers that a founding skips are now in the table `skipped`, and are never collected.
 
-**Still open.** If the older ledger has taken a job, a save or any other change, giving way would lose that instead. `backup take --set-aside` makes a backup of the other, to restore in its place or beside it.
+**When both took work.** If the older ledger has taken a job, a save or any other change, giving way would lose that instead. At first the only remedy was `backup take --set-aside`, which makes a backup of the other.
 Its first version fetched the files from running brokers. A run of the manual's own steps showed that the given-up broker has usually been revoked by then, and so neither read its disk nor was served. It now does read it, and the backup is made from that disk alone.
 Independent testing then showed that removing one old job let the vault delete a cold file that the set-aside ledger named, after which no backup could be made. A vault now keeps those.
-Grafting the lost jobs on was weighed: their ids are free, but their users, keys, uploads, quotas and volumes may all clash.
+
+**The merge** (`core/merging.py`). Grafting the lost jobs on had been rejected, as their users, keys, uploads and volumes may all clash. But the table `skipped` says exactly which numbers can only be the other ledger's, and each clash has a safe answer:
+
+| Clash | Answer |
+|---|---|
+| The user is unknown | She is added, with no token and no administrator's rights. |
+| The key was used again, or the inputs were removed | The job is held, and says why. |
+| The job is in a volume | It is unpacked into ordinary records. |
+| The other side revoked a server that went on here | That one revocation is ignored. Its other withdrawals are repeated. |
+| Both ledgers know the job | This one's history stands, since its output may have been read. |
+
+A broker offers a set-aside ledger once the pool's has diverged from it. The leader ends its term, builds a core from the merged records as a check, and writes them before it serves. A submission's own row goes last, so a merge that dies can be repeated.
+Each number that came back is recorded, so a job that is then removed stays removed. A revoked broker is not listened to, and `backup merge` carries its ledger by hand. A merge costs a change of term, which was not timed on a large ledger.
+A job that was running has lost its instance, and is held if its holders have dropped its copies.
 
 **Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it, and the files of its jobs stay for good. Collection reads it (1061).
 If the generation that gave way had changed anything while in doubt, its stamps halt the pool again, now with every job, which is right: that change is lost.
 
-**Tests.** `tests/server/test_newest_disk.py`, whose last is an expected failure for what is open, and the last of `tests/vault/test_vault_ledger_files.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.
+**Tests.** `tests/server/test_newest_disk.py`, `tests/server/test_merged_ledgers.py`, and the last of `tests/vault/test_vault_ledger_files.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.

@@ -1,6 +1,6 @@
 # 922: a pool that was down to one or two brokers lacked what its size promises
 
-State: fixed for one broker. Open for two, where it costs only time.
+State: fixed. That the second of two goes on alone is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** independent testing of the operator's procedures. A move leaves the ledger in etcd for good. One flipped bit then lost the whole ledger, `recover` did nothing after a wipe, and with a second broker added the pool stopped whenever that one did.
 
@@ -13,9 +13,12 @@ verified records, and goes when a second broker votes, since a stale one would p
 
 **Cost.** Two more syncs in each commit of such a pool, and a new term when it shrinks to one.
 
-**Open: two brokers on etcd stop when either does.** Nothing is lost, and `recover --without` goes on. Two ways were worked through, and neither was built:
+**Two brokers on etcd stopped when either did.** Two ways were worked through, and at first neither was built:
 - Going back to SQLite. `replicated` only ever becomes true, in every release's merging of rosters, and that is what keeps an old first broker from leading. It would need an epoch that all releases respect.
 - Letting the first give up a silent second by itself. Its disk does have every acknowledged write. But the two must never disagree on which is first, and no fact that both keep says so: members have no date of joining,
   and older releases drop unknown fields of the roster. The vault's majority and backups would have to follow too.
 
-**Tests.** `tests/server/test_pools_that_shrank.py`, where the open part is an expected failure. Removing only the member's log was tried as a fault: etcd then starts from its database alone, and reports nothing.
+**The second argument was wrong.** Both keep their names, which never change. So the first by name gives up a dead partner by itself, and makes a cold start, if those two are the whole roster and all of etcd's members, and if it has seen the ledger open since its member started.
+The vault follows ([1092](1092-saves-wait-for-a-broker-given-up.md)). The second never does so, as neither can tell a death from a partition. That is what two brokers on SQLite offer. Review of this fix found [2450](2450-second-broker-reuses-ids.md).
+
+**Tests.** `tests/server/test_pools_that_shrank.py`. Removing only the member's log was tried as a fault: etcd then starts from its database alone, and reports nothing.
