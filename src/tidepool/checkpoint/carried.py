@@ -1,4 +1,4 @@
-"""Files that a checkpoint has beside those of its directory: a job's memory, and the host's files it uses.
+"""Files that a checkpoint has beside those of its directory: memory, the host's files, and attributes.
 
 They are never on the runner's disk. A capture reads them from descriptors, and a restore from the copy store.
 Each is named FOLDER/NAME, with one of `FOLDERS`.
@@ -15,7 +15,7 @@ from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import Array
 from tidepool.model.errors import Code, TidepoolError
 
-FOLDERS = ("host", "memory")
+FOLDERS = ("attributes", "host", "memory")
 
 
 @dataclass(frozen=True)

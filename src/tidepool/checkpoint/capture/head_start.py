@@ -85,5 +85,7 @@ def _open(directory: Path, path: list[bytes], stack: ExitStack) -> int:
         stack.callback(os.close, handle := os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=handle))
     if not stat.S_ISREG(os.fstat(handle).st_mode):
         raise OSError("It is no longer a file")
-    stack.callback(os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK))
+    stack.callback(
+        os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK | os.O_NOATIME)
+    )
     return file

@@ -415,7 +415,8 @@ int scan(const Pass *pass, Task *task) {
         if (task->file < 0 && !task->given && (own < 0 || opened != row->name)) {
             if (own >= 0) close(own);
             opened = row->name;
-            own = openat(row->folder, task->names + opened, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+            own = openat(row->folder, task->names + opened,
+                         O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_NOATIME | O_CLOEXEC);
             if (own < 0) return errno;
         }
         if ((error = read_block(task, task->file < 0 ? own : task->file, row->skipped, buffer, size, at))) break;
@@ -426,15 +427,18 @@ int scan(const Pass *pass, Task *task) {
     return error;
 }
 
-typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uint64_t device, inode; } Status;
+/* `access` is the atime less the mtime, in nanoseconds and two's complement. */
+typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uint64_t device, inode, access; } Status;
 
 /* The status of each of some names, which end in zero bytes. Returns 0 or an errno. */
 int look(const int *folders, const char *names, const uint32_t *starts, size_t count, Status *found) {
     for (size_t i = 0; i < count; i++) {
         struct stat it;
         if (fstatat(folders[i], names + starts[i], &it, AT_SYMLINK_NOFOLLOW)) return errno;
+        uint64_t later = (uint64_t)it.st_atim.tv_sec - it.st_mtim.tv_sec;
         found[i] = (Status){it.st_mode, it.st_size, it.st_blocks * 512, it.st_nlink,
-                            it.st_mtim.tv_sec, it.st_mtim.tv_nsec, it.st_dev, it.st_ino};
+                            it.st_mtim.tv_sec, it.st_mtim.tv_nsec, it.st_dev, it.st_ino,
+                            later * 1000000000 + it.st_atim.tv_nsec - it.st_mtim.tv_nsec};
     }
     return 0;
 }

@@ -23,7 +23,7 @@ ROW = [
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
-    *(("device", "u8"), ("inode", "u8")),
+    *(("device", "u8"), ("inode", "u8"), ("access", "i8")),
 ]
 
 

@@ -8,6 +8,7 @@ Entries are made of the listings once the job runs again.
 from __future__ import annotations
 
 import errno
+import fcntl
 import os
 import stat
 import threading
@@ -21,6 +22,7 @@ from functools import lru_cache, partial
 from itertools import islice
 from pathlib import Path
 
+from tidepool.checkpoint.attributes import SET_ID_BITS, Attributes, Socket
 from tidepool.checkpoint.capture import mappings, native
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
@@ -98,6 +100,24 @@ class Scan:
                     _close_all(batch.descriptors)
                 raise
 
+    def attributes(self) -> Attributes:
+        """Before `finish`."""
+        batches = [self._found[first] for first in sorted(self._found)]
+        found = np.concatenate([np.zeros(1, native.STATUS), *(statuses for _, statuses in batches)])
+        modes, sockets = found["mode"], []
+        if numbers := np.flatnonzero(modes & _TYPE_BITS == stat.S_IFSOCK).tolist():
+            names = b"".join([b"\0", *(names for names, _ in batches)]).split(b"\0")
+            folders = [folder for folder, contents in self._contents.items() if contents]
+            for number in numbers:
+                mode, _, _, links, seconds, nanoseconds, *_ = found[number].tolist()
+                if links > 1:
+                    raise TooLarge("One of its sockets has several names. Make the others symbolic links.")
+                folder = folders[bisect_right(folders, number, key=lambda each: self._contents[each].stop)]
+                time = _clamped(seconds * 10**9 + nanoseconds)
+                sockets.append(Socket(folder, names[number], mode & MODE_BITS, time))
+        set_id = {at: int(modes[at]) & SET_ID_BITS for at in np.flatnonzero(modes & SET_ID_BITS).tolist()}
+        return Attributes(found["access"].astype("<i8").tobytes(), set_id, sockets)
+
     def finish(self) -> tuple[Iterator[Entry], Blocks]:
         """Once the entries have been gone through, each block's owner is the index of its entry."""
         blocks, self._parts = Blocks.join(self._parts), []
@@ -117,7 +137,7 @@ class Scan:
         while pending:
             for number in pending[-1]:
                 first = firsts[bisect_right(firsts, number) - 1]
-                name, (mode, size, _, links, seconds, nanoseconds, device, inode) = batch(first)[
+                name, (mode, size, _, links, seconds, nanoseconds, device, inode, _) = batch(first)[
                     number - first
                 ]
                 if (kind := _KINDS.get(mode & _TYPE_BITS)) is None:
@@ -244,7 +264,9 @@ class Scan:
         with self._lock:
             status = os.lstat(name, dir_fd=folder)  # another of its names may be looked at meanwhile
             self._true_modes[status.st_dev, status.st_ino] = status.st_mode
-            return open_file(folder, name, force=True)
+            file = open_file(folder, name, force=True)
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_NONBLOCK | os.O_NOATIME)
+        return file
 
     def _count_up(self, blocks: int = 0, name_bytes: int = 0) -> None:
         with self._lock:

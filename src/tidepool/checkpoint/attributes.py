@@ -1,0 +1,112 @@
+"""What a snapshot keeps of its files beyond a manifest: sockets' names, set-id bits and access times.
+
+They are a carried file, so holders and the vault need not know of them, and `fetch` never lays them out.
+Names are numbered as a capture lists them: the top is 0, and each folder's, sorted, follow as it is entered.
+"""
+
+from __future__ import annotations
+
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import DecodeError, Meta, Struct, msgpack
+
+from tidepool.checkpoint.carried import Carried, malformed
+from tidepool.checkpoint.tables.arrays import np
+from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES, MODE_BITS
+from tidepool.files.cursor import Cursor
+
+NAME = "attributes/table"
+SET_ID_BITS = stat.S_ISUID | stat.S_ISGID
+
+
+class Socket(Struct, array_like=True):
+    folder: int
+    name: Annotated[bytes, Meta(min_length=1, max_length=255)]
+    mode: Annotated[int, Meta(ge=0, le=MODE_BITS)]
+    mtime_ns: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
+
+
+class Attributes(Struct, array_like=True):
+    access: bytes  # for each name, its atime less its mtime: nanoseconds, as a little-endian int64
+    set_id: dict[int, int]  # by number
+    sockets: list[Socket]
+
+
+def put_back(directory: Path, carried: Carried, give_away: Callable[[Path], None]) -> None:
+    """Into a directory that has just been restored. It is given to the job's user before any set-id bit."""
+    if NAME not in carried.sizes:
+        return
+    if carried.sizes[NAME] > MAX_MANIFEST_BYTES:
+        raise malformed("its table of attributes is too large")
+    content = bytearray(carried.sizes[NAME])
+    for offset, run in carried.runs(NAME):
+        content[offset : offset + len(run)] = run
+    try:
+        attributes = msgpack.decode(content, type=Attributes)
+        if attributes.set_id:
+            give_away(directory)
+        with Cursor(directory, stat.S_IRWXU) as cursor:
+            _Walk(attributes, cursor).run()
+    except (DecodeError, ValueError, IndexError, FileExistsError):
+        raise malformed("its table of attributes does not fit its files") from None
+
+
+class _Walk:
+    def __init__(self, attributes: Attributes, cursor: Cursor) -> None:
+        self._access: list[int] = np.frombuffer(attributes.access, "<i8").tolist()
+        self._set_id, self._cursor, self._count = attributes.set_id, cursor, 1
+        self._sockets = defaultdict(list)
+        for each in attributes.sockets:
+            if b"/" in each.name:
+                raise ValueError(each.name)
+            self._sockets[each.folder].append(each)
+
+    def run(self) -> None:
+        cursor, pending, entered = self._cursor, [self._names(0)], []
+        while pending:
+            for number, name in pending[-1]:
+                status = os.lstat(name, dir_fd=cursor.descriptor)
+                if stat.S_ISDIR(status.st_mode):
+                    cursor.enter(name)
+                    pending.append(self._names(number))
+                    entered.append(partial(self._finish_folder, number, status))
+                    break
+                self._finish_name(number, status, name)
+            else:
+                pending.pop()
+                cursor.leave(entered.pop() if entered else None)
+        if self._count != len(self._access):
+            raise ValueError(self._count)
+
+    def _names(self, folder: int) -> Iterator[tuple[int, bytes]]:
+        here = self._cursor.descriptor
+        for each in self._sockets.get(folder, ()):
+            os.mknod(each.name, stat.S_IFSOCK, dir_fd=here)
+            os.chmod(each.name, each.mode, dir_fd=here)
+            os.utime(each.name, ns=(each.mtime_ns, each.mtime_ns), dir_fd=here)
+        names = sorted(map(os.fsencode, os.listdir(here)))
+        self._count += len(names)
+        return enumerate(names, self._count - len(names))
+
+    def _finish_name(self, number: int, status: os.stat_result, name: bytes) -> None:
+        here = self._cursor.descriptor
+        if self._access[number]:
+            os.utime(name, ns=self._times(number, status), dir_fd=here, follow_symlinks=False)
+        if number in self._set_id and not stat.S_ISLNK(status.st_mode):
+            os.chmod(name, self._mode(number, status), dir_fd=here)
+
+    def _finish_folder(self, number: int, status: os.stat_result, descriptor: int) -> None:
+        os.utime(descriptor, ns=self._times(number, status))
+        os.fchmod(descriptor, self._mode(number, status))
+
+    def _times(self, number: int, status: os.stat_result) -> tuple[int, int]:
+        return status.st_mtime_ns + self._access[number], status.st_mtime_ns
+
+    def _mode(self, number: int, status: os.stat_result) -> int:
+        return stat.S_IMODE(status.st_mode) | self._set_id.get(number, 0) & SET_ID_BITS
