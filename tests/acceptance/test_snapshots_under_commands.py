@@ -4,6 +4,15 @@ import os
 
 from tests.acceptance.unchanged import finish, saved_with_output, submit, tell
 
+FAILS_WHEN_TOLD = """
+def may_fail():  # but not on an order that was saved with it
+    order = "/tmp/fail-" + os.environ["TIDEPOOL_JOB"]
+    if os.path.exists(order) and time.time() - os.stat(order).st_mtime < 0.5:
+        os.write(1, b"failing\\n")
+        os._exit(3)
+until("finish", may_fail)
+"""
+
 
 def test_a_job_goes_on_exactly_after_a_hold_a_drain_a_reclaim_and_a_loss(up):
     world = up(labs=4)
@@ -58,13 +67,10 @@ def test_a_job_past_its_memory_or_disk_is_held_and_goes_on_with_more(up):
 
 def test_a_retry_goes_on_from_the_saved_snapshot_and_commits_nothing_of_the_failure(up):
     world = up()
-    fail = "lambda: os.path.exists('/tmp/fail-' + os.environ['TIDEPOOL_JOB']) and (print('no'), sys.exit(3))"
-    job = submit(world, "--retries=1", body=f"until('finish', {fail})")
-    runner = saved_with_output(world, job).host
-    world.local("kill", *(others := set(world.hosts) - {runner}))  # or the order to fail might be saved
-    tell(world, job, "fail", lambda view: view.retries_used, epoch=1)
-    world.local("start", *others)
-    failed, retried = finish(world, job)
+    job = submit(world, "--retries=1", body=FAILS_WHEN_TOLD)
+    saved_with_output(world, job)
+    tell(world, job, "fail", lambda view: view.retries_used)
+    *_, failed, retried = finish(world, job)
     assert failed.exit_code == 3 and retried.resumed_from == failed.saved_checkpoint > 0
 
 

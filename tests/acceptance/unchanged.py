@@ -27,12 +27,11 @@ def submit(world, *flags, body=PLAIN, every="1s"):
     return world.submit(*flags, "--", "python3", "-c", PROGRAM + body + ENDING)
 
 
-def tell(world, job, word, until, epoch=None, known_as=None):
+def tell(world, job, word, until, known_as=None):
     """Says it to whichever host has the job, until its status meets the condition."""
 
     def is_done(view):
-        is_meant = view.host and epoch in (None, view.epoch) and not until(view)
-        for pid in world.job_processes(view.host) if is_meant else ():
+        for pid in world.job_processes(view.host) if view.host and not until(view) else ():
             with suppress(OSError):
                 if Path(f"/proc/{pid}/cwd").readlink() == Path("/work"):
                     Path(f"/proc/{pid}/root/tmp/{word}-{known_as or job}").touch()
