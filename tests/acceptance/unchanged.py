@@ -43,7 +43,7 @@ def tell(world, job, word, until, known_as=None):
 def finish(world, job, resuming=()):
     """Ends it, and checks that its output and result are of one unbroken run. Returns its instances."""
     last = tell(world, job, "finish", lambda view: view.is_over, known_as=[*resuming, job][0])
-    assert last.state == "succeeded", world.instances(job)
+    assert last.state == "succeeded", (last.reason, world.run("logs", "--stderr", job).stdout)
     heads = [""]  # that it may have had. A job's output goes on past the checkpoint that another resumes.
     for each in (*resuming, job):
         lines = [line.split() for line in world.run("logs", each).stdout.splitlines()]
@@ -58,3 +58,7 @@ def finish(world, job, resuming=()):
 
 def saved_with_output(world, job):
     return world.status(job, lambda view: view.saved_checkpoint and view.output_bytes and view.host)
+
+
+def agent_of(world, host):
+    return world.pool.process(world.pool.select([host])[0]).pid

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
@@ -12,6 +13,7 @@ from weakref import WeakSet, ref
 
 import msgspec
 
+from tidepool import linux
 from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
 from tidepool.checkpoint.capture.extracts import CarriedScan
@@ -22,6 +24,7 @@ from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
 from tidepool.checkpoint.carried import Extract
+from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.errors import NoCopy, TooLarge
 from tidepool.checkpoint.restore.pinned import PinnedFiles
@@ -221,6 +224,14 @@ class Capture(ExitStack):
     @property
     def prints(self) -> Array:
         return self._readers.prints
+
+    def attributes(self) -> Extract:
+        """For a snapshot to carry."""
+        with self._step():
+            self.callback(os.close, file := linux.memfd_create("attributes"))
+            content = msgspec.msgpack.encode(self._scan.attributes())
+            write_all(file, memoryview(content), 0)
+        return Extract(file, len(content))
 
     def carry(self, extracts: Mapping[str, Extract]) -> None:
         """Adds those files. Call it once, in the pause."""

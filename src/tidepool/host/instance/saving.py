@@ -3,7 +3,7 @@
 import logging
 from contextlib import ExitStack
 
-from tidepool.checkpoint import extra
+from tidepool.checkpoint import attributes, extra
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TooLarge
@@ -59,7 +59,7 @@ def capture_of(tracker: Tracker, base: Checkpoint | None, limits: Limits, frozen
     try:
         capture = tracker.capture(base, limits)
         try:
-            capture.carry(frozen.carried)
+            capture.carry({**frozen.carried, attributes.NAME: capture.attributes()})
         except OSError as error:  # which need be no fault of the host
             raise Declined(f"Some of its memory cannot be read ({error.strerror or error}).") from None
     except TooLarge as error:

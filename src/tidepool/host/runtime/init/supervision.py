@@ -66,12 +66,18 @@ def adjust_oom_score(adjustment: int) -> None:
         pass
 
 
+def hint_at_memory(pid: int, size: int) -> None:
+    """It is not enforced, but `sort` heeds it. The hard limit stays, as a restore may bring more memory."""
+    most = resource.prlimit(pid, resource.RLIMIT_RSS)[1]
+    resource.prlimit(pid, resource.RLIMIT_RSS, (size if most < 0 else min(size, most), most))
+
+
 def confine_and_wait(max_processes: int, memory: int) -> bool:
     """For the agent's word. Returns whether the kernel notes signals from outside too: see `witness.py`."""
     seccomp.libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
     seccomp.libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
     resource.setrlimit(resource.RLIMIT_NPROC, (max_processes + 1,) * 2)  # for our listening thread
-    resource.setrlimit(resource.RLIMIT_RSS, (memory // 2, memory))  # not enforced, but `sort` heeds it
+    hint_at_memory(0, memory // 2)
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
     os.setpgid(0, 0)  # `kill 0` must not reach bubblewrap, which is outside

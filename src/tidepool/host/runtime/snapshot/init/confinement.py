@@ -3,6 +3,7 @@
 import os
 import resource
 
+from tidepool.host.runtime.init.supervision import hint_at_memory
 from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
 from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
@@ -51,7 +52,7 @@ class Confinement(Part):
         except PermissionError:  # below the least that the agent was allowed
             if int(read(f"/proc/{process.pid}/oom_score_adj")) < self._oom_score:
                 raise
-        resource.prlimit(process.pid, resource.RLIMIT_RSS, resource.getrlimit(resource.RLIMIT_RSS))
+        hint_at_memory(process.pid, resource.getrlimit(resource.RLIMIT_RSS)[0])
         most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)[
             1
         ]  # CRIU sets neither if this is lower here

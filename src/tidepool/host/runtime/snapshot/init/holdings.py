@@ -51,11 +51,11 @@ def _check_descriptor(process: Process, each: Descriptor) -> None:
     if not is_known:
         raise lasting(f"{process.name} has {each.target} open")
     if each.target == "anon_inode:inotify":
-        if _unread(each):
-            raise passing(f"{process.name} has inotify events to read")
         masks = read(f"/proc/{each.pid}/fdinfo/{each.number}").split(" mask:")[1:]
         if any(int(mask.split()[0], 16) & _READING_EVENTS for mask in masks):
             raise lasting(f"{process.name} watches for files being opened or read")
+        if _unread(each):
+            raise passing(f"{process.name} has inotify events to read")
 
 
 def _unread(descriptor: Descriptor) -> int:
