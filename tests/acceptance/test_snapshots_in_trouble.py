@@ -39,7 +39,7 @@ def test_check_passes_an_unchanged_program_and_names_what_declines_another(tidep
     )
     (tmp_path / "job.py").write_text(counts)
     tidepool("check", job)
-    (tmp_path / "job.py").write_text(WATCHES + counts)
+    (tmp_path / "job.py").write_text(f"import time; time.sleep(0.3){WATCHES}{counts}")
     declined = tidepool("check", job, check=False)
     assert declined.returncode == 1
     assert "watches for files being opened" in " ".join((declined.stdout + declined.stderr).split())
@@ -65,11 +65,11 @@ def test_a_restore_that_fails_is_tried_elsewhere_and_never_from_an_older_state(u
 
 
 def test_a_draft_in_a_neighbours_memory_is_saved_and_resumed_from(up, tmp_path):
-    labs = '{name = "near", hosts = 2, link = "80Mbit", labels = ["near"]}, '
+    labs = '{name = "near", hosts = 2, labels = ["near"]}, '
     labs += '{name = "b", hosts = 1}, {name = "c", hosts = 1}'
-    (tmp_path / "thin.toml").write_text(f'[[campus]]\nname = "campus1"\nlab = [{labs}]')
-    world = up("--fleet", tmp_path / "thin.toml")
-    rewrites = "x = bytearray(16 << 20); until('finish', lambda: open('/dev/urandom', 'rb').readinto(x))"
+    (tmp_path / "near.toml").write_text(f'[[campus]]\nname = "campus1"\nlab = [{labs}]')
+    world = up("--fleet", tmp_path / "near.toml")
+    rewrites = "x = bytearray(32 << 20); until('finish', lambda: open('/dev/urandom', 'rb').readinto(x))"
     job = submit(world, "--label=near", body=rewrites)
     before = world.status(job, lambda view: view.saved_checkpoint and view.draft_age_seconds is not None)
     world.local("kill", before.host)

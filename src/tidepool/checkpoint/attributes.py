@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated
 
-from msgspec import DecodeError, Meta, Struct, msgpack
+from msgspec import Meta, Struct
 
 from tidepool.checkpoint.carried import Carried, malformed
 from tidepool.checkpoint.tables.arrays import np
@@ -42,18 +42,13 @@ def put_back(directory: Path, carried: Carried, give_away: Callable[[Path], None
     """Into a directory that has just been restored. It is given to the job's user before any set-id bit."""
     if NAME not in carried.sizes:
         return
-    if carried.sizes[NAME] > MAX_MANIFEST_BYTES:
-        raise malformed("its table of attributes is too large")
-    content = bytearray(carried.sizes[NAME])
-    for offset, run in carried.runs(NAME):
-        content[offset : offset + len(run)] = run
+    attributes = carried.decode(NAME, Attributes, MAX_MANIFEST_BYTES)
+    if attributes.set_id:
+        give_away(directory)
     try:
-        attributes = msgpack.decode(content, type=Attributes)
-        if attributes.set_id:
-            give_away(directory)
         with Cursor(directory, stat.S_IRWXU) as cursor:
             _Walk(attributes, cursor).run()
-    except (DecodeError, ValueError, IndexError, FileExistsError):
+    except (ValueError, IndexError, FileExistsError):
         raise malformed("its table of attributes does not fit its files") from None
 
 

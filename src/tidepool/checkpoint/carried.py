@@ -10,11 +10,15 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
 
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import Array
 from tidepool.model.errors import Code, TidepoolError
 
+T = TypeVar("T")
 FOLDERS = ("attributes", "host", "memory")
 
 
@@ -41,6 +45,18 @@ class Carried(ABC):
             first, last = max(offset, start), min(offset + len(content), stop)
             if first < last:
                 yield first, content[first - offset : last - offset]
+
+    def decode(self, name: str, kind: type[T], most_bytes: int) -> T:
+        """One that is msgpack."""
+        if (size := self._size(name)) > most_bytes:
+            raise malformed(f"its {name} is too long")
+        content = bytearray(size)
+        for offset, run in self.runs(name):
+            content[offset : offset + len(run)] = run
+        try:
+            return msgspec.msgpack.decode(content, type=kind)
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            raise malformed(f"its {name} cannot be read") from None
 
     def write(self, name: str, descriptor: int) -> None:
         """Fills an empty file."""

@@ -108,7 +108,7 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     if resumed.declined and resumed.saves:
         if (
             spec.snapshots
-            and answer is Answer.RESUMES
+            and answer is not Answer.BROKEN
             and resumed.saves[-1].seconds < resumed.all_seconds / 2
         ):
             answer, lines = Answer.BROKEN, ["The job cannot be saved for most of its run."]

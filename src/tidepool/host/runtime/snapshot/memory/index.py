@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import Annotated, TypeAlias
 
-import msgspec
 from msgspec import Meta, Struct
 
 from tidepool.checkpoint.carried import Carried, malformed
@@ -51,15 +50,7 @@ def file_name(name: str, part: int) -> str:
 
 
 def read(carried: Carried) -> Index:
-    if (size := carried.sizes.get(NAME, 0)) > MAX_BYTES:
-        raise malformed("the index of its memory is too long")
-    content = bytearray(size)
-    for offset, run in carried.runs(NAME):
-        content[offset : offset + len(run)] = run
-    try:
-        return msgspec.msgpack.decode(content, type=Index)
-    except (msgspec.DecodeError, UnicodeError, RecursionError):
-        raise malformed("the index of its memory cannot be read") from None
+    return carried.decode(NAME, Index, MAX_BYTES)
 
 
 def encode(spans: Spans) -> Runs:
