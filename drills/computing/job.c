@@ -4,7 +4,6 @@
  *   mapped  Its state is a mapped file, so a safe point needs no work.
  *   dumps   It works for SAVE_SECONDS, and then writes its memory to a new file.
  *   exits   It dumps and exits with 85, and works for START_SECONDS before it loads.
- *   forks   A forked child does what `dumps` does, as a background save.
  * `useful` counts the steps' user time alone, so faults and the kernel's work on its pages count as lost.
  * A restored job checks every byte of its state. It ends after USEFUL_SECONDS, or never.
  *
@@ -128,25 +127,6 @@ static void report_save(void) {
     header->due_at = 0;
 }
 
-static void save_in_background(double save_seconds) {
-    char how[16], path[PATH_MAX];
-    while (waitpid(-1, NULL, WNOHANG) > 0) {}
-    FILE *file = fopen(getenv("TIDEPOOL_BACKGROUND"), "r");
-    need(file != NULL, "background save");
-    int is_taken = fgets(how, sizeof how, file) != NULL;
-    fclose(file);
-    if (!is_taken) return;
-    if (fork()) {
-        if (strncmp(how, "fork", 4)) wait(NULL);
-        return;
-    }
-    need((file = fopen(getenv("TIDEPOOL_BACKGROUND_REPORT"), "w")) != NULL, "report");
-    compute(save_seconds);
-    snprintf(path, sizeof path, "%s/state", getenv("TIDEPOOL_BACKGROUND_FOLDER"));
-    dump(path);
-    _exit(fputs("ok\n", file) < 0 || fclose(file));
-}
-
 static int watch(char **command) {
     char path[64];
     pid_t child = fork();
@@ -204,11 +184,6 @@ int main(int count, char **arguments) {
         }
         header->due_at = now();
         printf("due at=%.3f\n", header->due_at);
-        if (!strcmp(style, "forks")) {
-            save_in_background(save_seconds);
-            report_save();
-            continue;
-        }
         compute(save_seconds);
         if (!is_mapped) dump("state.new"), need(!rename("state.new", "state"), "rename");
         if (exits) return 85;

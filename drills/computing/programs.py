@@ -42,7 +42,6 @@ class Example:
     name: str
     set_up: str
     program: str
-    restart_files: str = ""
     verifies_itself = False
 
     @property
@@ -53,7 +52,7 @@ class Example:
         return ["sh", "-ec", f"{self.set_up}; export OMP_NUM_THREADS=1; exec ./job watch {self.program}"]
 
     def flags(self) -> list[str]:
-        return [f"--restart-files={self.restart_files}"] if self.restart_files else []
+        return ["--checkpoint=files"] if self.name == "training" else []
 
 
 _CLASSES = {"light": (150, 600), "medium": (600, 300), "heavy": (2000, 30)}
@@ -61,7 +60,6 @@ PROGRAMS: dict[str, Program | Example] = {
     "mapped": Program("mapped"),
     "dumps-1.3": Program("dumps", save_seconds=1.3),
     "dumps-5": Program("dumps", save_seconds=5),
-    "background": Program("forks", save_seconds=5),
     "exits": Program("exits", save_seconds=1.3, start_seconds=5),
     **{name: Program("mapped", 2000, *change) for name, change in _CLASSES.items()},
     **{f"{name}-dumps": Program("dumps", 2000, *change) for name, change in _CLASSES.items()},
@@ -70,20 +68,17 @@ PROGRAMS: dict[str, Program | Example] = {
         "gromacs",
         "gmx -quiet solvate -cs spc216.gro -box 4 -o water.gro -p water.top >&2; "
         "gmx -quiet grompp -f water.mdp -c water.gro -p water.top -o md.tpr >&2",
-        "gmx -quiet mdrun -deffnm md -cpi md.cpt -cpt 1 -nsteps -1 -nt 1",
-        "*.cpt",
+        "gmx -quiet mdrun -deffnm md -nsteps -1 -nt 1",
     ),
     "lammps": Example(
         "lammps",
-        "sed -i 's/^restart 1000/restart 20000/; s/^run 30000/run 30000000/; /^fix report/d' melt.in",
-        "lmp -in melt.in -var resuming 0 -log none -screen none",
-        "*.restart",
+        "sed -i 's/^run 30000/run 30000000/; /^fix report/d' melt.in",
+        "lmp -in melt.in -log none -screen none",
     ),
     "lightning": Example(
         "lightning",
-        "sed -i 's/max_epochs=30/max_epochs=-1/; s/save_last=True/&, every_n_epochs=10/' train.py",
+        "sed -i 's/max_epochs=30/max_epochs=-1/' train.py",
         "/usr/bin/python3 train.py",
-        "*.ckpt",
     ),
     "numpy": Example("training", "sed -i '/print(f/d' train.py", "/usr/bin/python3 train.py 100000000"),
 }

@@ -133,7 +133,6 @@ def _job(name: str, line: Line) -> JobClass:
         working_set=program.working_mib * MB,
         change_time=program.change_seconds,
         step=STEP_SECONDS,
-        saves="background" if program.style == "forks" else None,
         save_time=program.save_seconds,
         start_time=program.start_seconds,
         exits=program.style == "exits",

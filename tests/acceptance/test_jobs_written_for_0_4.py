@@ -56,3 +56,10 @@ def test_each_has_all_its_lines_once_in_its_output_and_its_log(up, kind):
 def test_a_restart_file_outside_the_jobs_directory_is_refused(up):
     refused = up().run("submit", "--restart-files", "../a", "--", "true", check=False)
     assert refused.returncode and "inside the job's directory" in refused.stderr
+
+
+def test_status_tells_a_job_of_files_that_never_offers_how_to_be_saved(up):
+    world = up()
+    job = world.submit("--checkpoint=files", "--checkpoint-every=1s", "--", "sleep", "600")
+    view = world.status(job, lambda view: "call tidepool.guest.safe_point()" in view.reason)
+    assert ('leave out checkpoint = "files"' in view.reason, view.saved_checkpoint) == (True, 0)

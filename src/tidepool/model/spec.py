@@ -112,13 +112,13 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     time_limit: float | None = None
     retries: int = 0
     checkpoint_every: float | None = None
-    checkpoint_signal: str | None = None  # such as "SIGUSR1"
+    checkpoint_signal: str | None = None  # such as "SIGUSR1". Only a host of 0.4.0 sends it.
     runtime: str = "process"
     software: Bundle | None = None  # read-only, and never part of a checkpoint; for a VM, its image
     flavour: Flavour | None = None  # of a VM; the broker chooses it at admission
     resume: Origin | None = None  # what it starts from in place of its inputs; the broker sets it
     data: dict[str, Bundle] = {}  # like software, but each at /data/NAME. A bundle has one entry, DATA_ENTRY.
-    restart_files: tuple[str, ...] = ()  # globs: finishing such a file is a safe point
+    restart_files: tuple[str, ...] = ()  # globs, which only a host of 0.4.0 heeds
     checkpoint: str | None = None  # SNAPSHOT or FILES. None is SNAPSHOT, but admits hosts of 0.4.0 too.
     success_codes: tuple[int, ...] = ()  # empty means 0 alone
     each: Bundle | str | None = None  # the table of an array's rows. The client uploads one that is a path.
