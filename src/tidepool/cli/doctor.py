@@ -16,18 +16,22 @@ from tidepool.node.folder import Folder
 def doctor(directory: Path | None) -> None:
     """Name what is wrong with this machine or the node in DIR, and the fix.
 
-    Run it as the node's user. Exits 1 if anything is wrong.
+    Run it as the node's user. Without DIR, and with an administrator's client file, it also names the jobs
+    that few hosts can resume. Exits 1 if anything is wrong.
     """
     import uvloop
 
     from tidepool.local.doctor import examine_machine, examine_node
+    from tidepool.local.doctor_of_pools import examine_pool
 
     async def report() -> bool:
         all_well = True
-        async for finding in examine_node(Folder.load(directory)) if directory else examine_machine():
-            heading = f"{'ok' if finding.is_well else 'WRONG':<7}{finding.subject:<13}"
-            click.echo(heading + f"\n{' ' * len(heading)}".join(map(printable, finding.text.split("\n"))))
-            all_well &= finding.is_well
+        exams = [examine_node(Folder.load(directory))] if directory else [examine_machine(), examine_pool()]
+        for exam in exams:
+            async for finding in exam:
+                heading = f"{'ok' if finding.is_well else 'WRONG':<7}{finding.subject:<13}"
+                click.echo(heading + f"\n{' ' * len(heading)}".join(map(printable, finding.text.split("\n"))))
+                all_well &= finding.is_well
         return all_well
 
     sys.exit(0 if uvloop.run(report()) else 1)

@@ -22,7 +22,7 @@ from tidepool.model.routes import (
     UsageQuery,
 )
 from tidepool.model.spec import Bundle
-from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth, DrainView, Usage
+from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth, DrainView, PlatformView, Usage
 from tidepool.model.views import JoinGrant, Member, UserRequest, UserView
 from tidepool.node.tokens import JoinToken
 
@@ -87,6 +87,10 @@ class Admin:
 
     def drains(self) -> tuple[DrainView, ...]:
         return self._call(routes.DRAINS, Nothing()).drains
+
+    def platforms(self) -> tuple[PlatformView, ...]:
+        """The unfinished jobs, by the OS release and CPU class that their snapshots need."""
+        return self._call(routes.PLATFORMS, Nothing()).platforms
 
     def usage(self, first: str | None = None, last: str | None = None) -> Usage:
         """From the month `first` to `last`, as 2027-01. Any user may ask, and sees no other user's."""

@@ -15,7 +15,7 @@ from tidepool.model.limits import MAX_PAGE
 from tidepool.model.overview import Overview
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle, JobSpec
-from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Usage
+from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Platforms, Usage
 from tidepool.model.views import (
     Affected,
     CheckpointPage,
@@ -237,6 +237,7 @@ APPLY_FLEET = Route("POST", "/v1/fleet", FleetRequest, Nothing, "Set campuses' l
 DRAINS = Route(
     "GET", "/v1/drains", Nothing, Drains, "Show what is left on drained labs and hosts", admin=True
 )
+PLATFORMS = Route("GET", "/v1/platforms", Nothing, Platforms, "Show where snapshots can resume", admin=True)
 DRAIN = Route("POST", "/v1/drains/{name}", Nothing, DrainView, "Empty a lab or a host", admin=True)
 UNDRAIN = Route("DELETE", "/v1/drains/{name}", Nothing, DrainView, "Use it again", admin=True)
 

@@ -31,7 +31,7 @@ from tidepool.model.routes import (
     TokenRequest,
     Users,
 )
-from tidepool.model.upkeep import Drains
+from tidepool.model.upkeep import Drains, Platforms
 from tidepool.model.views import JobPage, JobView, Member, Request, Role, UserRequest, UserView
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
@@ -226,6 +226,7 @@ _step(routes.POOL, lambda core, *_: core.reports.pool())
 _step(routes.OVERVIEW, lambda core, user, *_: core.surveyor.overview(user))
 _step(routes.ME, lambda core, user, *_: core.reports.user(user))
 _step(routes.USAGE, lambda core, user, _, q: core.meter.report(core.accounts.get(user), q.first, q.last))
+_step(routes.PLATFORMS, lambda core, *_: Platforms(core.drainer.platforms()))
 _step(routes.DRAINS, lambda core, *_: Drains(core.drainer.views()))
 _step(routes.DRAIN, lambda core, _, name, __: core.drainer.set(name, True))
 _step(routes.UNDRAIN, lambda core, _, name, __: core.drainer.set(name, False))
