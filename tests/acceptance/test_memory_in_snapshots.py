@@ -1,0 +1,43 @@
+"""Where a snapshot's memory goes: to a neighbour as a draft, and past the runner's disk."""
+
+import subprocess
+
+import pytest
+
+from tests.acceptance.unchanged import agent_of, finish, saved_with_output, submit
+from tidepool.process_tree import read_fields
+
+
+def test_a_draft_in_a_neighbours_memory_is_saved_and_resumed_from(up, tmp_path):
+    labs = '{name = "near", hosts = 5, link = "80Mbit", labels = ["near"]}, '
+    labs += '{name = "b", hosts = 1}, {name = "c", hosts = 1}'
+    (tmp_path / "near.toml").write_text(f'[[campus]]\nname = "campus1"\nlab = [{labs}]')
+    world = up("--fleet", tmp_path / "near.toml")
+    rewrites = "x = bytearray(6 << 20); until('finish', lambda: open('/dev/urandom', 'rb').readinto(x))"
+    job, *_ = [submit(world, "--label=near", body=rewrites) for _ in range(4)]  # which fill the link
+    world.saved(job)
+    # A draft is saved only if that is quicker than doing its work again.
+    before = world.status(job, lambda view: view.at_risk_seconds - (view.draft_age_seconds or 1e9) > 4)
+    world.local("kill", before.host)
+    world.restored(job, before)
+    assert finish(world, job)[1].resumed_from > before.saved_checkpoint
+
+
+@pytest.mark.parametrize("lent", [1024, 420])
+def test_memory_keeps_off_the_runners_disk_unless_that_would_take_more_than_is_lent(up, lent):
+    world = up(labs=[f'memory = "{lent}MB"'] * 4)
+    large = "x = os.urandom(384 << 20); sum = hashlib.md5(x).digest(); until('finish')"
+    job = submit(world, "--memory=420MB", body=f"{large}; assert sum == hashlib.md5(x).digest()", every="3s")
+    before = saved_with_output(world, job)
+    agent = agent_of(world, before.host)
+    if lent == 420:  # it would pass that if it held every page
+        assert int(read_fields(f"/proc/{agent}/status")["VmHWM"].split()[0]) < lent << 10
+    else:
+        pids = (agent, *world.job_processes(before.host)[-1:])
+        assert sum(int(read_fields(f"/proc/{pid}/io").get("write_bytes", 0)) for pid in pids) < 32 << 20
+    world.local("kill", before.host)
+    runner = world.restored(job, before).host
+    world.next_save(job)
+    used = subprocess.run(["du", "-sm", world.node(runner) / "data/work"], capture_output=True).stdout
+    assert int(used.split()[0]) < 32
+    finish(world, job)
