@@ -3,12 +3,16 @@
 import os
 import subprocess
 import sys
+import time
 from functools import cache
+from types import SimpleNamespace
 
 import pytest
 
 from tests.files.test_bundles import link_up, write
-from tidepool.client import JobSpec, TidepoolError
+from tidepool.client import JobSpec, TidepoolError, contents
+from tidepool.client.drives import drives_of
+from tidepool.files import stillness
 from tidepool.files.bundle import Kind
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
@@ -56,3 +60,28 @@ def test_an_unpacked_system_keeps_its_links_and_any_other_copy_is_named(tmp_path
     kinds = kinds_in(pack_inputs([(".", tmp_path / "in")]))
     assert (kinds["debian/etc/resolv.conf"], kinds["wanted"]) == (Kind.SYMLINK, Kind.FILE)
     assert f"in/wanted' leads to '{tmp_path}/mine', outside what you named. A copy" in caplog.text
+
+
+def test_a_writer_that_closes_between_writes_is_noticed_in_a_drive_too(ada, tmp_path, monkeypatch):
+    def append(seconds):
+        with log.open("a") as file:
+            file.write("more" * (seconds > 0))
+
+    (log := tmp_path / "log").write_text("begun")
+    monkeypatch.setattr(stillness, "STILL_SECONDS", 600)
+    monkeypatch.setattr(stillness, "time", SimpleNamespace(time=time.time, sleep=append))
+    with pytest.raises(TidepoolError, match="changed while"):
+        ada.submit(SPEC, inputs=[log])
+    with pytest.raises(TidepoolError, match="changed while"), drives_of(None, {"log": log}):
+        pass
+
+
+def test_a_key_does_not_depend_on_the_times_in_a_drive(ada, tmp_path):
+    def named(text, at):
+        (tmp_path / "table").write_text(text)
+        os.utime(tmp_path / "table", (at, at))
+        with drives_of(None, {"table": tmp_path / "table"}) as drives:
+            data = {name: drive.described(ada.upload_data(drive.file)) for name, drive in drives.items()}
+        return contents.of(JobSpec(("true",), data=data), data.values())
+
+    assert named("same", 1000) == named("same", 2000) != named("else", 2000)

@@ -74,3 +74,17 @@ def test_success_codes_decide_and_the_jobs_own_code_is_shown(submit, client, cod
 )
 def test_a_success_code_excuses_no_missing_result_and_no_hidden_exit_85(submit, client, words):
     assert client.wait(submit("--success-codes", "0,1", *words), timeout=120).state == "failed"
+
+
+def test_a_job_file_sweeps_with_no_inputs_and_a_value_is_no_glob(run, submit, client, tmp_path):
+    job = 'command = ["touch", "{name}", "a1"]\neach = "t.tsv"\nresults = ["{name}"]'
+    write(tmp_path, {"sub/job.toml": job.encode(), "sub/t.tsv": b"name\tunused\na[1]\t\n*\t\n"})
+    run("wait", array := submit("sub/job.toml"), "--timeout", "2m")
+    assert list(client.fetch_array(array, tmp_path).values()) == [["a[1]"], ["*"]]
+
+
+def test_a_job_that_timed_out_with_nothing_saved_is_rerun_with_more_time(run, submit, client):
+    array = submit("--array", 1, "--checkpoint", "files", "--time-limit", "1s", "--", "sleep", "4")
+    assert client.wait(f"{array}.0", timeout=120).reason_code == "time_limit"
+    again = run("rerun", f"{array}.0", "--time-limit", "5m").stdout.strip()
+    assert client.wait(again, timeout=120).state == "succeeded"

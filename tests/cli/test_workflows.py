@@ -48,3 +48,11 @@ def test_a_path_that_the_parent_did_not_make_fails_the_child_by_name(run, submit
     view = client.wait(submit("-i", f"job:{parent}/wrong", "--", "true"), timeout=120)
     assert view.state == "failed" and f"'wrong' is not among the results of {parent}" in view.reason
     assert {host.state for host in client.hosts()} == {"ready"}
+
+
+def test_each_job_of_an_array_reads_its_own_parent(run, submit):
+    first = submit("--array", 2, "--", "sh", "-c", "echo from $TIDEPOOL_TASK >out")
+    run("wait", second := submit("--array", 2, "-i", f"job:{first}.{{task}}/out", "--", "cat", "out"))
+    assert run("logs", second).stdout == "from 0\nfrom 1\n"
+    for path, cause in (("out", "is an array"), (f"{first}.2/out", "no job"), ("*/out", "wildcards")):
+        assert cause in run("submit", "-i", f"job:{first}/{path}", "--", "true", check=False).stderr

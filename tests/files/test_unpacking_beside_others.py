@@ -119,9 +119,13 @@ def test_a_script_of_submit_wait_and_fetch_can_be_run_again(pool, tidepool, tmp_
             "wait", first := run("submit", "--key", "one", "--", "sh", "-c", "head -c 500K /dev/urandom >out")
         )
         run("fetch", first, tmp_path / "stage")
+        os.utime(tmp_path / "stage/out")
         return run("submit", "--key", "two", "-i", tmp_path / "stage", "--", "true")
 
     assert script() == script() != ""
+    (tmp_path / "stage/out").write_text("other")
+    other = ("submit", "--key", "two", "-i", tmp_path / "stage", "--", "true")
+    assert "key" in tidepool(*other, config=pool.client_file, check=False).stderr
 
 
 @pytest.mark.parametrize("trouble", ["many files", "a disk that syncs no folder"])
@@ -146,4 +150,4 @@ def test_a_fetch_of_a_few_files_syncs_those_and_their_folders_and_nobody_elses(t
     downloads._fetch(packed.blob, packed.bundle, tmp_path / "new/here", lambda *_: None, downloads.Fetching())
     assert {
         str(tmp_path / each) for each in ("new/here/out/model", "new/here/out", "new/here", "new", "")
-    } <= set(synced)
+    } == set(synced)

@@ -5,6 +5,7 @@ import os
 import shutil
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from io import BytesIO
 from pathlib import Path
 
 from tidepool.client.progress import Progress, ignore
@@ -12,8 +13,8 @@ from tidepool.client.transport import Transport
 from tidepool.client.vault import WAIT_SECONDS, move_parts
 from tidepool.files import wire
 from tidepool.files.blobs import PART_BYTES, BlobFolder, BlobSource
-from tidepool.files.bundle import Entry
-from tidepool.files.items import inside, matching, parts_of, read_items, renamed
+from tidepool.files.bundle import Entry, Kind
+from tidepool.files.items import inside, links_in, matching, parts_of, read_items, renamed, span_reader
 from tidepool.files.syncing import sync_unpacked
 from tidepool.files.unpack import NAMES_IN_A_REFUSAL, Unpacking, taking_turns
 from tidepool.model.errors import Code, TidepoolError
@@ -33,7 +34,7 @@ class Fetching:
     overwrite: bool = False
     only: Sequence[str] = ()
     folder: str = ""  # of the bundle, that holds the job's own files
-    sync: Callable[[Path, list[Entry]], None] = sync_unpacked  # the next command may well be `remove`
+    sync: Callable[[Path, list[Entry], int], None] = sync_unpacked  # the next command may be `remove`
 
 
 _EVERYTHING = Fetching()
@@ -50,6 +51,23 @@ def fetch_results(
     """Put the job's results in `directory`, and return their paths within it."""
     source = _source(transport, f"/vault/jobs/{job}/results", _small_results(transport, job))
     return _fetch(source, bundle, directory, progress, how)
+
+
+def read_result(transport: Transport, job: JobId, bundle: Bundle | None, path: str) -> bytes:
+    """One file's content, following links among the results. Only its own parts are downloaded."""
+    if bundle:
+        source = _source(transport, f"/vault/jobs/{job}/results", _small_results(transport, job))
+        items = {item.path: item for item in read_items(bundle, source)}
+        item = items.get(links_in(items).way_to(path.encode(errors="surrogateescape")).inside or b"")
+        if item and item.entry.kind is Kind.FILE:
+            data, content = (
+                BytesIO(b"".join(map(span_reader(source), item.spans))),
+                bytearray(item.entry.size),
+            )
+            for offset, length in item.entry.extents:
+                data.readinto(memoryview(content)[offset : offset + length])
+            return bytes(content)
+    raise TidepoolError(Code.NOT_FOUND, f"There is no file {path[:200]!r} among the results of {job}.")
 
 
 def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:
@@ -81,6 +99,7 @@ def _fetch(
     if how.only and not (items := matching(items, how.only)):
         return []
     try:
+        made = sum(not folder.exists() for folder in directory.absolute().parents)
         directory.mkdir(parents=True, exist_ok=True)
         with taking_turns(directory):
             unpacking = Unpacking(items, directory, bundle.digest, overwrite=how.overwrite, lenient=True)
@@ -91,7 +110,7 @@ def _fetch(
                 spool = BlobFolder(directory / f".tidepool-parts-{bundle.digest[:16]}")
                 total = sum(part.size for part in parts_of(items))
                 _unpack_through(spool, unpacking, download, total, progress)
-            how.sync(directory, [item.entry for item in items if item.path not in unpacking.refused])
+            how.sync(directory, [item.entry for item in items if item.path not in unpacking.refused], made)
     except OSError as error:
         raise cannot_write(directory, error) from error
     if unpacking.refused:

@@ -13,12 +13,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.client import ext4
+from tidepool.client import contents, ext4
 from tidepool.files.bundle import Entry, Kind
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed, pack_inputs
+from tidepool.files.stillness import require_unchanged, watch_writers
 from tidepool.files.unpack import unpack
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest
 from tidepool.model.software_links import SoftwareLink
 from tidepool.model.spec import DATA_ENTRY, SOFTWARE_DRIVE, Bundle
 
@@ -26,10 +28,13 @@ from tidepool.model.spec import DATA_ENTRY, SOFTWARE_DRIVE, Bundle
 class Drive(NamedTuple):
     file: Path
     links: tuple[SoftwareLink, ...]
+    digest_without_times: Digest  # of the files in it
 
     def described(self, bundle: Bundle) -> Bundle:
         """The bundle of its file, as a spec must name it."""
-        return replace(bundle, links=self.links, is_ext4=True)
+        described = replace(bundle, links=self.links, is_ext4=True)
+        contents.remember(described, self.digest_without_times)
+        return described
 
 
 @contextmanager
@@ -55,8 +60,10 @@ def drives_of(software: Path | str | None, data: Mapping[str, Path]) -> Iterator
 def _drive(packed: Packed, below: str, drive: Path) -> Drive:
     """Its root has `DATA_ENTRY`. By way of a bundle, it has what a process would see."""
     stage = drive.with_suffix(".files")
+    watch_writers(packed.found)
     try:
         entries = unpack(packed.bundle, packed.blob, stage / below)
+        require_unchanged(packed.found, folders=not below)
         if top := below.encode():
             (stage / below).chmod(0o755)
             inner = (replace(entry, path=top + b"/" + entry.path) for entry in entries)
@@ -68,4 +75,4 @@ def _drive(packed: Packed, below: str, drive: Path) -> Drive:
         remove_tree(stage)
     drive.chmod(0o644)
     os.utime(drive, (0, 0))
-    return Drive(drive, packed.bundle.links)
+    return Drive(drive, packed.bundle.links, packed.digest_without_times)

@@ -32,6 +32,8 @@ def results_named(source: object) -> Excerpt | None:
     if not (isinstance(source, str) and source.startswith("job:")):
         return None
     job, _, path = as_text(source).removeprefix("job:").partition("/")
+    if "*" in path:
+        raise TidepoolError(Code.INVALID, f"{source[:200]!r} names no one result. {_advice_on('*')}")
     if ".{" in job:  # each row names one job of that array
         job, path = submission_of(job), f"{job}/{path}"
     check_job_id(job)
@@ -52,6 +54,11 @@ def templates_of(spec: JobSpec, inputs: Inputs) -> list[str]:
     given = [*inputs, *inputs.values()] if isinstance(inputs, Mapping) else inputs
     paths = (as_text(os.fspath(each)) for each in given if not isinstance(each, bytes))
     return [*spec.command, *spec.env.values(), *spec.results, *paths]
+
+
+def is_numbered(spec: JobSpec, inputs: Inputs) -> bool:
+    """An array whose inputs name `{task}` is a sweep with that one column."""
+    return bool(spec.array) and any("{task}" in path for path in templates_of(JobSpec(()), inputs))
 
 
 def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
@@ -87,7 +94,7 @@ def _advice_on(missing: str) -> str:
     if "\\" in missing:
         return "Separate folders with /."
     if "{" in missing:
-        return "A column can be named only in an input, and only with `each`."
+        return "A column can be named only in an input, and only with `each`, or for {task} `array`."
     if "*" in missing or "?" in missing:
         return "Inputs take no wildcards: name each file, or their folder."
     return "Paths in a job file start from its folder."

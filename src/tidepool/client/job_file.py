@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 from msgspec import Struct, structs
 
-from tidepool.client.inputs import as_file_name, as_text, data_name, results_named, templates_of
+from tidepool.client.inputs import as_file_name, as_text, data_name, is_numbered, results_named, templates_of
 from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.image.layout import require_image
@@ -76,10 +76,12 @@ class JobFile(Struct, frozen=True):
         return spec
 
     def table(self) -> "Table | None":
-        if self.each is None:
+        if self.each is None and not is_numbered(self.spec(), self.inputs):
             return None
-        from tidepool.client.table import read_table
+        from tidepool.client.table import Table, read_table
 
+        if self.each is None:
+            return Table.of_tasks(self.array or 0)
         return read_table(self.each, templates_of(self.spec(), self.inputs))
 
     def for_row(self, row: Row) -> "JobFile":

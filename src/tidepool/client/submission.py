@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tidepool.client.calls import Caller
 from tidepool.client.input_plan import InputPlan
-from tidepool.client.inputs import Inputs, Rows, data_sources, jobs_in_data, templates_of
+from tidepool.client.inputs import Inputs, Rows, data_sources, is_numbered, jobs_in_data, templates_of
 from tidepool.client.progress import Progress
 from tidepool.client.table import Table, read_table
 from tidepool.client.transport import Transport
@@ -36,12 +36,14 @@ class Uploads:
         data: Sequence[Path | str],
         guest_software: Path | str | None,
     ) -> JobSpec:
-        if isinstance(spec.each, str | Path):
+        if spec.each is not None and not isinstance(spec.each, Bundle):
             each, spec = spec.each, replace(spec, each=None)
         sources = data_sources(data)
         spec = replace(spec, job_data=(*spec.job_data, *jobs_in_data(data)))
         check_data_names(spec.data | sources, spec.runtime)
         check_spec(spec)
+        if each is None and not spec.each and is_numbered(spec, inputs):
+            each = Table.of_tasks(spec.array or 0)
         table = None if each is None else _table_for(spec, inputs, each)
         plan = InputPlan(inputs, table, self._scratch)
         if software is not None:
@@ -94,6 +96,7 @@ def _table_for(spec: JobSpec, inputs: Inputs, each: Rows) -> Table:
     if isinstance(each, Path | str):
         each = read_table(each, templates)
     table = each if isinstance(each, Table) else Table.of(each)
+    table.number_rows(templates)
     table.require_columns(templates)
     if spec.array not in (None, len(table.rows)):
         raise TidepoolError(Code.INVALID, "`each` makes one job for each row, so leave out `array`.")

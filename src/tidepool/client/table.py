@@ -19,7 +19,11 @@ MAX_FILE_BYTES = 256 << 20
 SEPARATORS = ",\t;"
 MOST_TITLE_ROWS = 20
 _OWN_SEPARATOR = re.compile(r'"?sep=([^"\r\n])"?[\r\n]')  # a first line that Excel obeys
-_DECIMAL_COMMA = re.compile(r"[-+]?\d+,\d+([eE][-+]?\d+)?")
+_AS_DISPLAYED = re.compile(  # 1,5 or 1.234,5 or 1 200 or (3), a typographic minus, and a formula's errors
+    r"[-+]?[\d.]+[,\xa0\u202f]\d[\d.,\xa0\u202f]*([eE][-+]?\d+)?|\([\d.,]+\)|\u2212[\d.,]+"
+    r"|#(N/A|[A-Z/0]+[!?])"
+)
+_TOTAL = re.compile(r"(grand )?totals?:?", re.IGNORECASE)
 
 log = logging.getLogger(__name__)
 
@@ -35,8 +39,18 @@ class Table:
         texts = [{str(name): str(value) for name, value in row.items() if value is not None} for row in rows]
         return cls(texts, [f"Row {number}" for number in range(1, len(texts) + 1)])
 
+    @classmethod
+    def of_tasks(cls, count: int) -> "Table":
+        return cls.of({"task": task} for task in range(count))
+
     def __iter__(self) -> Iterator[tuple[str, Row]]:
         return zip(self.places, self.rows, strict=True)
+
+    def number_rows(self, templates: Iterable[str]) -> None:
+        """`{task}` is the job's number in its array, unless a column has that name."""
+        if any("task" in names_in(each) for each in templates) and not any("task" in r for r in self.rows):
+            for task, row in enumerate(self.rows):
+                row["task"] = str(task)
 
     def require_columns(self, templates: Iterable[str]) -> list[str]:
         """Returns those that are used. What else stands in braces must not look like a column's name."""
@@ -89,12 +103,26 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
         table.rows.append(
             {name: cell.strip(" \xa0") for name, cell in zip(columns, cells, strict=False) if name}
         )
-    for name in table.require_columns(templates):
-        for place, row in islice((each for each in table if _DECIMAL_COMMA.fullmatch(each[1][name])), 1):
-            log.warning(
-                "%s: the job gets %r as it stands, and few programs take that comma.", place, row[name]
-            )
+    table.number_rows(templates)
+    used = table.require_columns(templates)
+    if -above > min(-each[1] for each in candidates):
+        log.warning("%s: line %d is taken as the header, and all above it is left out.", path, -above)
+    for doubt in _doubts(table, used):
+        log.warning("%s", doubt)
     return table
+
+
+def _doubts(table: Table, used: list[str]) -> Iterator[str]:
+    """The first of each kind in each column. Any of them may be meant."""
+    if not used:
+        yield f"No column of {table.name} is used. Name one in braces in the command, as in {{column}}."
+    for name in used:
+        for place, _ in islice((each for each in table if not each[1][name]), 1):
+            yield f"{place} has nothing in {name!r}. If it is no job, delete it."
+        for place, row in islice((each for each in table if _AS_DISPLAYED.fullmatch(each[1][name])), 1):
+            yield f"{place}: the job gets {row[name]!r} as it stands, which few programs take for a number."
+    if _TOTAL.fullmatch(next(iter(table.rows[-1].values()), "")):
+        yield f"{table.places[-1]} looks like a total. If it is no job, delete it."
 
 
 def _text_of(path: Path | str) -> str:

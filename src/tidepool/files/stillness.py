@@ -13,6 +13,9 @@ from tidepool.model.errors import Code, TidepoolError
 NAMED_FILES = 10
 RECENT_SECONDS = 86_400
 WATCH_SECONDS = 2.0
+STILL_SECONDS = (
+    0.5  # since the last change, for writers that /proc does not show or that close between writes
+)
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +40,8 @@ def watch_writers(listed: Iterable[Found]) -> None:
         log.warning("Process %s still has %r open for writing, so it may be incomplete.", process, path)
     if set(unfinished.values()) - {str(os.getpid())}:
         time.sleep(WATCH_SECONDS)
+    ages = (time.time() - files[path].status.st_mtime for path in recent)
+    time.sleep(STILL_SECONDS - min((age for age in ages if 0 <= age < STILL_SECONDS), default=STILL_SECONDS))
 
 
 def _by_path(listed: Iterable[Found]) -> dict[str, Found]:

@@ -11,18 +11,21 @@ from tidepool.files.cursor import Cursor, Place
 MOST_SINGLY = 200
 
 
-def sync_unpacked(directory: Path, entries: list[Entry]) -> None:
-    """Syncing the whole disk also writes out the files of every job that runs on it, so that comes last."""
+def sync_unpacked(directory: Path, entries: list[Entry], made: int) -> None:
+    """`made` counts the folders above `directory` that were made for it.
+
+    Syncing the whole disk also writes out the files of every job that runs on it, so that comes last.
+    """
     if len(entries) <= MOST_SINGLY:
         try:
-            return _sync_each(directory.resolve(), entries)
+            return _sync_each(directory.resolve(), entries, made)
         except OSError as error:
             if error.errno not in (errno.EACCES, errno.EINVAL):
                 raise
     return linux.sync_file_system(directory)
 
 
-def _sync_each(directory: Path, entries: list[Entry]) -> None:
+def _sync_each(directory: Path, entries: list[Entry], made: int) -> None:
     with Cursor() as cursor:
         for entry in entries:
             place = Place(directory, entry.path)
@@ -32,6 +35,6 @@ def _sync_each(directory: Path, entries: list[Entry]) -> None:
                 with cursor.file(place) as descriptor:
                     os.fsync(descriptor)
     device = directory.stat().st_dev
-    for folder in (directory, *directory.parents):
+    for folder in (directory, *directory.parents[: made + 1]):
         if folder.stat().st_dev == device:
             durable.sync_directory(folder)

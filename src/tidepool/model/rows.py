@@ -1,5 +1,6 @@
 """The rows of a sweep, and how `{column}` takes a row's value. A value is never read as anything but text."""
 
+import glob
 import re
 from collections.abc import Iterator, Mapping
 from typing import TypeAlias
@@ -39,11 +40,12 @@ def spec_for(spec: JobSpec, row: Row) -> JobSpec:
     templates = (*spec.command, *spec.env.values(), *spec.results, *paths)
     if sum(len(row.get(name, "")) for each in templates for name in names_in(each)) > MAX_SPEC_BYTES:
         raise TidepoolError(Code.INVALID, "The row's values are too long. Put them in input files.")
+    literal = {name: glob.escape(value) for name, value in row.items()} if spec.results else row
     own = replace(
         spec,
         command=tuple(filled(word, row) for word in spec.command),
         env={name: filled(value, row) for name, value in spec.env.items()},
-        results=tuple(filled(glob, row) for glob in spec.results),
+        results=tuple(filled(each, literal) for each in spec.results),
         excerpts=tuple(
             replace(each, path=filled(each.path, row), name=filled(each.name, row)) for each in spec.excerpts
         ),

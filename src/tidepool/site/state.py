@@ -83,9 +83,9 @@ class CampusState:
             self.to_broker.append(Tell(host.name, order, self.fleet.campus))
 
     def invite(self, job: Job) -> None:
-        """Lets the host that was asked for a candidate read the job's inputs and software."""
+        """Lets the host that was asked for a candidate read the job's inputs, software and row."""
         candidate = job.run.candidate
-        if candidate and candidate.asked_at is not None and job.spec.bundles():
+        if candidate and candidate.asked_at is not None and (job.spec.bundles() or job.spec.table):
             self.to_broker.append(Invite(candidate.host.name, job.id))
 
     def forward(self, host: Host, report: JobReport) -> None:

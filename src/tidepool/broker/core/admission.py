@@ -149,8 +149,9 @@ class Admission:
             tasks = family.records.keys() & request.tasks if request.tasks else family.records
             failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]
         if not failed:
+            advice = " `tidepool release` gives a held job other limits." * (JobState.HELD in family.counts)
             raise TidepoolError(
-                Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again."
+                Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
             )
         limits.check_spec(spec := _as_asked(old.spec, request))
         chosen = to_bitmap(failed, spec.array) if spec.array else None

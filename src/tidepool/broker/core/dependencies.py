@@ -50,6 +50,14 @@ class Dependencies:
                     Code.TOO_LARGE,
                     f"A job can read an array of at most {MAX_GATHERED:,} jobs, and {name} has more.",
                 )
+            for path in (each.path for each in spec.excerpts if each.job == name and not record):
+                if (top := path.partition("/")[0]) not in ("", ".") and "{" not in top:
+                    if not top.startswith(f"{name}."):
+                        raise TidepoolError(
+                            Code.INVALID,
+                            f"{name} is an array. Name one of its jobs, as in job:{name}.0/{path[:80]}.",
+                        )
+                    self._jobs.owned(user, top)
 
     def require_unchanged(self, gathered: dict[JobId, Bundle], spec: JobSpec) -> None:
         """A rerun sees what the first run saw, or is refused."""
