@@ -6,7 +6,7 @@ import os
 import pytest
 
 from tests.files.test_bundles import write
-from tidepool.client import JobSpec
+from tidepool.client import JobSpec, TidepoolError
 
 
 def test_rows_get_their_own_values_and_files_and_a_failure_is_mended_in_place(run, submit, tmp_path):
@@ -88,3 +88,23 @@ def test_a_job_that_timed_out_with_nothing_saved_is_rerun_with_more_time(run, su
     assert client.wait(f"{array}.0", timeout=120).reason_code == "time_limit"
     again = run("rerun", f"{array}.0", "--time-limit", "5m").stdout.strip()
     assert client.wait(again, timeout=120).state == "succeeded"
+
+
+def test_python_waits_for_any_of_many_and_reads_single_results(client, monkeypatch):
+    monkeypatch.setattr("tidepool.client.waiting.MOST_SINGLY", 1)
+    monkeypatch.setattr("tidepool.client.waiting.MAX_PAGE", 2)
+    make = "truncate -s 1M v1; echo $TIDEPOOL_TASK >>v1; truncate -s 2M v1; ln -s v1 last"
+    array = client.submit(JobSpec(("sh", "-c", make), array=3))
+    client.cancel(cancelled := client.submit(JobSpec(("sleep", "600"))))
+    held, tasks = client.submit(JobSpec(("true",), after=(cancelled,))), [f"{array}.{n}" for n in range(3)]
+    assert [view.id for view in client.wait_any([held, cancelled], timeout=0)] == [cancelled]
+    views = list(client.as_completed([array, *tasks], timeout=120))
+    assert sorted(view.id for view in views) == [array, *tasks]
+    assert client.read(tasks[2], "last") == (bytes(1 << 20) + b"2\n").ljust(2 << 20, b"\0")
+    for job, cause in ((tasks[0], "no file 'absent'"), (cancelled, "did not succeed"), (array, "an array")):
+        with pytest.raises(TidepoolError, match=cause):
+            client.read(job, "absent")
+    with pytest.raises(TimeoutError):
+        client.wait_any([held], timeout=0.1)
+    with pytest.raises(TidepoolError, match="no job"):
+        client.wait_any([held, "99999"])

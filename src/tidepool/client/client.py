@@ -17,6 +17,7 @@ from tidepool.client.config import ClientConfig, client_file
 from tidepool.client.inputs import Inputs, Rows, data_sources, input_sources
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
+from tidepool.client.waiting import Waiting
 from tidepool.model import routes
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import HostInfo
@@ -223,6 +224,14 @@ class Client:
         """The status once the job, or every job of the array, is over. A held job is not over."""
         return next(view for view in self.watch(job, timeout=timeout, refresh=FOREVER) if view.is_over)
 
+    def as_completed(self, jobs: Iterable[JobId], *, timeout: float | None = None) -> Iterator[JobView]:
+        """The status of each job or array, once, as soon as it is seen to be over. Otherwise as `wait`."""
+        return iter(Waiting(self._call, jobs, FOREVER if timeout is None else timeout))
+
+    def wait_any(self, jobs: Iterable[JobId], *, timeout: float | None = None) -> list[JobView]:
+        """The statuses of all that are over, as soon as one is. Otherwise as `wait`."""
+        return Waiting(self._call, jobs, FOREVER if timeout is None else timeout).for_any()
+
     def logs(
         self,
         job: JobId,
@@ -282,6 +291,25 @@ class Client:
         """
         from tidepool.client.downloads import Fetching, fetch_results
 
+        view = self._ended(job)
+        files = view.results or (view.partial if partial else None)
+        if files is None:
+            return []
+        return fetch_results(
+            self._transport, view.id, files, Path(directory), progress, Fetching(overwrite, only)
+        )
+
+    def read(self, job: JobId | JobView, path: str) -> bytes:
+        """One result of a job that has succeeded, without touching the disk."""
+        from tidepool.client.downloads import read_result
+
+        if (view := self._ended(job)).state is not JobState.SUCCEEDED:
+            raise TidepoolError(
+                Code.CONFLICT, f"{view.id} did not succeed, so its files may be torn. `fetch` gets them."
+            )
+        return read_result(self._transport, view.id, view.results, path)
+
+    def _ended(self, job: JobId | JobView) -> JobView:
         view = job if isinstance(job, JobView) else self.status(job)
         job = view.id
         if view.counts is not None:
@@ -292,12 +320,7 @@ class Client:
             raise TidepoolError(
                 Code.CONFLICT, f"{job} is {view.state}, and has results only once it is over. Wait for it."
             )
-        files = view.results or (view.partial if partial else None)
-        if files is None:
-            return []
-        return fetch_results(
-            self._transport, job, files, Path(directory), progress, Fetching(overwrite, only)
-        )
+        return view
 
     def fetch_array(
         self,

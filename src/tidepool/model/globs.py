@@ -22,3 +22,8 @@ def plain(glob: str) -> str:
         return f"[!{members}]" if brackets[1] else f"[{members}]"
 
     return _BRACKETS.sub(rewritten, glob)
+
+
+def literal(text: str) -> str:
+    """The glob that matches only that text."""
+    return re.sub(r"[*?[]", r"[\g<0>]", text)

@@ -1,12 +1,12 @@
 """The rows of a sweep, and how `{column}` takes a row's value. A value is never read as anything but text."""
 
-import glob
 import re
 from collections.abc import Iterator, Mapping
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from tidepool.model import globs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import MAX_SPEC_BYTES, check_spec
 from tidepool.model.spec import JobSpec
@@ -40,7 +40,7 @@ def spec_for(spec: JobSpec, row: Row) -> JobSpec:
     templates = (*spec.command, *spec.env.values(), *spec.results, *paths)
     if sum(len(row.get(name, "")) for each in templates for name in names_in(each)) > MAX_SPEC_BYTES:
         raise TidepoolError(Code.INVALID, "The row's values are too long. Put them in input files.")
-    literal = {name: glob.escape(value) for name, value in row.items()} if spec.results else row
+    literal = {name: globs.literal(value) for name, value in row.items()} if spec.results else row
     own = replace(
         spec,
         command=tuple(filled(word, row) for word in spec.command),
