@@ -183,11 +183,10 @@ for server in servers: socket.socket(server.family).connect(server.getsockname()
 udp.sendto(b"x", udp.getsockname()); assert udp.recv(9) == b"x" and os.stat("/tmp").st_mtime_ns == before
 """,
     "queues of Unix sockets": """
-(a, b), (c, d), (e, f) = socket.socketpair(), socket.socketpair(type=socket.SOCK_DGRAM), socket.socketpair()
-sent = fill(a); c.send(b"1"); c.send(b"22"); socket.send_fds(e, [b"x"], [os.open("/etc/passwd", 0)])
+(a, b), (c, d) = socket.socketpair(), socket.socketpair(type=socket.SOCK_DGRAM)
+sent = fill(a); c.send(b"1"); c.send(b"22")
 move(); move()
 assert b.recv(len(sent), socket.MSG_WAITALL) == sent and (d.recv(9), d.recv(9)) == (b"1", b"22")
-assert os.read(socket.recv_fds(f, 9, 1)[1][0], 3) == b"job"
 """,
     "inotify": """
 os.mkdir("/var/tmp/d"); events = libc.inotify_init(); watch = libc.inotify_add_watch(events, b"/var/tmp/d", 0x100)
@@ -209,6 +208,47 @@ pid, master = pty.fork()
 if not pid: os.execlp("sh", "sh", "-c", "stty -echo; printf r; read line; : </dev/tty && exit $line")
 os.read(master, 1); move(); move(); os.write(master, b"9\\n")
 assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 9
+""",
+    "a file that has yet to get its name": """
+file = os.open(".", os.O_TMPFILE | os.O_RDWR, 0o640); os.write(file, b"ab"); view = bare_map(file, 2, mmap.MAP_SHARED)
+move(); move(); view[:1] = b"c"; os.write(file, b"d")
+assert os.listdir() == [] and not libc.linkat(-100, b"/proc/self/fd/%d" % file, -100, b"out", 0x400)
+assert open("out").read() == "cbd" and os.stat("out").st_mode & 0o777 == 0o640
+""",
+    "inotify, with no event of the restore's": """
+os.mkdir("d"); file = open("d/x", "w"); os.unlink("d/x"); events = libc.inotify_init(); libc.inotify_add_watch(events, b"d", 0x3CE)
+move()
+assert not select.select([events], [], [], 0)[0]
+""",
+    "the highest descriptor": """
+import resource
+_, most = resource.getrlimit(resource.RLIMIT_NOFILE); resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+os.dup2(1, most - 1); move(); move()
+assert os.write(most - 1, b"x") and resource.getrlimit(resource.RLIMIT_NOFILE) == (most, most)
+""",
+    "a personality and a pinning": """
+libc.personality(0x40000); os.sched_setaffinity(0, cpus := {max(os.sched_getaffinity(0))}); move(); move()
+assert (libc.personality(-1), os.sched_getaffinity(0)) == (0x40000, cpus)
+""",
+    "options of sockets": """
+a, b = connected(); options = [(1, 9, 1), (1, 29, 1), (0, 11, 1), (6, 1, 1), (6, 18, 5000)]
+[a.setsockopt(*each) for each in options]; move()
+assert [(level, name, a.getsockopt(level, name)) for level, name, _ in options] == options and not b.getsockopt(6, 18)
+""",
+    "a zombie with its own meaning for 85": """
+child = subprocess.Popen("exit 85", shell=True, env={"TIDEPOOL_OWN_85": "1"}); os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+move(); move()
+assert child.wait() == 85
+""",
+    "a robust mutex whose holder dies": """
+mutex, kind, got = bare_map(-1, 4096, 0x21), ctypes.c_buffer(16), []
+for name in ("robust", "pshared", "protocol"): libc[f"pthread_mutexattr_set{name}"](kind, 1)
+libc.pthread_mutex_init(mutex, kind)
+if not (child := os.fork()): libc.pthread_mutex_lock(mutex); signal.pause()
+while not any(mutex[:4]): time.sleep(0.01)
+(waiter := threading.Thread(target=lambda: got.append(libc.pthread_mutex_lock(mutex)))).start()
+move(); os.kill(child, 9); waiter.join(); os.wait()
+assert got == [errno.EOWNERDEAD]
 """,
     "a pidfd": """
 child = subprocess.Popen(["sleep", "500"]); handle = os.pidfd_open(child.pid)
@@ -243,6 +283,18 @@ DECLINED = [
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),
     ("m, s = os.openpty(); os.write(s, b'x\\n')", "unread text", "assert os.read(m, 9) == b'x\\r\\n'"),
     ("os.mkfifo('f'); r = os.open('f', 2); os.write(os.open('f', 1), b'x'); os.close(r)", "no reader", "r = os.open('f', 0)"),
+    ("os.mkfifo('f'); r = os.open('f', os.O_NONBLOCK)", "first writer", "assert not select.select([r], [], [], 0)[0]; open('f', 'w')"),
+    ("m, s = os.openpty(); os.write(m, b'ab'); os.read(m, 1); os.read(m, 1)", "unread text", "os.write(m, b'\\n'); assert open(s).readline() == 'ab\\n'; os.close(m)"),
+    ("m, s = os.openpty(); os.close(m)", "end is closed", "os.close(s)"),
+    ("os.mkdir('d'); f = os.open('d', 0); os.rmdir('d'); os.makedirs('d/e')", "replaced", "os.close(f)"),
+    ("os.mkdir('d'); f = open('d/x', 'w'); os.system('rm -r d; touch d')", "replaced", "f.close()"),
+    ("s = socket.socket(1); s.bind('/tmp/s'); s.listen(); os.rename('/tmp/s', '/tmp/t')", "moved from", "s.close()"),
+    ("a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [1])", "to receive", "assert socket.recv_fds(b, 9, 1)[1]"),
+    ("u = socket.socket(type=2); u.setsockopt(0, 35, bytes([239, 1, 1, 1, 127, 0, 0, 1]))", "multicast", "u.close()"),
+    ("f = []; t = threading.Thread(target=lambda: f.append(open('/proc/thread-self/status'))); t.start(); t.join()\n"
+     "while len(os.listdir('/proc/self/task')) > 1: pass", "status open", "f.clear()"),
+    ("os.system('cp /bin/cat .'); p = subprocess.Popen('./cat', stdin=-1); os.chmod('cat', 0o600)", "executable", "p.communicate()"),
+    ("threading.Thread(target=signal.pause, daemon=True).start(); libc.timer_create(3, None, ctypes.byref(t := ctypes.c_void_p()))", "CPU time", "assert not libc.timer_delete(t)"),
     ("e = threading.Event(); t = threading.Thread(target=lambda: libc.unshare(512) or e.wait()); t.start(); time.sleep(0.1)", "its own", "e.set(); t.join()"),
     ("allow = ctypes.c_long(0x7FFF0000 << 32 | 6); own = lambda: libc.prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow)))\n"
      "p = subprocess.Popen('cat', stdin=-1, preexec_fn=own)", "seccomp", "p.communicate(); assert not p.returncode"),
@@ -271,6 +323,16 @@ async def test_calls_whose_effects_cannot_be_seen_fail_as_on_an_older_kernel(sta
         + "print([libc.syscall(n, 0, 0, 0) and ctypes.get_errno() for n in (248, 330, 425, 444)])"
     )
     assert (await job.finish()).stdout == "[38, 38, 38, 38]\n"
+
+
+async def test_so_do_such_options_and_all_newer_ones_after_a_restore_too(moved):
+    program = """
+file, folder = os.open("x", os.O_CREAT), os.open(".", 0)
+lease, dnotify, no_new_code, dispatch, guard = (72, file, 1024, 0), (72, folder, 1026, 4), (157, 65, 1, 0), (157, 59, 0, 0), (28, 0, 0, 102)
+for _ in "12":
+    print({libc.syscall(*call, 0, 0) and ctypes.get_errno() for call in (lease, dnotify, no_new_code, dispatch, guard)}); move()
+"""
+    assert await moved(IMPORTS + program) == "{22}\n{22}\n"
 
 
 async def test_no_alarm_is_lost_in_the_middle_of_a_dump(exact):

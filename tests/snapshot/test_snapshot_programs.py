@@ -110,8 +110,6 @@ async def test_two_writers_of_sqlite(exact, journal):
     ],
 )
 async def test_four_ranks_in_mid_exchange(exact, tmp_path, command):
-    if "mpich" in command:
-        pytest.xfail("shared segments come with the page deltas")
     needs(compiler := command.split()[0].replace("mpirun", "mpicc"))
     subprocess.run([compiler, "-xc", "-", "-o", tmp_path / "ring"], input=RING, text=True, check=True)
     inputs = {"ring": (tmp_path / "ring").read_bytes()}
@@ -128,7 +126,13 @@ async def test_a_socket_cluster_of_r(exact):
     assert (await exact(["Rscript", "-e", CLUSTER], gap=0.3, may_decline=True)).stdout.startswith("[1] ")
 
 
-@pytest.mark.xfail(reason="a dump can meet a trap after a restore", strict=False)
+async def test_a_loop_on_the_cpu_clock(exact):
+    program = (
+        "last = 0\nwhile last < 1.5:\n    before, last = last, time.process_time()\n    assert before <= last"
+    )
+    await exact(python=program, gap=0.05, moves=8, may_decline=True)
+
+
 async def test_a_shell_that_forks_all_the_time(exact):
     script = "for n in $(seq 400); do echo $n | (cat; echo $(basename a/$n) &) | sort; done | cksum"
     await exact(script, gap=0.04, moves=5)

@@ -4,7 +4,7 @@
 #define MOST_STEPS    100000
 #define USER_SEGMENTS 0x2b000000000033
 
-/* The kernel's, or the stand-in that an earlier restore left, which is an ELF image without a file. */
+/* The kernel's, whose header a restore may have overwritten, or an earlier kernel's: an ELF image without a file. */
 static bool find_vdso(int thread, unsigned long address, unsigned long *start, unsigned long *end)
 {
 	bool is_found = false;
@@ -15,7 +15,8 @@ static bool find_vdso(int thread, unsigned long address, unsigned long *start, u
 
 	while (maps && getline(&line, &size, maps) > 0)
 		if (sscanf(line, "%lx-%lx %*s %*s %*s %lu", start, end, &inode) == 3 && address < *end) {
-			is_found = !inode && address >= *start && (u32)ptrace(PTRACE_PEEKTEXT, thread, *start, 0) == 0x464c457f;
+			is_found = !inode && address >= *start &&
+				   (strstr(line, "[vdso]") || (u32)ptrace(PTRACE_PEEKTEXT, thread, *start, 0) == 0x464c457f);
 			break;
 		}
 	free(line);

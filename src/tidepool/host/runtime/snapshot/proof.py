@@ -21,7 +21,7 @@ LONGEST_SECONDS = 180.0
 KERNEL_FIX = (
     "Snapshots need a kernel with CONFIG_CHECKPOINT_RESTORE and CONFIG_TIME_NS, the modules nf_tables, "
     "unix_diag and tcp_diag, and `sysctl kernel.yama.ptrace_scope` below 3. "
-    "A container must allow ptrace and mounts."
+    "A container must allow ptrace, mounts, and capabilities in a user namespace."
 )
 APPARMOR_FIX = (
     "AppArmor denies a sandbox the capabilities in its own user namespace. In place of any other profile for "

@@ -81,9 +81,10 @@ class Criu:
 
         command = ["criu", *words, *_OPTIONS, "--images-dir", self.image, "--work-dir", self._scratch]
         environment = {"TIDEPOOL_HOOKS": "1", "XDG_RUNTIME_DIR": self._scratch, "PATH": "/nowhere"}
+        environment["TIDEPOOL_OWN_85"] = "1"  # it makes a zombie again by exiting with that one's code
         with open(f"{self._scratch}/log", "wb") as log:
             return self.under_filter(fork)
 
     def _complaint(self) -> str:
         errors = [line.partition("Error (")[2] for line in read(f"{self._scratch}/log").split("\n")]
-        return "; ".join([error.partition("): ")[2] for error in errors if error][:3])[:400]
+        return "; ".join([error.partition("): ")[2] for error in errors if error][:3])[:400].rstrip(".")

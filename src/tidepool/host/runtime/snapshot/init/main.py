@@ -102,8 +102,9 @@ def main(
             snapshots.open()
             identity.mount_table()
         privileges.keep_only(privileges.FOR_ENGINE)
+        refusals.install()
         allocations = Allocations(disk, init.end)
-        watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK, seccomp.Fixed(refusals.RULES)]
+        watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK]
         if first_pid:
             seccomp.listen(watchers)
             allocations.make_one()

@@ -7,7 +7,7 @@ import os
 import struct
 
 from tidepool.host.runtime.snapshot.init.job import Job, Mapping, Process, read
-from tidepool.host.runtime.snapshot.init.part import Part, lasting
+from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.layout import FOLDERS
 
 DELETED = " (deleted)"
@@ -32,6 +32,7 @@ class Nameless(Part):
         views: dict[tuple[int, int], list[tuple[Process, Mapping]]] = {}
         relinked = {}
         for process in job.processes:
+            _check_places(process)
             for link in (f"/proc/{process.pid}/exe", *(each.path for each in process.descriptors)):
                 if _is_nameless(path := os.readlink(link)):
                     reachable.setdefault((status := os.stat(link)).st_ino, []).append(link)
@@ -58,10 +59,8 @@ class Nameless(Part):
     def save(self, job: Job) -> "dict[str, int]":
         paths = set()
         for process in job.processes:
-            own = (f"/proc/{process.pid}/{name}" for name in ("exe", "cwd"))
-            for link in (*own, *(each.path for each in process.descriptors)):
-                if (path := os.readlink(link)).endswith(DELETED) and path.startswith(_TOPS):
-                    paths |= {link, nearest_folder(path)}
+            for link, path in _deleted(process).items():
+                paths |= {link, nearest_folder(path)}
         return note_times(paths)
 
     def release(self) -> None:
@@ -98,6 +97,30 @@ class _Names:
                     else:
                         found[entry.inode()] = entry.path
         return self._by_top[top].get(inode, "")
+
+
+def _deleted(process: Process) -> "dict[str, str]":
+    """The former paths of what it holds in the job's folders, by their links in /proc."""
+    own = (f"/proc/{process.pid}/{name}" for name in ("exe", "cwd"))
+    paths = {link: os.readlink(link) for link in own} | {
+        each.path: each.target for each in process.descriptors
+    }
+    return {
+        link: path.removesuffix(DELETED)
+        for link, path in paths.items()
+        if path.endswith(DELETED) and path.startswith(_TOPS)
+    }
+
+
+def _check_places(process: Process) -> None:
+    """CRIU makes what was deleted again where it was, and so needs that place to be free."""
+    for link, path in _deleted(process).items():
+        above = os.path.dirname(path)
+        while not os.path.lexists(above):
+            above = os.path.dirname(above)
+        is_taken = os.path.isdir(link) and os.path.lexists(path)
+        if is_taken or not os.path.isdir(above) or os.path.realpath(above) != above:
+            raise passing(f"{process.name} still uses {path}, of a folder that has been replaced")
 
 
 def nearest_folder(path: str) -> str:

@@ -9,7 +9,7 @@ from tidepool.host.runtime.snapshot.init import datagrams
 from tidepool.host.runtime.snapshot.init.borrowing import borrow_socket, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
-from tidepool.host.runtime.snapshot.init.nameless import nearest_folder, note_times, put_times_back
+from tidepool.host.runtime.snapshot.init.nameless import DELETED, nearest_folder, note_times, put_times_back
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -25,6 +25,14 @@ _ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 
 _TCP_REPAIR, _SIOCUNIXFILE = 19, 0x89E0
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
+_FORGOTTEN = {  # by CRIU. Each is 0 at first.
+    _socket.SOL_SOCKET: (29, 35, 60),  # two kinds of time stamp, ZEROCOPY
+    _socket.IPPROTO_IP: (11, 12, 13),  # RECVERR, RECVTTL, RECVTOS
+    _socket.IPPROTO_IPV6: (25, 51, 66),  # the same
+    _TCP: (9, 18, 25),  # DEFER_ACCEPT, USER_TIMEOUT, NOTSENT_LOWAT
+    _UDP: (103, 104),  # SEGMENT, GRO
+}
+_GROUPS_OF_ALL = {"010000E0", *(f"ff0{scope}{1:028x}" for scope in (1, 2))}
 
 
 class Network(Part):
@@ -36,22 +44,29 @@ class Network(Part):
         self._is_connected = False
         self._queues: dict[str, datagrams.Queue] = {}
         self._have_empty: set[int] = set()  # the sockets in whose queues an empty message has been seen
+        self._options: list[list[list[int]]] = []
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
         self._folders, self._queues, sockets = set(), {}, _sockets(job)
+        self._options = [_options(each) for _, each in sockets]
         self._is_connected = any(_state(each) not in (0, _CLOSED, _LISTENING) for _, each in sockets)
         if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
             self._loopback.hold()
         _check_unowned()
+        _check_passed_files(job)
+        if any(each.proto == _UDP for _, each in sockets):
+            _check_groups()
         for name, each in sockets:
             _check_kind(name, each)
             if not self._can_keep_messages(each, _check_queue(name, each), sockets):
                 raise passing(f"{name} has datagrams to read")
             if each.family == _socket.AF_UNIX and isinstance(bound := each.getsockname(), str) and bound:
                 file = fcntl.ioctl(each.fileno(), _SIOCUNIXFILE)
-                self._folders.add(nearest_folder(os.readlink(f"/proc/self/fd/{file}")))
+                self._folders.add(nearest_folder(path := os.readlink(f"/proc/self/fd/{file}")))
                 os.close(file)
+                if bound[0] == "/" and not path.endswith(DELETED) and os.path.realpath(bound) != path:
+                    raise lasting(f"{name} has a socket that was moved from {bound}")
 
     def _can_keep_messages(
         self, each: _socket.socket, events: int, sockets: "list[tuple[str, _socket.socket]]"
@@ -79,6 +94,7 @@ class Network(Part):
             "is_connected": self._is_connected,
             "times": note_times(self._folders),
             "queues": self._queues,
+            "options": self._options,
         }
 
     def release(self) -> None:
@@ -103,11 +119,12 @@ class Network(Part):
         for name, queue in record["queues"].items():
             datagrams.drain(senders[name])
             datagrams.fill(senders[name], queue, senders)
-        for name, each in sockets:
+        for (name, each), options in zip(sockets, record["options"], strict=True):
             _check_kind(name, each)
-            if (
-                _state(each) == _ESTABLISHED
-            ):  # leaving repair asks for the peer's window, and that was dropped
+            for level, option, value in options:
+                if option in _FORGOTTEN[level]:
+                    each.setsockopt(level, option, value)
+            if _state(each) == _ESTABLISHED:  # leaving repair asks for the peer's window, which was dropped
                 reuses = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR)
                 each.setsockopt(_TCP, _TCP_REPAIR, 1)
                 each.setsockopt(_TCP, _TCP_REPAIR, 0)
@@ -153,6 +170,34 @@ def _check_queue(name: str, each: _socket.socket) -> int:
 def _senders(sockets: "list[tuple[str, _socket.socket]]") -> "dict[str, _socket.socket]":
     own = (each for _, each in sockets if (each.family, each.type) == (_socket.AF_UNIX, _socket.SOCK_DGRAM))
     return {name: each for each in own if (name := datagrams.name_of(each.getsockname()))}
+
+
+def _options(each: _socket.socket) -> "list[list[int]]":
+    found = []
+    for level, options in _FORGOTTEN.items():
+        for option in options:
+            try:
+                if value := each.getsockopt(level, option):
+                    found.append([level, option, value])
+            except OSError:  # it is of another kind of socket
+                break
+    return found
+
+
+def _check_passed_files(job: Job) -> None:
+    """A descriptor on its way through a socket is in no process, and so would pass every other guard."""
+    for process in job.processes:
+        for each in process.descriptors:
+            if each.target.startswith("socket:") and int(each.info.get("scm_fds", 0)):
+                raise passing(f"{process.name} has descriptors to receive")
+
+
+def _check_groups() -> None:
+    for table in filter(os.path.exists, ("/proc/net/igmp", "/proc/net/igmp6")):
+        for line in read(table).splitlines():
+            group = line.split()[2] if table.endswith("6") else line.split()[0] * line.startswith("\t")
+            if group and group not in _GROUPS_OF_ALL:
+                raise lasting("The job has joined a multicast group")
 
 
 def _check_unowned() -> None:

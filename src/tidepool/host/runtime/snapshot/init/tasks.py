@@ -4,18 +4,24 @@ import os
 
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read
-from tidepool.host.runtime.snapshot.init.part import Part, lasting
+from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
 _KCMP, _FILES, _FOLDERS = 312, 2, 3
+_THREADS_CLOCK = "ClockID: -2\n"  # the kernel does not say whose
 
 
 class Tasks(Part):
+    """Its record has the CPUs of each pinned thread, counted among those that the host lets jobs use."""
+
+    name = "pinned"
+
     def check(self, job: Job) -> None:
         by_pid = {each.pid: each for each in job.everyone}
         for process in job.processes:
             if os.stat(f"/proc/{process.pid}/fd").st_uid != os.getuid():
                 raise lasting(f"{process.name} has forbidden reading its memory")
+            _check_program(process)
             for thread in process.threads:
                 if any(
                     libc.syscall(_KCMP, process.pid, thread, kind, 0, 0) > 0 for kind in (_FILES, _FOLDERS)
@@ -26,6 +32,27 @@ class Tasks(Part):
                 raise lasting(f"{process.name} has left the job's tree of processes")
             if not _can_join_session(process, by_pid):
                 raise lasting(f"{process.name} was adopted from another session")
+
+    def save(self, job: Job) -> "dict[int, list[int]]":
+        usual = sorted(os.sched_getaffinity(0))
+        sets = {thread: os.sched_getaffinity(thread) for each in job.processes for thread in each.threads}
+        places = {thread: [at for at, cpu in enumerate(usual) if cpu in sets[thread]] for thread in sets}
+        return {thread: own for thread, own in places.items() if 0 < len(own) < len(usual)}
+
+    def restore(self, job: Job, record: "dict[str, list[int]]") -> None:
+        usual = sorted(os.sched_getaffinity(0))
+        for thread in (thread for each in job.processes for thread in each.threads):
+            if places := record.get(str(thread)):
+                os.sched_setaffinity(thread, {usual[at % len(usual)] for at in places})
+
+
+def _check_program(process: Process) -> None:
+    if not os.stat(program := f"/proc/{process.pid}/exe").st_mode & 0o111:
+        raise passing(f"The program of {process.name} is no longer executable")
+    if not process.mappings[-1].end >> 32:
+        raise lasting(f"{os.readlink(program)} is a 32-bit program")
+    if len(process.threads) > 1 and _THREADS_CLOCK in read(f"/proc/{process.pid}/timers"):
+        raise lasting(f"A thread of {process.name} has a timer on its own CPU time")
 
 
 def explain_refusal() -> None:
