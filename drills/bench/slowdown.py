@@ -1,4 +1,4 @@
-"""How much longer programs take in the sandbox than outside it. Needs gcc and Go.
+"""How much longer programs take in the sandbox than outside it, between saves. Needs gcc and Go.
 
 python -m drills.bench.slowdown [--pairs 15]
 """
@@ -7,13 +7,15 @@ import asyncio
 import statistics
 import subprocess
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 import click
 
 from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.interface import Frozen, Launch
+from tidepool.host.runtime.snapshot.proof import CarriedInMemory
+from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
@@ -51,57 +53,83 @@ int main(void) {
 }
 """
 PROGRAMS = {
-    "a pipeline that forks": "for n in $(seq 600); do echo $n | sed s/1/2/ | sort | wc -c; done",
+    "Python that computes": "python3 -c 'sum(n * n % 7 for n in range(12_000_000))'",
+    "Python that calls stat": """python3 -c 'import os; all(os.stat("in_c") for _ in range(600_000))'""",
+    "find over 10,000 files": "find " + "tree " * 40 + "-size +1",
+    "a pipeline that forks": "for n in $(seq 300); do echo $n | sed s/1/2/ | sort | wc -c; done",
     "a Go program": "./in_go",
     "C with a 10 kHz timer": "./in_c",
 }
-TIMED = "set -e; began=$(date +%s%N); {{ {}; }} >/dev/null; echo $(($(date +%s%N) - began))"
+TIMED = "set -e; until [ -e gate ]; do sleep 0.01; done; began=$(date +%s%N); {{ {}; }} >/dev/null; echo $(($(date +%s%N) - began))"
 
 
 def build(work: Path) -> None:
+    for number in range(10_000):
+        (file := work / f"tree/{number % 100}/{number}").parent.mkdir(parents=True, exist_ok=True)
+        file.touch()
     (work / "in_go.go").write_text(IN_GO)
     subprocess.run(["go", "build", "in_go.go"], cwd=work, check=True)
     subprocess.run(["gcc", "-O2", "-x", "c", "-", "-o", work / "in_c"], input=IN_C.encode(), check=True)
 
 
-async def inside(launch: Launch) -> float:
+async def inside(launch: Launch, is_restored: bool) -> float:
+    """The job waits at a gate, so that the time holds no start, save or restore."""
     launch.stdout.unlink(missing_ok=True)
-    sandbox = await ProcessRuntime().start(launch)
+    sandbox = await SnapshotRuntime().start(launch)
     try:
+        if is_restored:
+            sandbox.set_due(True)
+            await sandbox.next_event()
+            frozen = await sandbox.freeze()
+            assert isinstance(frozen, Frozen)
+            carried = CarriedInMemory(frozen.carried)
+            await sandbox.kill()
+            sandbox = await SnapshotRuntime().start(replace(launch, carried=carried))
+        (gate := launch.directory / "work/gate").touch()
+        sandbox.set_due(False)
         if (outcome := await sandbox.next_event()) != Outcome(Cause.EXITED, 0):
             raise click.ClickException(f"{outcome}: {launch.stderr.read_text()}")
+        gate.unlink()
     finally:
         await sandbox.kill()
     return int(launch.stdout.read_text()) / 1e9
 
 
 def outside(launch: Launch) -> float:
-    """At normal priority. It has the same variables, so that Go uses as many threads."""
-    environment = bubblewrap.environment(launch) | {"PWD": str(launch.directory)}
-    return int(subprocess.check_output(launch.spec.command, cwd=launch.directory, env=environment)) / 1e9
+    """It has the same variables, so that Go uses as many threads."""
+    work = launch.directory / "work"
+    (work / "gate").touch()
+    environment = bubblewrap.environment(launch) | {"PWD": str(work)}
+    nanoseconds = int(subprocess.check_output(launch.spec.command, cwd=work, env=environment))
+    (work / "gate").unlink()
+    return nanoseconds / 1e9
 
 
-async def compare(pairs: int) -> None:
+async def compare(pairs: int, gives_way: bool = True) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        work, scratch, stdout, stderr = (Path(folder, name) for name in ("work", "scratch", "out", "err"))
-        work.mkdir()
-        build(work)
+        state, scratch, stdout, stderr = (Path(folder, name) for name in ("state", "scratch", "out", "err"))
+        (state / "work").mkdir(parents=True)
+        build(state / "work")
         for name, script in PROGRAMS.items():
-            spec = JobSpec(("sh", "-c", TIMED.format(script)), cores=CORES)
-            launch = Launch(JobId("1"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
-            times = [(outside(launch), await inside(launch)) for _ in range(pairs)]
-            low, middle, high = statistics.quantiles(within / without for without, within in times)
-            without, within = map(statistics.median, zip(*times, strict=True))
-            print(
-                f"{name}: {without:.3f} s outside, {within:.3f} s inside; "
-                f"the median pair {middle - 1:+.1%} (quartiles {low - 1:+.1%} to {high - 1:+.1%})"
+            spec = JobSpec(("sh", "-c", TIMED.format(script)), cores=CORES, checkpoint="snapshot")
+            launch = Launch(
+                JobId("1"), 0, 1, 0, spec, spec.needs, state, scratch, stdout, stderr, gives_way=gives_way
             )
+            times = [
+                (outside(launch), await inside(launch, False), await inside(launch, True))
+                for _ in range(pairs)
+            ]
+            print(f"{name}: {statistics.median(each[0] for each in times):.3f} s outside")
+            for at, when in enumerate(("before", "after"), 1):
+                low, middle, high = statistics.quantiles(each[at] / each[0] - 1 for each in times)
+                print(f"  {when} a restore: {middle:+.1%} (quartiles {low:+.1%} to {high:+.1%})", flush=True)
 
 
 @click.command(help=__doc__)
 @click.option("--pairs", type=click.IntRange(2), default=PAIRS, show_default=True)
-def main(pairs: int) -> None:
-    asyncio.run(compare(pairs))
+@click.option("--same-priority", is_flag=True, help="For a busy machine, where a job would give way.")
+def main(pairs: int, same_priority: bool) -> None:
+    asyncio.run(compare(pairs, not same_priority))
 
 
 if __name__ == "__main__":

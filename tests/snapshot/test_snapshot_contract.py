@@ -181,3 +181,36 @@ async def test_a_restore_that_is_killed_half_way_spoils_nothing(start):
     await job.restore(saved)
     job.go_on()
     assert (await job.finish()).stdout == "done\n"
+
+
+@pytest.mark.parametrize("signals", ["KILL", "STOP CONT"])
+@pytest.mark.parametrize("is_held", [False, True], ids=["running", "held"])
+async def test_nothing_is_believed_after_one_worker_is_killed_or_stopped(start, signals, is_held):
+    if not witness.is_available():
+        pytest.skip("needs BPF")
+    job = await start(
+        python="import subprocess; worker = subprocess.Popen(['sleep', '500']); move(); worker.kill()"
+    )
+    await job.at_move()
+    await job.restore(await job.save())
+    worker = job.launch.use.pids()[-1]
+    if is_held:
+        job.sandbox.set_due(True)
+        await job.sandbox.next_event()
+        assert await job.sandbox.freeze()
+    subprocess.run(["sh", "-c", f"for name in {signals}; do kill -$name {worker}; done"], check=True)
+    assert not await (job.sandbox.stayed_frozen() if is_held else job.save())
+    job.sandbox.set_due(False)
+    await job.sandbox.resume()
+    job.go_on()
+    assert (await job.finish()).outcome.cause in (Cause.KILLED, Cause.LOST)
+
+
+async def test_a_job_with_every_thread_that_it_may_have(moved):
+    count = await moved("""import threading
+threading.stack_size(1 << 16); done = threading.Event()
+try:
+    while True: threading.Thread(target=done.wait).start()
+except RuntimeError:
+    move(); print(threading.active_count()); done.set()""")
+    assert 1000 < int(count) <= 1024
