@@ -4,14 +4,16 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from tests.runtime.test_leftovers import KILLED
 from tidepool import process_tree
-from tidepool.host.runtime import leftovers, witness
+from tidepool.host.runtime import host_memory, leftovers, witness
 from tidepool.host.runtime.interface import SafePoint
 from tidepool.host.runtime.snapshot import sandbox
 from tidepool.model.job import Cause, Outcome
@@ -214,3 +216,24 @@ try:
 except RuntimeError:
     move(); print(threading.active_count()); done.set()""")
     assert 1000 < int(count) <= 1024
+
+
+async def test_a_kill_for_the_hosts_memory_is_a_loss(start, monkeypatch):
+    job = await start(MOVE)
+    await job.at_move()
+    await job.restore(await job.save())
+    scores = {pid: int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in job.launch.use.pids()}
+    monkeypatch.setattr(host_memory, "kernel_kills", lambda: 1 << 60)
+    os.kill(max(scores, key=scores.get), signal.SIGKILL)
+    assert (await job.finish()).outcome == Outcome(Cause.LOST, detail="the host ran out of memory")
+
+
+@pytest.mark.parametrize("room", [0, 1, 4, 12])
+async def test_a_disk_that_fills_at_any_stage_of_a_dump_is_not_the_jobs_failure(start, mount, tmp_path, room):
+    disk = mount(tmp_path / "disk", "-t", "tmpfs", "-o", "size=300m", "none")
+    job = await start(f"{MOVE}; echo lost >result", folders=(disk / name for name in "abc"), disk=1 << 20)
+    await job.at_move()
+    with open(disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 4096 * room)
+    assert await job.save() is None
+    assert (await job.finish()).outcome.cause is Cause.LOST
