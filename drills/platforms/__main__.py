@@ -13,7 +13,7 @@ from drills.platforms.guests import KERNELS, guest, prepare
 from drills.platforms.jobs import JOBS, travel
 from tidepool.engine import building
 
-CPUS = ("Nehalem", "Haswell,fma=off", "Haswell", "Haswell,pku=on", "EPYC")
+CPUS = ("Nehalem", "IvyBridge", "Haswell", "Haswell,pku=on", "EPYC")
 MOVES = 50
 Verdicts = Iterator[tuple[str, tuple[str, list[str]]]]
 

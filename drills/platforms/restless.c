@@ -34,8 +34,7 @@ static void visit_cpus(void) {
             CPU_ZERO(&one);
             CPU_SET(cpu, &one);
             assert(!sched_setaffinity(0, sizeof one, &one));
-            /* A move just here ends the pinning. */
-            assert(sched_getcpu() == cpu || (!sched_getaffinity(0, sizeof one, &one) && CPU_COUNT(&one) > 1));
+            assert(sched_getcpu() == cpu);
             visits++;
         }
     sched_setaffinity(0, sizeof all, &all);

@@ -30,6 +30,7 @@ static int open_unnamed(struct reg_file_info *it, int (*open_as_saved)(int, stru
 
 	if (stored < 0)
 		return -1;
+	it->rfe->flags &= ~O_NOFOLLOW;
 	sprintf(it->path = way, "fd/%d", stored);
 	file = open_as_saved(open_pid_proc(getpid()), it, flags);
 	it->path = path;

@@ -4,6 +4,7 @@ The other end is engine/edits/deleted_mappings.h.
 """
 
 import os
+import stat
 import struct
 
 from tidepool.host.runtime.snapshot.init.job import Job, Mapping, Process, read
@@ -14,6 +15,7 @@ DELETED = " (deleted)"
 MOST_COPIED_BYTES = 256 << 20
 _TOPS = tuple(f"{top}/" for top in FOLDERS.values())
 _PAGE = 4096
+_LONGEST_NAME = 235
 _IN_USE, _OF_FILE = 3 << 62, 1 << 61  # in a page map: present or swapped, and not the process's own copy
 _OURS, _ON_DISK = 1 << 62, 1 << 63  # in the id of shared memory. On a disk, pages may not be resident.
 
@@ -31,8 +33,8 @@ class Nameless(Part):
         reachable: dict[int, list[str]] = {}  # by inode alone, as btrfs shows a mapping another device
         views: dict[tuple[int, int], list[tuple[Process, Mapping]]] = {}
         relinked = {}
+        _check_places(job)
         for process in job.processes:
-            _check_places(process)
             for link in (f"/proc/{process.pid}/exe", *(each.path for each in process.descriptors)):
                 if _is_nameless(path := os.readlink(link)):
                     reachable.setdefault((status := os.stat(link)).st_ino, []).append(link)
@@ -112,15 +114,24 @@ def _deleted(process: Process) -> "dict[str, str]":
     }
 
 
-def _check_places(process: Process) -> None:
-    """CRIU makes what was deleted again where it was, and so needs that place to be free."""
-    for link, path in _deleted(process).items():
-        above = os.path.dirname(path)
+def _check_places(job: Job) -> None:
+    """CRIU makes what was deleted again where it was, under a longer name, and then removes it."""
+    held = [
+        (each.name, path, os.stat(link)) for each in job.processes for link, path in _deleted(each).items()
+    ]
+    for name, path, status in held:
+        above = parent = os.path.dirname(path)
         while not os.path.lexists(above):
             above = os.path.dirname(above)
-        is_taken = os.path.isdir(link) and os.path.lexists(path)
-        if is_taken or not os.path.isdir(above) or os.path.realpath(above) != above:
-            raise passing(f"{process.name} still uses {path}, of a folder that has been replaced")
+        is_free = os.path.isdir(above) and os.path.realpath(above) == above
+        if stat.S_ISDIR(status.st_mode):
+            others = (each for _, each, its in held if not os.path.samestat(its, status))
+            is_alone = not any(f"{each}/".startswith(f"{path}/") for each in others)
+            is_free = is_free and is_alone and above == parent and not os.path.lexists(path)
+        if not is_free:
+            raise passing(f"{name} still uses {path}, of a folder that was deleted or replaced")
+        if len(os.fsencode(os.path.basename(path))) > _LONGEST_NAME:
+            raise passing(f"{name} still uses a deleted file with a very long name")
 
 
 def nearest_folder(path: str) -> str:

@@ -8,6 +8,7 @@ from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
 _KCMP, _FILES, _FOLDERS = 312, 2, 3
+_EXIT_SIGNAL, _SIGCHLD = 35, "17"
 _THREADS_CLOCK = "ClockID: -2\n"  # the kernel does not say whose
 
 
@@ -49,6 +50,10 @@ class Tasks(Part):
 def _check_program(process: Process) -> None:
     if not os.stat(program := f"/proc/{process.pid}/exe").st_mode & 0o111:
         raise passing(f"The program of {process.name} is no longer executable")
+    if os.readlink(program).startswith("/memfd:"):
+        raise lasting(f"The program of {process.name} is a memfd")
+    if read(f"/proc/{process.pid}/stat").rpartition(")")[2].split()[_EXIT_SIGNAL] != _SIGCHLD:
+        raise lasting(f"{process.name} would not send SIGCHLD at its end")
     if not process.mappings[-1].end >> 32:
         raise lasting(f"{os.readlink(program)} is a 32-bit program")
     if len(process.threads) > 1 and _THREADS_CLOCK in read(f"/proc/{process.pid}/timers"):
