@@ -8,6 +8,9 @@ from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, 
 from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
+ENGINES_TASKS = 16
+_ENGINES_DESCRIPTORS = 256  # which it numbers above the job's highest
+_MOST_DESCRIPTORS = 500_000  # under systemd's default, so that hosts agree
 _CAPABILITIES = ("CapInh", "CapPrm", "CapEff", "CapAmb")
 _PUBLIC = ("stat", "statm", "status", "cmdline", "comm", "task")  # of process 1, as `ps` reads them
 
@@ -23,7 +26,7 @@ class Confinement(Part):
     def check(self, job: Job) -> None:
         for process in job.processes:
             for each in process.descriptors:
-                if _is_private(each.target):
+                if _is_private(each.target) or _is_of_a_passing_thread(each.target):
                     raise passing(f"{process.name} has {each.target} open")
 
     def save(self, job: Job) -> "dict[int, int]":
@@ -53,10 +56,21 @@ class Confinement(Part):
             if int(read(f"/proc/{process.pid}/oom_score_adj")) < self._oom_score:
                 raise
         hint_at_memory(process.pid, resource.getrlimit(resource.RLIMIT_RSS)[0])
-        most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)[
-            1
-        ]  # CRIU sets neither if this is lower here
+        # CRIU sets neither limit if the hard one is lower here.
+        _, most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)
         resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (min(descriptors, most), most))
+        limit(process.pid)
+
+
+def limit(pid: int) -> None:
+    """Leaves the engine its room, which a job that is at its own limits would otherwise have taken."""
+    ours = {kind: resource.getrlimit(kind)[1] for kind in (resource.RLIMIT_NOFILE, resource.RLIMIT_NPROC)}
+    for kind, most in (
+        (resource.RLIMIT_NOFILE, min(ours[resource.RLIMIT_NOFILE] - _ENGINES_DESCRIPTORS, _MOST_DESCRIPTORS)),
+        (resource.RLIMIT_NPROC, ours[resource.RLIMIT_NPROC] - ENGINES_TASKS),
+    ):
+        soft, hard = resource.prlimit(pid, kind)
+        resource.prlimit(pid, kind, (min(soft, most), min(hard, most)))
 
 
 def _check_files(process: Process, mounts: "set[str]", ours: "set[tuple[int, int]]") -> None:
@@ -75,6 +89,13 @@ def _check_files(process: Process, mounts: "set[str]", ours: "set[tuple[int, int
 def _is_private(path: str) -> bool:
     owner = path.split("/")[2] if path.startswith("/proc/") else ""
     return owner.isdigit() and int(owner) < REAPER_PID and path.rpartition("/")[2] not in (*_PUBLIC, owner)
+
+
+def _is_of_a_passing_thread(path: str) -> bool:
+    """One that has ended, or one of ours. A restore could not open the file."""
+    if not path.startswith("/proc/") or "/task/" not in path:
+        return False
+    return path.startswith("/proc/1/") or not os.path.exists(path)
 
 
 def _identity(path: str) -> "tuple[int, int]":

@@ -1,10 +1,12 @@
 """Lists the kinds of descriptor and mapping that tests show to come back exactly. Any other declines."""
 
+import fcntl
 import os
+import select
 import stat
 
 from tidepool.host.runtime.snapshot.init.borrowing import Borrowed, unread
-from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process, read
+from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 
 _ANONYMOUS = {
@@ -13,8 +15,9 @@ _ANONYMOUS = {
 }
 _KERNELS_MAPPINGS = {"", "[heap]", "[stack]", "[vdso]", "[vvar]", "[vvar_vclock]", "[vsyscall]"}
 _MEMORY_DEVICES = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, full, random and urandom
-_TERMINAL_MAJORS = {5, *range(136, 144)}
-_READING_EVENTS = 0x1 | 0x10 | 0x20  # inotify's for access, open and close, which a capture causes
+_PTMX_MAJOR = 5
+_TERMINAL_MAJORS = {_PTMX_MAJOR, *range(136, 144)}
+_TCGETS, _TCSETS, _LOCAL_MODES, _BY_LINES = 0x5401, 0x5402, 12, 2
 
 
 class Holdings(Part):
@@ -32,8 +35,11 @@ class Holdings(Part):
                 if not (is_file or mapping.path in _KERNELS_MAPPINGS or mapping.path.startswith("[anon:")):
                     raise lasting(f"{process.name} has mapped {mapping.path}")
         for ends in fifos.values():  # CRIU takes a FIFO's content through a reader
-            if all(int(each.info["flags"], 8) & os.O_WRONLY for each in ends) and _unread(ends[0]):
+            modes = {int(each.info["flags"], 8) & os.O_ACCMODE for each in ends}
+            if modes == {os.O_WRONLY} and _unread(ends[0]):
                 raise passing(f"The FIFO {ends[0].target} has data and no reader")
+            if modes == {os.O_RDONLY} and not all(map(_has_hung_up, ends)):  # CRIU would pass for its writer
+                raise passing(f"The FIFO {ends[0].target} is open and waits for its first writer")
 
 
 def _check_descriptor(process: Process, each: Descriptor) -> None:
@@ -42,25 +48,42 @@ def _check_descriptor(process: Process, each: Descriptor) -> None:
         is_known = each.target in _ANONYMOUS or each.target.startswith(("pipe:", "socket:"))
     elif stat.S_ISCHR(mode) and os.major(device) in _TERMINAL_MAJORS:
         is_known = True
-        if _unread(each):  # CRIU would read it and write it back, through the terminal's translations
-            raise passing(f"{process.name} has a terminal with unread text")
+        _check_terminal(process, each)
     else:
         is_known = (
             device in _MEMORY_DEVICES if stat.S_ISCHR(mode) else not each.target.startswith("/secretmem")
         )
     if not is_known:
         raise lasting(f"{process.name} has {each.target} open")
-    if each.target == "anon_inode:inotify":
-        masks = read(f"/proc/{each.pid}/fdinfo/{each.number}").split(" mask:")[1:]
-        if any(int(mask.split()[0], 16) & _READING_EVENTS for mask in masks):
-            raise lasting(f"{process.name} watches for files being opened or read")
-        if _unread(each):
-            raise passing(f"{process.name} has inotify events to read")
+
+
+def _check_terminal(process: Process, each: Descriptor) -> None:
+    """CRIU would read its text and write it back, through the terminal's translations."""
+    if _has_hung_up(each):
+        raise passing(f"{process.name} has a terminal whose other end is closed")
+    if _unread(each) or (os.major(each.status.st_rdev) != _PTMX_MAJOR and _has_part_of_a_line(each)):
+        raise passing(f"{process.name} has a terminal with unread text")
+
+
+def _has_part_of_a_line(terminal: Descriptor) -> bool:
+    """The kernel counts that only while the terminal does not read by lines."""
+    with Borrowed(terminal) as number:
+        raw = bytearray(usual := fcntl.ioctl(number, _TCGETS, bytes(36)))
+        raw[_LOCAL_MODES] &= ~_BY_LINES
+        fcntl.ioctl(number, _TCSETS, raw)
+        try:
+            return bool(unread(number))
+        finally:
+            fcntl.ioctl(number, _TCSETS, usual)
+
+
+def _has_hung_up(descriptor: Descriptor) -> bool:
+    with Borrowed(descriptor) as number:
+        poller = select.poll()
+        poller.register(number, select.POLLHUP)
+        return bool(poller.poll(0))
 
 
 def _unread(descriptor: Descriptor) -> int:
     with Borrowed(descriptor) as number:
-        try:
-            return unread(number)
-        except OSError:  # a terminal that has been hung up
-            return 0
+        return unread(number)

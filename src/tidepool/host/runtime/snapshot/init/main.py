@@ -15,7 +15,7 @@ from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.snapshot.identity import traps
 from tidepool.host.runtime.snapshot.identity.part import Identity
-from tidepool.host.runtime.snapshot.init import criu, privileges, refusals
+from tidepool.host.runtime.snapshot.init import confinement, criu, privileges, refusals
 from tidepool.host.runtime.snapshot.init.job import Job, write
 from tidepool.host.runtime.snapshot.init.part import Decline
 from tidepool.host.runtime.snapshot.init.parts import all_parts
@@ -34,6 +34,7 @@ def start(command: "list[str]", environment: "dict[str, str]", pid: int, oom_sco
         write(LAST_PID, pid - 1)
         privileges.keep_only(0)
         os.nice(nice)
+        confinement.limit(0)
         ours, theirs = _socket.socketpair()
         init.signal.pthread_sigmask(init.signal.SIG_SETMASK, init.signal.valid_signals())
         if not os.fork():
@@ -93,7 +94,7 @@ def main(
     parts = [*all_parts(oom_score, nice), identity := Identity()]
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
-    is_witnessed = init.confine_and_wait(max_processes, memory)
+    is_witnessed = init.confine_and_wait(max_processes + confinement.ENGINES_TASKS, memory)
     exits = Exits(lambda text: init.report(f"left_off {text}"))
     try:
         for part in parts:
