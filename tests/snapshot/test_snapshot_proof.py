@@ -4,6 +4,7 @@ import asyncio
 import os
 
 from tidepool.host.runtime.snapshot import offering, plan
+from tidepool.local import doctor
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import Resources
 
@@ -13,14 +14,16 @@ async def test_the_offer_follows_the_proof_through_an_update_and_its_repair(tmp_
     monkeypatch.setattr(offering, "LOOK_SECONDS", 0.01)
     monkeypatch.setattr(offering, "SIGNS_OF_UPDATES", [tmp_path / "packages"])
     host, changes = offering.Offering(Offer(1, Resources(1, 1, 1), "x86_64"), folder), asyncio.Queue()
-    assert (first := await host.prove()).snapshot_platform, first.snapshot_problem
+    assert (first := await host.prove()).snapshot_platform
     proving = asyncio.create_task(host.keep_proving(changes.put_nowait))
     with monkeypatch.context() as update:
         update.setattr(plan, "_CAPABILITIES", ())  # as under Ubuntu's profile for bubblewrap
         (tmp_path / "packages").touch()
         broken = await changes.get()
+        (finding,) = [each async for each in doctor.examine_machine() if each.subject == "Snapshots"]
     assert not broken.features
-    assert "capabilities" in broken.snapshot_problem
+    assert not finding.is_well
+    assert "capabilities" in finding.text
     assert await changes.get() == first
     proving.cancel()
     assert os.listdir(folder) == []

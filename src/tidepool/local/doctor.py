@@ -20,6 +20,7 @@ from tidepool.host.memory import Known, Memory
 from tidepool.host.runtime import cgroups
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
@@ -52,6 +53,7 @@ class Finding(NamedTuple):
 
 async def examine_machine() -> AsyncIterator[Finding]:
     yield await _sandbox(Path(tempfile.gettempdir()))
+    yield await _snapshots(Path(tempfile.gettempdir()))
     yield _job_limits(None)
     yield _etcd(needed=False)
     yield _disk(Path.cwd())
@@ -61,6 +63,7 @@ async def examine_node(folder: Folder) -> AsyncIterator[Finding]:
     role = folder.identity.role
     if role is Role.HOST:
         yield await _sandbox(folder.path)
+        yield await _snapshots(folder.path)
         yield _privacy(Path("/proc/self/mounts").read_text(), folder.path.absolute() == service.HOME / role)
         for finding in _ask_agent(folder):
             yield finding
@@ -117,6 +120,16 @@ async def _sandbox(folder: Path) -> Finding:
             "Sandbox", False, f"Cannot write in {folder}: {error.strerror}. Check its owner and room."
         )
     return Finding("Sandbox", True, "A trial job ran.")
+
+
+async def _snapshots(folder: Path) -> Finding:
+    try:
+        await SnapshotRuntime().probe(folder)
+    except TidepoolError as error:
+        return Finding(
+            "Snapshots", False, f'Only jobs with checkpoint = "files" can run here: {error.message}'
+        )
+    return Finding("Snapshots", True, "A test job was saved and restored.")
 
 
 def _privacy(mounts: str, is_service: bool) -> Finding:

@@ -42,7 +42,7 @@ class Offering:
             await SnapshotRuntime().probe(self._folder)
         except TidepoolError as error:
             log.warning("This host takes no snapshots: %s", error.message)
-            self._latest = replace(self._without, snapshot_problem=error.message)
+            self._latest = self._without
             self._retry_at = time.monotonic() + self._retry_seconds
             self._retry_seconds = min(2 * self._retry_seconds, LONGEST_RETRY_SECONDS)
         else:
@@ -55,9 +55,8 @@ class Offering:
         while True:
             await asyncio.sleep(LOOK_SECONDS)
             before = self._latest
-            if (
-                time.monotonic() >= self._retry_at or _signs() != self._signs
-            ) and await self.prove() != before:
+            is_due = time.monotonic() >= self._retry_at or _signs() != self._signs
+            if is_due and await self.prove() != before:
                 on_change(self._latest)
 
 

@@ -90,7 +90,10 @@ def main(
     first_pid: int,
 ) -> None:
     """With no `first_pid`, it restores the image."""
-    privileges.finish_sandbox()
+    try:
+        privileges.finish_sandbox()
+    except OSError as error:
+        sys.exit(f"it may not mount in its own namespace: {error.strerror}")
     parts = [*all_parts(oom_score, nice), identity := Identity()]
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
