@@ -14,7 +14,7 @@ import pytest
 from tests.runtime.test_leftovers import KILLED
 from tidepool import process_tree
 from tidepool.host.runtime import host_memory, leftovers, witness
-from tidepool.host.runtime.interface import SafePoint
+from tidepool.host.runtime.interface import Declined, SafePoint
 from tidepool.host.runtime.snapshot import sandbox
 from tidepool.model.job import Cause, Outcome
 
@@ -229,11 +229,15 @@ async def test_a_kill_for_the_hosts_memory_is_a_loss(start, monkeypatch):
 
 
 @pytest.mark.parametrize("room", [0, 1, 4, 12])
-async def test_a_disk_that_fills_at_any_stage_of_a_dump_is_not_the_jobs_failure(start, mount, tmp_path, room):
+async def test_a_disk_that_fills_at_any_stage_of_a_dump_leaves_the_job_unharmed(start, mount, tmp_path, room):
     disk = mount(tmp_path / "disk", "-t", "tmpfs", "-o", "size=300m", "none")
-    job = await start(f"{MOVE}; echo lost >result", folders=(disk / name for name in "abc"), disk=1 << 20)
+    job = await start(f"{MOVE}; echo done", folders=(disk / name for name in "abc"), disk=1 << 20)
     await job.at_move()
     with open(disk / "filler", "wb") as filler:
         os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 4096 * room)
-    assert await job.save() is None
-    assert (await job.finish()).outcome.cause is Cause.LOST
+    with pytest.raises(Declined, match="No space"):
+        await job.save()
+    (disk / "filler").unlink()
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).stdout == "done\n"
