@@ -60,7 +60,8 @@ PROGRAMS = {
     "a Go program": "./in_go",
     "C with a 10 kHz timer": "./in_c",
 }
-TIMED = "set -e; until [ -e gate ]; do sleep 0.01; done; began=$(date +%s%N); {{ {}; }} >/dev/null; echo $(($(date +%s%N) - began))"
+TIMED = """set -e; until [ -e gate ]; do sleep 0.01; done
+began=$(date +%s%N); {{ {}; }} >/dev/null; echo $(($(date +%s%N) - began))"""
 
 
 def build(work: Path) -> None:

@@ -51,7 +51,7 @@ JOBS = {
     "clocks": Turn("gcc job.c -lm -Wl,-z,lazy && exec ./a.out", _RESTLESS),
     "signals": Turn("gcc job.c -lm -Wl,-z,lazy && exec ./a.out signals", _RESTLESS),
     "openblas": Turn("exec python3 job.py", {"job.py": _NUMPY}),
-    "java": Turn("javac Job.java && exec java -Xmx64m Job", {"Job.java": _JAVA}),
+    "java": Turn("unset JAVA_TOOL_OPTIONS; javac Job.java && exec java -Xmx64m Job", {"Job.java": _JAVA}),
 }
 
 
