@@ -80,6 +80,13 @@ class Job:
         remove_tree(lost.directory.parent)
         self.sandbox = await SnapshotRuntime().start(self.launch)
 
+    async def restore_for(self, saved, seconds):
+        """On a host that is lost after that time, perhaps half way."""
+        restoring = asyncio.create_task(self.restore(saved))
+        await asyncio.sleep(seconds)
+        restoring.cancel()
+        await asyncio.wait([restoring])
+
     async def until(self, condition):
         """False if the job ends first."""
         async with asyncio.timeout(100):
@@ -94,13 +101,15 @@ class Job:
     def go_on(self):
         (self.work / "waiting").unlink()
 
-    async def finish(self, gap=None, moves=0):
+    async def finish(self, gap=None, moves=0, lost_after=()):
         """Saves it after every `gap` seconds, and kills and restores it after the first `moves` saves."""
         while not (outcome := await self._run_for(gap)):
             try:
                 if saved := await self.save():
                     if self.saves <= moves:
                         await asyncio.sleep(gap / 2)  # work that is lost with the host
+                        for seconds in lost_after:
+                            await self.restore_for(saved, seconds)
                         await self.restore(saved)
                     remove_tree(saved.directory.parent)
             except Declined as reason:
@@ -150,10 +159,10 @@ async def start(tmp_path):
 def exact(start):
     """Runs a job undisturbed, under constant dumps, and through restores. All three must end alike."""
 
-    async def exact(*command, gap=0.1, moves=3, may_decline=False, **options):
+    async def exact(*command, gap=0.1, moves=3, may_decline=False, lost_after=(), **options):
         jobs = [await start(*command, **options) for _ in range(3)]
         plain, dumped, moved = await asyncio.gather(
-            jobs[0].finish(), jobs[1].finish(gap / 2), jobs[2].finish(gap, moves)
+            jobs[0].finish(), jobs[1].finish(gap / 2), jobs[2].finish(gap, moves, lost_after)
         )
         assert plain.outcome == Outcome(Cause.EXITED, 0), plain.stderr
         assert dumped == plain

@@ -177,9 +177,7 @@ async def test_a_restore_that_is_killed_half_way_spoils_nothing(start):
     await job.at_move()
     saved = await job.save()
     for seconds in (0.03, 0.08, 0.15):
-        await asyncio.wait([restoring := asyncio.create_task(job.restore(saved))], timeout=seconds)
-        restoring.cancel()
-        await asyncio.wait([restoring])
+        await job.restore_for(saved, seconds)
     await job.restore(saved)
     job.go_on()
     assert (await job.finish()).stdout == "done\n"

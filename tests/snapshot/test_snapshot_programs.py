@@ -113,12 +113,18 @@ async def test_four_ranks_in_mid_exchange(exact, tmp_path, command):
     needs(compiler := command.split()[0].replace("mpirun", "mpicc"))
     subprocess.run([compiler, "-xc", "-", "-o", tmp_path / "ring"], input=RING, text=True, check=True)
     inputs = {"ring": (tmp_path / "ring").read_bytes()}
-    assert int((await exact(f"{command} -np 4 ./ring", inputs=inputs, gap=0.25, may_decline=True)).stdout)
+    result = await exact(
+        f"{command} -np 4 ./ring", inputs=inputs, gap=0.25, may_decline=True, lost_after=[0.8]
+    )
+    assert int(result.stdout)
 
 
 async def test_java(exact):
     needs("javac")
-    assert int((await exact("java Job.java", inputs={"Job.java": JAVA}, gap=0.25, cores=2)).stdout)
+    result = await exact(
+        "java Job.java", inputs={"Job.java": JAVA}, gap=0.25, cores=2, lost_after=[0.15, 0.3]
+    )
+    assert int(result.stdout)
 
 
 async def test_a_socket_cluster_of_r(exact):
