@@ -250,6 +250,11 @@ while not any(mutex[:4]): time.sleep(0.01)
 move(); os.kill(child, 9); waiter.join(); os.wait()
 assert got == [errno.EOWNERDEAD]
 """,
+    "FIFOs before their first writer, and after their last": """
+early, late = (os.mkfifo(name) or os.open(name, os.O_NONBLOCK) for name in "ab"); open("b", "w").close(); move(); move()
+assert select.select([early, late], [], [], 0)[0] == [late]
+open("a", "w").close(); assert select.select([early], [], [], 0)[0]
+""",
     "a pidfd": """
 child = subprocess.Popen(["sleep", "500"]); handle = os.pidfd_open(child.pid)
 move(); signal.pidfd_send_signal(handle, 15)
@@ -283,7 +288,7 @@ DECLINED = [
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),
     ("m, s = os.openpty(); os.write(s, b'x\\n')", "unread text", "assert os.read(m, 9) == b'x\\r\\n'"),
     ("os.mkfifo('f'); r = os.open('f', 2); os.write(os.open('f', 1), b'x'); os.close(r)", "no reader", "r = os.open('f', 0)"),
-    ("os.mkfifo('f'); r = os.open('f', os.O_NONBLOCK)", "first writer", "assert not select.select([r], [], [], 0)[0]; open('f', 'w')"),
+    ("os.mkfifo('f'); os.open('f', os.O_NONBLOCK); open('f', 'w').close(); r = os.open('f', os.O_NONBLOCK)", "only some", "assert not select.select([r], [], [], 0)[0]; open('f', 'w')"),
     ("m, s = os.openpty(); os.write(m, b'ab'); os.read(m, 1); os.read(m, 1)", "unread text", "os.write(m, b'\\n'); assert open(s).readline() == 'ab\\n'; os.close(m)"),
     ("m, s = os.openpty(); os.close(m)", "end is closed", "os.close(s)"),
     ("os.mkdir('d'); f = os.open('d', 0); os.rmdir('d'); os.makedirs('d/e')", "replaced", "os.close(f)"),

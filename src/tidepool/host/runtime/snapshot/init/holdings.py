@@ -38,8 +38,8 @@ class Holdings(Part):
             modes = {int(each.info["flags"], 8) & os.O_ACCMODE for each in ends}
             if modes == {os.O_WRONLY} and _unread(ends[0]):
                 raise passing(f"The FIFO {ends[0].target} has data and no reader")
-            if modes == {os.O_RDONLY} and not all(map(_has_hung_up, ends)):  # CRIU would pass for its writer
-                raise passing(f"The FIFO {ends[0].target} is open and waits for its first writer")
+            if modes == {os.O_RDONLY} and len(set(map(_has_hung_up, ends))) > 1:
+                raise passing(f"The FIFO {ends[0].target} has ended for only some of its readers")
 
 
 def _check_descriptor(process: Process, each: Descriptor) -> None:
