@@ -116,6 +116,10 @@ def being_restored(job: Job, host: Host) -> Why:
     return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."
 
 
+def lost_on(runner: Host) -> Why:
+    return Reason.BEING_RESTORED, f"It was lost on {runner.name}. Looking for a copy and a host."
+
+
 def rescuing(runner: Host) -> Why:
     return Reason.RESCUING, f"Its work since the last save is being rescued from {runner.lab.name}."
 

@@ -162,6 +162,8 @@ class Running:
         verdict = state.detector.verdict(runner)
         if verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
             self._restoring.step(job, runner, is_dead=True)
+            if job.record.state is JobState.RUNNING:  # unless that step has had more to say
+                state.note(job, JobState.RESTORING, *reasons.lost_on(runner))
         elif verdict is Verdict.UNKNOWN:
             self._restoring.enter(job, RunPhase.GRACE)
         elif state.detector.is_cut_off() and not (saved and state.holders(job, saved.checkpoint)):

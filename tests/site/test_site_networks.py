@@ -1,0 +1,139 @@
+"""Controllers behind NAT and firewalls, and beside hosts that are slow or keep falling silent."""
+
+import pytest
+
+from drills.chaos import network_faults
+from drills.chaos.layout import grid
+from drills.chaos.trial import run_seed
+from tests.chaos.scripted import Pool
+
+TWO_CAMPUSES = (*grid("north", 3, 1), *grid("south", 3, 1))
+RELAYED, DIRECT = "two hosts met at a relay", "two hosts met directly"
+
+
+def pool_of(desktops, *, nat=False, closed=()):
+    pool = Pool(desktops)
+    network_faults.upgrade(pool)
+    pool.barriers.behind_nat = set(pool.layout.campuses) if nat else set()
+    pool.barriers.closed = set(closed)
+    for machine in pool.machines.values():
+        machine.kill()
+        machine.start()
+    pool.run(60)
+    return pool
+
+
+def holders(pool, job):
+    return [each.host for each in pool.status(job).holders]
+
+
+def network(pool, campus="north"):
+    pool.run(15)
+    return next(each.network for each in pool.leader.reports.pool().campuses if each.name == campus)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_promises_hold_on_seeded_networks(seed):
+    result = run_seed(seed, streams=True, networks=True)
+    assert not result.promise, result.how
+
+
+def test_hosts_that_accept_no_connections_save_and_restore_and_are_shown_as_relayed():
+    desktops = grid("north", 3, 2)
+    pool = pool_of(desktops, closed={each.lab for each in desktops})
+    job = pool.saved_job()
+    assert network(pool).relayed == dict.fromkeys(("north-a", "north-b", "north-c"), ("north",))
+    pool.runner(job).power_off()
+    pool.finish(job)
+    assert pool.status(job).epoch == 2 and not pool.reached[DIRECT]
+
+
+def test_no_relay_is_used_while_either_end_can_be_dialled():
+    pool = pool_of(grid("north", 3, 1), closed={"north-a"})
+    pool.finish(*[pool.saved_job() for _ in range(3)])
+    assert pool.reached[DIRECT] and not pool.reached[RELAYED] and not network(pool).relayed
+
+
+def test_behind_nat_a_job_that_saves_on_time_raises_no_alarm():
+    pool = pool_of(TWO_CAMPUSES, nat=True)
+    jobs = [pool.saved_job() for _ in range(4)]
+    assert not pool.run_until(
+        lambda: any(pool.status(job).reason_code == "peers_unreachable" for job in jobs), 90
+    )
+    assert pool.reached[RELAYED]
+
+
+def test_behind_nat_saves_go_on_under_another_campuss_controller():
+    pool = pool_of(TWO_CAMPUSES, nat=True)
+    job = pool.saved_job()
+    pool.controllers[f"{pool.status(job).campus}-site"].process.kill(silently=True)
+    pool.run(40)
+    number = pool.status(job).saved_checkpoint
+    assert pool.run_until(lambda: pool.status(job).saved_checkpoint > number, 15)
+
+
+def test_a_slow_holder_is_replaced_and_named():
+    pool = pool_of(grid("north", 4, 2))
+    job = pool.saved_job()
+    slow = holders(pool, job)[1]
+    pool.barriers.rates[slow] = 2e4
+    number = pool.status(job).saved_checkpoint
+    assert pool.run_until(lambda: pool.status(job).saved_checkpoint > number + 2, 30)
+    assert slow not in holders(pool, job)
+    assert list(network(pool).slow) == [slow]
+
+
+def test_a_restore_does_not_wait_for_a_save_that_crawls():
+    pool = pool_of(grid("north", 3, 1))
+    job = pool.saved_job()
+    pool.barriers.rates[holders(pool, job)[1]] = 2e3
+    pool.run(60)
+    pool.runner(job).kill()
+    assert pool.run_until(lambda: pool.status(job).epoch == 2, 5)
+
+
+def test_a_holder_that_keeps_falling_silent_is_replaced_and_named():
+    pool = pool_of(grid("north", 4, 2))
+    job = pool.saved_job(checkpoint_every=60.0)
+    flapping = holders(pool, job)[0]
+    for _ in range(3):
+        pool.machines[flapping].pause()
+        pool.until(lambda: not all(each.state.in_touch for each in pool.leader.reports.host_lines()))
+        pool.machines[flapping].resume()
+        pool.run(5)
+    assert network(pool).flapping == (flapping,)
+    pool.until_saved(job)
+    assert flapping not in holders(pool, job)
+
+
+@pytest.mark.parametrize("north", [grid("north", 1, 3), grid("north", 2, 1)], ids=["one lab", "two hosts"])
+def test_a_small_campus_keeps_its_jobs_while_its_uplink_flaps(north):
+    pool = pool_of((*grid("south", 3, 1), *north))
+    for name in ("south-a1", "south-b1", "south-c1"):
+        pool.machines[name].lend(False)
+    jobs = [pool.submit() for _ in north]
+    pool.run(10)
+    for machine in pool.machines.values():
+        machine.lend(True)
+    pool.run(60)
+    assert any(each.campus == "south" for job in jobs for each in pool.status(job).holders)
+    runners = [pool.status(job).host for job in jobs]
+    for _ in range(4):
+        pool.cut(["north-site", *(each.name for each in north)])
+        pool.run(15)
+        pool.heal()
+        pool.run(15)
+    assert [pool.status(job).host for job in jobs] == runners
+
+
+def test_a_job_is_not_shown_running_on_a_dead_host_while_a_new_controller_awaits_its_holders():
+    pool = pool_of(grid("north", 3, 1))
+    job = pool.saved_job()
+    runner, controller = pool.runner(job), pool.controllers["north-site"]
+    pool.cut(holders(pool, job))
+    controller.process.kill()
+    controller.start()
+    pool.run(3)
+    runner.kill()
+    pool.run(1)
+    assert (pool.status(job).state, pool.status(job).host) == ("restoring", None)
