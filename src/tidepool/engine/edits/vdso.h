@@ -1,7 +1,7 @@
 /* A thread that is saved inside the vDSO would go on in code that the next kernel does not have. */
 #include <sys/ucontext.h>
 
-#define MOST_STEPS    100000
+#define MOST_STEPS    2000 /* where stepping is slower than the clock's tick, a reading never ends */
 #define USER_SEGMENTS 0x2b000000000033
 
 /* The kernel's, whose header a restore may have overwritten, or an earlier kernel's: an ELF image without a file. */
