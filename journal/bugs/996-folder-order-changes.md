@@ -1,6 +1,6 @@
 # 996: a restore changes the order of a folder's listing, and `check` passed a job that counted on it
 
-State: partly fixed.
+State: fixed by snapshots.
 
 **Found by** independent testing of clients. A job walked `glob.glob("case*.txt")` and saved its index. Restored from memory to disk, it succeeded with 46 of 60 cases, 14 of them twice.
 
@@ -10,11 +10,13 @@ State: partly fixed.
 
 **Wrong turn.** The first version did not tell the sandbox that its directory was in memory. Independent testing found that a mapped state then counted as `memory`, and failed a sound job.
 
-**Still open.** The pool itself does not keep the order. No order of creation can set it on ext4. The host would have to answer every `getdents64` itself through seccomp, for each job and each of its folders, with `seekdir` and concurrent changes right.
+**Under snapshots** a restored job's shim lists each folder in its first order.
 
-**Built and run.** Process 1 answered each `getdents64` under `/work` in the order of a hash of the names, with the hash as the offset. `ls -U` then gave one order on tmpfs and on disk, and 22 cases of `tests/runtime/test_logs.py` passed. The expected failure below lists outside a sandbox, so this design cannot reach it.
+**Under files,** the contract says to sort, and the pool does not keep the order. No order of creation can set it on ext4. The host would have to answer every `getdents64` itself through seccomp, for each job and each of its folders, with `seekdir` and concurrent changes right.
+
+**Built and run.** Process 1 answered each `getdents64` under `/work` in the order of a hash of the names, with the hash as the offset. `ls -U` then gave one order on tmpfs and on disk, and 22 cases of `tests/runtime/test_logs.py` passed.
 But a call that waits for seccomp can be interrupted, which a listing of a local disk is not. A Python job with a 10 ms timer called `glob` 3,000 times on 30 files, and got a wrong list 3 times with no error. It was then failed as well, since an interrupted call passes for an unseen exit with 85. Without the change it got 3,000 right lists and succeeded. The code was dropped.
 
 **Cost.** `check` needs the job's `disk` free in `/dev/shm` to try this. A job that prints in the order of a listing now gets exit code 4.
 
-**Test.** `test_a_job_that_counts_on_the_order_of_a_folder_is_caught` in `tests/cli/test_check.py`. The rest is an expected failure in `tests/checkpoint/test_folder_order.py`.
+**Test.** `test_a_job_that_counts_on_the_order_of_a_folder_is_caught` in `tests/cli/test_check.py`. For snapshots, `test_a_program_sees_no_change_however_it_was_built` in `tests/snapshot/test_identity.py`.
