@@ -23,6 +23,12 @@ def read_fields(path: str) -> dict[str, str]:
     return {name: value.strip() for name, colon, value in lines if colon}
 
 
+def cpu_seconds(pid: int) -> float:
+    """With those of the children that it has collected."""
+    ticks = _read(f"/proc/{pid}/stat").rpartition(")")[2].split()[11:15]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
 def children(pid: int) -> list[int]:
     lists = (_read(f"/proc/{pid}/task/{thread}/children") for thread in threads(pid))
     return [int(child) for listed in lists for child in listed.split()]

@@ -74,6 +74,7 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
         ("At risk", f"{at_risk} of work" if at_risk else None),
         ("Draft", _draft(view)),
         ("Each save", describe_cost(view.save_cost) if view.save_cost else None),
+        ("Used", _used(view)),
         ("Time lost", _losses(view)),
         ("Warning", None if view.warning == view.reason else view.warning),
         ("Output", f"{format_size(view.output_bytes)} committed"),
@@ -87,6 +88,12 @@ def _draft(view: JobView) -> str | None:
     if view.draft_age_seconds is None:
         return None
     return f"on one peer, {format_duration(math.ceil(view.draft_age_seconds))} old. A restore saves it first."
+
+
+def _used(view: JobView) -> str:
+    peaks = {"memory": view.peak_memory, "disk": view.peak_disk}
+    parts = [f"{format_size(size)} of {what} at most" for what, size in peaks.items() if size]
+    return ", ".join([*parts, f"{format_duration(view.cpu_seconds)} of CPU"] if view.cpu_seconds else parts)
 
 
 def _losses(view: JobView) -> str | None:

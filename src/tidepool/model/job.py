@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from enum import StrEnum
+from math import isfinite
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -182,6 +183,22 @@ class SaveCost(Struct, frozen=True):
         return self.earlier + self.seconds + self.cpu
 
 
+class ResourceUse(Struct, frozen=True, array_like=True):
+    """What a job has used over all of its instances. 0 is for what has not been measured."""
+
+    peak_memory: int = 0
+    peak_disk: int = 0
+    cpu_seconds: float = 0.0  # without work that was lost with a host
+
+    def joined(self, other: "ResourceUse | None") -> "ResourceUse":
+        other = other or self
+        return ResourceUse(
+            max(self.peak_memory, other.peak_memory),
+            max(self.peak_disk, other.peak_disk),
+            max(self.cpu_seconds, other.cpu_seconds if isfinite(other.cpu_seconds) else 0.0),
+        )
+
+
 class Proposal(Struct, frozen=True):
     """A captured checkpoint whose output is in the vault. It is repeated unchanged until it is decided."""
 
@@ -201,6 +218,7 @@ class Proposal(Struct, frozen=True):
     stored: int = 0  # what a whole copy takes of a holder's disk. Older hosts do not say.
     must_be_saved: bool = False  # its runner waits for that, so a draft will not do
     platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files
+    use: ResourceUse | None = None
 
 
 class Ending(Struct, frozen=True):
@@ -208,6 +226,7 @@ class Ending(Struct, frozen=True):
     output: Output | None = None  # None if this end commits no output
     receipts: tuple[SegmentReceipt, ...] = ()  # in order; may begin before the committed heads
     results: ResultsReceipt | None = None
+    use: ResourceUse | None = None
 
 
 class Saved(Struct, frozen=True):
@@ -285,6 +304,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     signal_after: float = 0.0  # seconds after each start of its command, before it gets its checkpoint signal
     gaps: tuple[Gap, ...] = ()  # in order, for each stream
     faults_until: float = 0.0  # a save clears `faults` only once its instance has run for so many seconds
+    use: ResourceUse | None = None
 
     @property
     def is_settled(self) -> bool:

@@ -111,6 +111,10 @@ class JobView(Struct, frozen=True):
     gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
     may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
     checkpoint: str = FILES  # what a checkpoint of it holds
+    # As of its last save or end, and counted as its limits are. A VM has no peaks.
+    peak_memory: int | None = None
+    peak_disk: int | None = None
+    cpu_seconds: float | None = None
     row: dict[str, str] | None = None  # of a sweep's table, by column
 
     @property

@@ -27,6 +27,7 @@ from tidepool.model.job import (
     Outcome,
     Output,
     Placement,
+    ResourceUse,
     Saved,
     SegmentReceipt,
     Stream,
@@ -168,6 +169,7 @@ class Changes:
             holders=save.holders,
             former_holders=(),
             output=proposal.output,
+            use=_use_with(record, proposal.use),
             faults=record.faults if proposal.ran_seconds < record.faults_until else (),
         )
         if growth and growth > self._storage.quota_left(record.user):
@@ -214,7 +216,10 @@ class Changes:
         host = _runner_of(record, end.epoch).host
         outcome = end.ending.outcome
         verdict = endings.judge(record, end, spec.retries, host, self._histories.killed_on(record))
-        reason = endings.describe(outcome, record)
+        reason, use = endings.describe(outcome, record), end.ending.use
+        if use and verdict not in (Verdict.SUCCEED, Verdict.FAIL):
+            use = replace(use, cpu_seconds=0.0)  # the work since its save will be done again
+        record = replace(record, use=_use_with(record, use))
         if verdict is Verdict.HOLD:
             return _held_for(record, outcome)
         if verdict in (Verdict.SUCCEED, Verdict.FAIL):
@@ -333,6 +338,10 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
     if noted == record:
         raise RefusedError("the record already says so")  # or a corrected note would be repeated for ever
     return replace(noted, version=record.version + 1)
+
+
+def _use_with(record: JobRecord, reported: ResourceUse | None) -> ResourceUse | None:
+    return (record.use or ResourceUse()).joined(reported) if reported else record.use
 
 
 def _held_for(record: JobRecord, outcome: Outcome) -> JobRecord:

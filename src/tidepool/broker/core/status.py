@@ -14,7 +14,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
 from tidepool.broker.core.waits import Waits
 from tidepool.model.ids import HostName, task_of
-from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState
+from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import JobSpec, Resources
 from tidepool.model.units import format_duration
@@ -114,9 +114,12 @@ class Viewer:
         instances = [each for each in self._histories.of(record.id) if not each.on_trial]
         if not instances:
             return view
-        latest = instances[-1]
+        latest, use = instances[-1], record.use or ResourceUse()
         view = replace(
             view,
+            peak_memory=use.peak_memory or None,
+            peak_disk=use.peak_disk or None,
+            cpu_seconds=use.cpu_seconds or None,
             started_at=instances[0].started_at,
             save_cost=saved.cost if saved else None,
             losses=losses_of(record, instances, self._clock.wall),

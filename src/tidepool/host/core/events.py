@@ -16,7 +16,7 @@ from tidepool.model.host_messages import (
     TransferFault,
 )
 from tidepool.model.ids import JobId, Ticket
-from tidepool.model.job import Checkpoint, Ending, Outcome, Proposal
+from tidepool.model.job import Checkpoint, Ending, Outcome, Proposal, ResourceUse
 
 
 class Copy(Struct, frozen=True):
@@ -91,6 +91,7 @@ class Stopped(InstanceEvent, frozen=True):
     """The command has ended, or some work for the instance has failed for good."""
 
     outcome: Outcome
+    use: ResourceUse | None = None
 
 
 class EndUploaded(InstanceEvent, frozen=True):

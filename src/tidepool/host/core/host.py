@@ -294,6 +294,7 @@ class HostCore:
             case events.Prepared():
                 instance.prepared()
             case events.Stopped():
+                instance.use = event.use
                 instance.stopped(event.outcome, now)
             case events.EndUploaded():
                 instance.uploaded(event.ending)

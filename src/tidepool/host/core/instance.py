@@ -31,6 +31,7 @@ from tidepool.model.job import (
     JobState,
     Outcome,
     Proposal,
+    ResourceUse,
 )
 from tidepool.policy.freshness import RECENT_SECONDS, Freshness
 
@@ -90,6 +91,7 @@ class Instance:
         self.trouble = ""
         self._is_declined = False
         self.uploading = 0
+        self.use: ResourceUse | None = None  # once it has stopped
         self.wake_at = inf
         self._effects = effects
         self._inputs_bytes = first.size if (first := order.spec.first_files) and not self.origin else 0
@@ -287,7 +289,7 @@ class Instance:
         if self.phase is not Phase.ENDED:
             self.phase = Phase.ENDED
             self._stopped_at = min(self._stopped_at, now)
-            self._ending = Ending(outcome)
+            self._ending = Ending(outcome, use=self.use)
             self.remove()
 
     def remove(self) -> None:
@@ -358,7 +360,7 @@ class Instance:
         outcome = self._outcome
         assert outcome is not None
         if outcome.cause is Cause.EXITED and outcome.exit_code != 0 and record.failures < self.spec.retries:
-            self._ending = Ending(outcome)  # the retry commits nothing of this attempt
+            self._ending = Ending(outcome, use=self.use)  # the retry commits nothing of this attempt
         elif not self._uploading:
             self._uploading = True
             self._save_end_at = now + SLOW_END_SECONDS

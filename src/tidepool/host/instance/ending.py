@@ -31,7 +31,7 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
             packed, missing = await in_thread(pack_results, files, spec.results, given)
         results = await _upload_results(place, order.epoch, packed, output)
     place.require_intact()
-    return Ending(_judge(order.outcome, missing), output, receipts, results)
+    return Ending(_judge(order.outcome, missing), output, receipts, results, place.used())
 
 
 async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:

@@ -9,6 +9,7 @@ from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TooLarge
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
+from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Declined, Frozen, OutputPositions, SafePoint, Sandbox
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import TidepoolError
@@ -80,6 +81,7 @@ class SaveAttempt(ExitStack):
         self._uploaded: tuple[Output, tuple[SegmentReceipt, ...]] | None = None
         self._trouble = "The job would not stay stopped."
         self._is_declined = False
+        self._use = place.used()
         self._platform: Platform | None = ANYWHERE if place.order.spec.snapshots else None
 
     async def take_frozen(self, sandbox: Sandbox, point: SafePoint) -> None:
@@ -133,6 +135,8 @@ class SaveAttempt(ExitStack):
     async def upload(self) -> None:
         """Hold the spool's `turn`, so that no later output goes first."""
         if self._taken:
+            await in_thread(lambda: usage.note_cpu(self._place.use.pids(), self._place.use))
+            self._use = self._place.used()
             positions, order = self._taken[1], self._order
             try:
                 self._uploaded = await self._place.spool.upload(order.epoch, positions, order.committed)
@@ -180,6 +184,7 @@ class SaveAttempt(ExitStack):
             changed=sealed.changed,
             stored=snapshot.manifest.page_bytes + len(snapshot.manifest.encoded),
             platform=self._platform,
+            use=self._use,
         )
         facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
         log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)

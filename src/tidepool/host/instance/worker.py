@@ -137,7 +137,7 @@ class Worker:
         log.info(
             "Job %s: stopped (%s) %s", self.place.job, outcome.cause, outcome.detail or outcome.exit_code
         )
-        self._services.tell(events.Stopped(self.place.job, self.place.ticket, outcome))
+        self._services.tell(events.Stopped(self.place.job, self.place.ticket, outcome, self.place.used()))
 
     async def _prepare(self, memory_room: int) -> None:
         place, services = self.place, self._services

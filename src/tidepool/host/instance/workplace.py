@@ -21,7 +21,8 @@ from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.host.vault import VaultClient
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Ticket, task_of
-from tidepool.model.job import Stream
+from tidepool.model.job import ResourceUse, Stream
+from tidepool.model.spec import VM
 
 
 @dataclass(frozen=True)
@@ -86,6 +87,12 @@ class Workplace:
     async def require_sound_mounts(self) -> None:
         """Damage stays, so what is sound now was sound for all that the job has done. It may take long."""
         await self.services.inputs.require_intact(self.job, self.mounts)
+
+    def used(self) -> ResourceUse:
+        """A VM's memory and drive are files here, which say nothing of what its guest uses."""
+        cpu = (self.order.record.use or ResourceUse()).cpu_seconds + self.use.cpu_seconds
+        peaks = (0, 0) if self.order.spec.runtime == VM else (self.use.peak_memory, self.use.peak_disk)
+        return ResourceUse(*peaks, round(cpu, 2))
 
     def launch(self, epoch: int) -> Launch:
         record = self.order.record

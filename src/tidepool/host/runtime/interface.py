@@ -41,6 +41,10 @@ class Use:
     directory: int = 0
     mapped: int = 0  # of the directory's files, for writing
     written: int = 0  # to the disk, by the processes that run now
+    peak_memory: int = 0
+    peak_disk: int = 0
+    cpu_seconds: float = 0.0  # of the whole sandbox
+    ended_cpu_seconds: float = 0.0  # of that, in the command's runs that are over
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
     pids: Callable[[], list[int]] = list  # likewise

@@ -174,7 +174,11 @@ class Run(ABC):
             self.init = self._init_handle = None
             os.close(handle)
         await _exit_of(self._process.pid)
-        self._process.wait()
+        _, status, spent = os.wait4(self._process.pid, 0)
+        self._process.returncode, use = os.waitstatus_to_exitcode(status), self._launch.use
+        # Nobody collects processes that die with their sandbox, so only the last look has their time.
+        use.cpu_seconds = max(use.cpu_seconds, use.ended_cpu_seconds + spent.ru_utime + spent.ru_stime)
+        use.ended_cpu_seconds = use.cpu_seconds
         assert self._process.stderr is not None
         with self._process.stderr as errors:
             os.set_blocking(errors.fileno(), False)

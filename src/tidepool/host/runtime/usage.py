@@ -54,6 +54,20 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
     return Outcome(Cause.MEMORY_LIMIT, detail=detail)
 
 
+def note_peaks(pids: list[int], launch: Launch) -> None:
+    """After the checks. The kernel also remembers each process's own peak, however brief."""
+    use = launch.use
+    own = (_totals([pid], "status", ("VmHWM", "RssFile", "RssShmem")) for pid in pids)
+    use.peak_memory = max(use.peak_memory, use.memory, *((most - sum(files)) << 10 for most, *files in own))
+    use.peak_disk = max(use.peak_disk, launch.disk_used.bytes)
+
+
+def note_cpu(pids: list[int], use: Use) -> None:
+    """Parents come first, so that a child which is collected meanwhile does not count twice."""
+    ended = use.ended_cpu_seconds
+    use.cpu_seconds = max(ended + sum(map(process_tree.cpu_seconds, pids)), use.cpu_seconds)
+
+
 def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
     """By all of those processes, and the directory if it is in memory. It judges and notes nothing."""
     apart = replace(launch, use=Use(), disk_used=Gauge())

@@ -51,6 +51,8 @@ class Watch:
             self._next_disk_check = 0.0  # the excess may be a mapped file that has grown
             verdict = self._check_disk(pids) or usage.check_memory(pids, launch)
         verdict = verdict or self._check_disk(pids)
+        usage.note_peaks(pids, launch)
+        usage.note_cpu(pids, launch.use)
         if not launch.memory_room:
             launch.use.written = usage.written(pids)
             launch.use.mapped = usage.mapped_for_writing(pids) if self._age() < MAPPING_SECONDS else 0
