@@ -381,8 +381,8 @@ class Instance:
     def _can_capture(self, now: float) -> bool:
         saving = self._capturing or self.proposal is not None
         after = self._capture_after if self._outcome else max(self._capture_after, self._thinned_until)
-        if self.spec.snapshots and self._shown_at < self._last_call_at:  # its last chance is worth any pause
-            after = min(after, self._last_call_at)
+        if self.spec.snapshots and not self._outcome and self._shown_at < self._last_call_at:
+            after = min(after, self._last_call_at)  # its last chance is worth any pause
         return self.is_runner and not saving and self._has_come(after, now)
 
     def _capture(self, record: JobRecord, now: float) -> None:
