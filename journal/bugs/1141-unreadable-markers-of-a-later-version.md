@@ -15,4 +15,4 @@ An error in `format.again` was enough where the versions differ by one bit.
 So `format.again` has a second name, a hard link such as `format.is-2`, which can be seen without reading the file. Every release replaces the marker when it writes it, which breaks the link, so no later release need know of this.
 A folder with unreadable markers opens if the link holds and names a version that we know. Otherwise it is refused, untouched.
 
-**Tests.** The last two in `tests/host/test_unreadable_files.py`.
+**Tests.** Two in `tests/host/test_unreadable_files.py`.

@@ -141,7 +141,10 @@ def _name_version(path: Path, kind: Format) -> None:
 
 
 def _is_named(path: Path, version: str) -> bool:
-    return (link := path / f"format.is-{version}").exists() and link.samefile(path / _FORMAT_AGAIN)
+    try:
+        return (path / f"format.is-{version}").samefile(path / _FORMAT_AGAIN)
+    except FileNotFoundError:
+        return False
 
 
 def _may_hide_a_later_version(path: Path, kind: Format) -> bool:

@@ -10,10 +10,12 @@ from pathlib import Path
 import pytest
 
 from tests.host.test_host_agent import pool  # noqa: F401
+from tidepool import durable
 from tidepool.broker.signer import Signer
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.memory import Known, Memory
 from tidepool.model.errors import TidepoolError
+from tidepool.model.formats import Format
 from tidepool.model.job import Stamp
 from tidepool.model.withdrawals import Withdrawn
 from tidepool.net.identity import Role
@@ -186,3 +188,15 @@ async def test_a_controllers_old_stamp_never_vouches_for_an_emptied_list(tmp_pat
     file.keep([revocation])
     await run_briefly(file, stamp)
     assert (StampFile(tmp_path).stored, StampFile(tmp_path).withdrawals) == (stamp, (revocation,))
+
+
+def test_a_folder_is_marked_while_another_thread_renews_its_markers_link(tmp_path, monkeypatch):
+    def once_it_is_gone(link, other, samefile=Path.samefile):
+        link.unlink(missing_ok=True)
+        return samefile(link, other)
+
+    durable.mark_version(tmp_path, Format.VAULT)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "samefile", once_it_is_gone)
+        durable.mark_version(tmp_path, Format.VAULT)
+    assert (tmp_path / f"format.is-{Format.VAULT.version}").samefile(tmp_path / "format.again")
