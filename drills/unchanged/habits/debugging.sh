@@ -1,0 +1,11 @@
+# A program under sanitizers, a profiler and Valgrind.
+#: debian = ["gcc", "valgrind"]
+cat >count.c <<'END'
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(void) { for (int n = 0; n < 400; n++) free(malloc(n * 999)), printf("%d\n", n), usleep(10000); }
+END
+cd /tmp
+for flag in -fsanitize=address -fsanitize=undefined -pg -g; do gcc $flag /work/count.c; ./a.out; done
+valgrind -q ./a.out

@@ -1,0 +1,73 @@
+"""Takes a job's host after each new snapshot, and says what became of the job."""
+
+import random
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from tidepool.client import Client, JobState, JobView
+from tidepool.local.pool import LocalPool
+from tidepool.model.reasons import Reason
+
+PATIENCE_SECONDS = 150.0  # without a save
+UNSAVED_SECONDS = 0.3  # the most work after a save, for a loss to throw away
+AWAY_SECONDS = 5.0  # a host returns by then, as it may hold the last copy of another job
+_TROUBLES = (Reason.SNAPSHOT_DECLINED, Reason.CAPTURE_FAILED)
+_hosts: dict[str, threading.Lock] = defaultdict(threading.Lock)
+
+
+@dataclass
+class Fate:
+    restores: int = 0  # each from a later snapshot than the last
+    problems: list[str] = field(default_factory=list)
+    notes: set[str] = field(default_factory=set)
+
+
+def lose_hosts(pool: LocalPool, client: Client, job: str, losses: float) -> Fate:
+    """Returns when the job is over, or has gone unsaved for too long."""
+    kills, origin, saved, saved_at, notes = 0, 0, 0, time.monotonic(), set[str]()
+    while not (view := client.status(job)).is_over:
+        if view.reason_code in _TROUBLES:
+            notes.add(view.reason)
+        if view.saved_checkpoint > saved:
+            saved, saved_at = view.saved_checkpoint, time.monotonic()
+        if view.state is JobState.HELD or time.monotonic() - saved_at > PATIENCE_SECONDS:
+            client.cancel(job)
+            break
+        if saved > origin and view.host and kills < losses:
+            time.sleep(random.uniform(0, UNSAVED_SECONDS))
+            origin = _lose(pool, client, view, view.host).saved_checkpoint
+            kills += 1
+        time.sleep(0.05)
+    return judge(client, view, notes)
+
+
+def _lose(pool: LocalPool, client: Client, before: JobView, host: str) -> JobView:
+    with _hosts[host]:
+        pool.kill(host)
+        deadline = time.monotonic() + AWAY_SECONDS
+        while (view := client.status(before.id)).epoch == before.epoch:
+            if view.is_over or time.monotonic() > deadline:
+                break
+            time.sleep(0.05)
+        pool.start(host)
+    return view
+
+
+def judge(client: Client, view: JobView, notes: Iterable[str] = ()) -> Fate:
+    fate = Fate(notes=set(notes))
+    if view.state is not JobState.SUCCEEDED:
+        fate.problems.append(f"it is {view.state}. {view.reason} {view.warning}")
+    if view.checkpoint != "snapshot":
+        fate.problems.append(f"it was saved as {view.checkpoint}")
+    instances, saved = client.history(view.id).instances, 0
+    fate.restores = len({each.resumed_from for each in instances if each.resumed_from and not each.on_trial})
+    fate.notes |= {f"An instance ended: {each.ended}" for each in instances[:-1] if each.cause}
+    for each in instances:
+        if not each.on_trial:
+            if each.resumed_from < saved:
+                fate.problems.append(f"it went back to checkpoint {each.resumed_from} from {saved}")
+            saved = each.saved_checkpoint
+    return fate

@@ -1,0 +1,15 @@
+#: debian = ["openjdk-17-jdk-headless"]
+#: cores = 2
+cat >Primes.java <<'END'
+import java.math.BigInteger;
+import java.util.stream.IntStream;
+
+public class Primes {
+    public static void main(String[] arguments) {
+        IntStream.range(1000, 1600).boxed().toList().forEach(bits -> System.out.println(
+            IntStream.of(3, 5).parallel().mapToObj(n -> BigInteger.valueOf(n).shiftLeft(bits).nextProbablePrime()).toList()));
+    }
+}
+END
+javac Primes.java
+java Primes

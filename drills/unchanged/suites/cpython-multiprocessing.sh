@@ -1,0 +1,5 @@
+#: debian = ["libpython3.11-testsuite"]
+#: inputs = ["cpython.py"]
+#: cores = 2
+#: ignore = ["*.log"]
+python3 cpython.py multiprocessing_fork

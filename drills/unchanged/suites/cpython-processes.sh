@@ -1,0 +1,6 @@
+#: debian = ["libpython3.11-testsuite"]
+#: inputs = ["cpython.py"]
+#: cores = 2
+#: ignore = ["*.log"]
+python3 cpython.py subprocess pty openpty fork1 wait3 wait4 popen resource faulthandler cmd_line_script \
+    file_eintr
