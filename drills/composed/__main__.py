@@ -2,7 +2,7 @@
 
 python -m drills.composed [--seeds 0-299]
 
-It fails unless each job is saved again and again, succeeds, and has the same output and files.
+It fails unless each job is saved again and again, never goes back, and ends with the same output and files.
 """
 
 import random
@@ -16,7 +16,8 @@ import click
 
 from drills.composed import answers
 from drills.composed.recipes import Recipe, compose
-from tidepool.client import Client, JobState, JobView
+from drills.unchanged.losses import Fate, judge
+from tidepool.client import Client, JobView
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
@@ -50,12 +51,14 @@ def run(folder: Path, seeds: range, steps: int, at_once: int) -> dict[int, str]:
                 seed: threads.submit(answers.outside, recipe, folder / f"outside-{seed}")
                 for seed, recipe in recipes.items()
             }
-            problems = {}
+            problems, restores = {}, 0
             for seed, view in _under_faults(pool, client, recipes, at_once).items():
-                problems[seed] = _unsound(view) or answers.difference(
+                restores += (fate := judge(client, view)).restores
+                problems[seed] = _unsound(view, fate) or answers.difference(
                     references[seed].result(),
                     answers.inside(recipes[seed], client, view.id, folder / view.id),
                 )
+            print(f"They were restored from {restores} snapshots.")
         for node in pool.nodes:
             if "Unexpected error" in (pool.folder(node) / "node.log").read_text():
                 raise RuntimeError(f"{node.name} logged an unexpected error.")
@@ -92,8 +95,7 @@ def _under_faults(
     for strike in strikes.values():
         strike.result()
     strikers.shutdown()
-    restores = sum(view.epoch - 1 for view in views.values())
-    print(f"{len(views)} jobs, {sum(faults.values())} faults, {restores} restores.")
+    print(f"{len(views)} jobs, {sum(faults.values())} faults.")
     return views
 
 
@@ -107,9 +109,9 @@ def _strike(pool: LocalPool, host: str, pause: float) -> None:
         pool.start(host)
 
 
-def _unsound(view: JobView) -> str:
-    if view.state is not JobState.SUCCEEDED:
-        return f"it is {view.state}. {view.reason} {view.warning}"
+def _unsound(view: JobView, fate: Fate) -> str:
+    if fate.problems:
+        return "; ".join(fate.problems)
     return f"it was saved only {view.saved_checkpoint} times" if view.saved_checkpoint < LEAST_SAVES else ""
 
 

@@ -4,12 +4,14 @@ import os
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 from drills.composed.recipes import Recipe
 from tidepool.client import Client, Stream
 
 PROGRAM = Path(__file__).parents[1] / "jobs" / "stepper.py"
+_RUN_AGAIN = 85
 _ONLY_INSIDE = (".cpt", ".set")
 
 Answer = dict[str, list[bytes]]
@@ -18,12 +20,14 @@ Answer = dict[str, list[bytes]]
 def outside(recipe: Recipe, folder: Path) -> Answer:
     (work := folder / "work").mkdir(parents=True)
     shutil.copy(PROGRAM, work)
-    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    env = {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}", "TMPDIR": str(folder)}
+    env |= dict.fromkeys(("OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"), "1")
     script = f"trap 'jobs -p | xargs -r kill' EXIT\n{recipe.script.replace('exec python3', 'python3')}"
     with open(folder / "stdout", "ab") as stdout, open(folder / "stderr", "ab") as stderr:
-        subprocess.run(
-            ["bash", "-c", script], cwd=work, env={"PATH": path}, stdout=stdout, stderr=stderr, check=True
-        )
+        run = partial(subprocess.run, ["bash", "-c", script], cwd=work, env=env, stdin=subprocess.DEVNULL)
+        while (done := run(stdout=stdout, stderr=stderr)).returncode == _RUN_AGAIN:
+            pass
+    done.check_returncode()
     return _read(recipe, work, (folder / "stdout").read_bytes(), (folder / "stderr").read_bytes())
 
 

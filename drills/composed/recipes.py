@@ -1,4 +1,4 @@
-"""Composes a job from a seed. Each follows docs/saving.md and docs/pipelines.md, so it must be saved."""
+"""Composes a job from a seed. Half know nothing of the pool, and the rest save in a way of their own."""
 
 import random
 from typing import NamedTuple
@@ -7,10 +7,11 @@ from tidepool.client.job_file import JobFile
 
 _OFFERS = ("guest", "path", "descriptor", "when-due", "shell")
 _FAMILIES = (
+    *[("never", "buffered", "bare-shell")] * 10,
     _OFFERS,
-    _OFFERS,
+    (*_OFFERS, "never", "buffered"),
     (*_OFFERS, "background"),
-    (*_OFFERS, "exit", "exit-when-due"),
+    (*_OFFERS, "exit", "exit-when-due", "buffered"),
     ("exit", "exit-when-due"),
     ("background",),
     ("files",),
@@ -19,11 +20,19 @@ _FAMILIES = (
     ("sigterm",),
 )
 _CREWS = {
-    "guest": ("processes", "pool", "threads", "executor", "shell"),
+    "never": ("processes", "pool", "spawned", "threads", "executor", "shell", "xargs", "make", "mpirun"),
+    "buffered": ("processes", "spawned", "threads", "shell", "xargs", "make"),
+    "bare-shell": ("shell",),
+    "guest": ("processes", "pool", "threads", "executor", "shell", "make", "mpirun"),
     "path": ("processes", "threads", "shell"),
     "when-due": ("processes", "threads"),
     "background": ("processes",),
     "shell": ("shell",),
+}
+_LAUNCHERS = {  # of `{run}`, in which @ stands for the worker's number
+    "xargs": "seq 3 | xargs -P3 -I@ {run}",
+    "make": "echo '1 2 3: ; {run}' | sed 's/@/$@/' | make -sO -j3 -f - 1 2 3",
+    "mpirun": "mpirun --oversubscribe -np 2 sh -c 'echo $OMPI_COMM_WORLD_RANK | xargs -I@ {run}'",
 }
 _WRAPPERS = (
     "{run}",
@@ -50,8 +59,22 @@ _OUTPUTS = (
     "{run} | TIDEPOOL_UNBUFFERED=1 sed -u 's/$/ seen/'",
     '{run} | while read -r line; do echo "$line"; done',
     "{run} >>{name}.link",
+    "{run} | sed s/$/./",
+    "{run} | awk '{{print $1, $3, ++seen[$1]}}'",
+    "{run} | cut -c-12 >>{name}.log",
+    "{run} >{name}.log",
+    "{run} >{name}.link 2>&1",
+    "{run} | tee {name}.log | tee last.log >/dev/null",
+    "{run} | {{ grep -v zz || true; }} | tee {name}.log",
+    "{run} | sort | nl",
+    "{run} | gzip | zcat",
+    "{run} | sort | gzip -n >{name}.gz",
+    "{run} | wc -l",
+    'lines=$( {run}) && echo "$lines"',
+    "{run} >$scratch/{name} && cat $scratch/{name}",
+    "{{ {run}; }} > >(cat >{name}.log) && wait $!",
+    "rm -f fifo; mkfifo fifo; sed s/$/./ fifo & {run} >fifo; code=$?; wait $!; rm fifo; (exit $code)",
 )
-_FOR_EXITS = ("{run} | sed s/$/./", "{run} | awk '{{print $1, $3}}'", "{run} | cut -c-12 >>{name}.log")
 _PRELUDES = (
     "",
     "",
@@ -59,6 +82,12 @@ _PRELUDES = (
     "exec 2>>errors.log",
     "[ -e hard.py ] || ln stepper.py hard.py",
     "mkdir -p empty/folder",
+    "exec >whole.log 2>&1",
+    "echo heading >all.log",
+    "echo start >>starts; echo heading",
+    "rm -rf out; mkdir out; echo heading | tee out/log",
+    "mkdir lock || exit; trap 'rmdir lock' EXIT",
+    """echo $$ $HOSTNAME >$scratch/pid; trap 'grep -cx "$$ $(hostname)" $scratch/pid' EXIT""",
 )
 _SHELL_STEPPER = """\
 step() {
@@ -84,7 +113,8 @@ class Recipe(NamedTuple):
 def compose(seed: int, steps: int) -> Recipe:
     chance = random.Random(seed)
     family = chance.choice(_FAMILIES)
-    lines, has_workers, signal = ["set -o pipefail", chance.choice(_PRELUDES)], False, None
+    lines = ["set -o pipefail; scratch=${TMPDIR:-/tmp}", chance.choice(_PRELUDES)]
+    has_workers, signal = False, None
     if family[0] in ("signal", "sigterm"):
         run = f"python3 stepper.py a {family[0]} alone {steps}" + chance.choice(("", " >>a.log", " >&2"))
         lines.append(f"exec {run}" if family[0] == "signal" else _SIGTERM_WRAPPER.format(run=run))
@@ -98,6 +128,7 @@ def compose(seed: int, steps: int) -> Recipe:
     script = "\n".join(filter(None, lines))
     job = JobFile(
         command=("bash", "-c", script),
+        checkpoint="snapshot",
         checkpoint_every=1.0,
         checkpoint_signal=signal,
         restart_files=("last.cpt",) if family[0].endswith("files") else None,
@@ -109,13 +140,17 @@ def _stage(chance: random.Random, name: str, way: str, crew: str, steps: int) ->
     def one(worker: str, crew: str) -> str:
         if way == "shell":
             return f"step {worker} {steps}"
+        if way == "bare-shell":
+            return f"for n in $(seq {steps}); do echo {worker} $n; sleep 0.05; done"
         return chance.choice(_WRAPPERS).format(run=f"python3 stepper.py {worker} {way} {crew} {steps}")
 
     run = one(name, crew)
     if crew == "shell":
         first, second = one(f"{name}0", "alone"), one(f"{name}1", "alone")
         run = f"({first} & {second}{chance.choice((' &', ';'))} wait)"
-    output = chance.choice(_OUTPUTS + (_FOR_EXITS if way.startswith("exit") else ()))
+    elif crew in _LAUNCHERS:
+        run = _LAUNCHERS[crew].format(run=f"python3 stepper.py {name}@ {way} alone {steps}")
+    output = chance.choice(_OUTPUTS)
     before = [_SHELL_STEPPER] * (way == "shell") + [f"ln -sf {name}.log {name}.link"] * (".link" in output)
     stage = f"{output.format(run=run, name=name)} || exit"
     guard = f"if [ ! -e {name}.over ]; then {stage}; touch {name}.over; fi"

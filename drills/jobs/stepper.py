@@ -1,6 +1,7 @@
 """One stage of a composed job: prints a chain of hashes, and saves in the way that is named.
 
-stepper.py NAME WAY CREW STEPS. Outside the pool it never saves. Run again once finished, it does nothing.
+stepper.py NAME WAY CREW STEPS. Outside the pool it saves only by an exit that nobody asked for.
+Run again once finished, it does nothing.
 """
 
 import hashlib
@@ -10,14 +11,14 @@ import signal
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from tidepool import guest
 
 STEP_SECONDS = 0.05
 NAME, WAY, CREW, STEPS = sys.argv[1:]
-IS_INSIDE = "TIDEPOOL_SAFE_POINT" in os.environ
+SAVES = WAY == "exit" or ("TIDEPOOL_SAFE_POINT" in os.environ and WAY not in ("never", "buffered"))
 asked: list[int] = []
 
 
@@ -74,11 +75,14 @@ def work(name: str) -> None:
     for step in range(int(begun) + 1, int(STEPS) + 1):
         time.sleep(STEP_SECONDS / 2)
         chain = hashlib.sha256(chain.encode()).hexdigest()[:16]
-        os.write(1, f"{name} {step} {chain}\n".encode())
+        if WAY == "buffered":
+            sys.stdout.write(f"{name} {step} {chain[:8]}\n")  # all its lines fit one atomic write
+        else:
+            os.write(1, f"{name} {step} {chain}\n".encode())
         time.sleep(STEP_SECONDS / 2)  # a save here would print that line twice
         with open(f"{name}.trace", "a") as trace:
             print(chain, file=trace)
-        if IS_INSIDE and step < int(STEPS):
+        if SAVES and step < int(STEPS):
             save(path, f"{step} {chain}", step)
     replace(path, f"{STEPS} {chain}")
 
@@ -92,6 +96,9 @@ def main() -> None:
     elif CREW == "pool":
         with multiprocessing.Pool(len(names)) as pool:
             pool.map(work, names, 1)
+    elif CREW == "spawned":
+        with ProcessPoolExecutor(len(names), multiprocessing.get_context("spawn")) as spawned:
+            list(spawned.map(work, names))
     elif CREW == "executor":
         with ThreadPoolExecutor(len(names)) as executor:
             list(executor.map(work, names))
