@@ -99,9 +99,10 @@ class Drill:
             checkpoint="snapshot",
             checkpoint_every=SAVE_SECONDS,
         )
+        spread = self.losses, answers.cpu_seconds(expected) / (2.5 * self.losses)  # each awaits a save too
         with Client(self.pool.client_file) as client:
             job = client.submit(job_file.spec(), inputs=case.inputs, software=folder)
-            fate = lose_hosts(self.pool, client, job, math.inf if self.to_the_end else self.losses)
+            fate = lose_hosts(self.pool, client, job, *((math.inf, 0) if self.to_the_end else spread))
             got = answers.inside(client, job, self.record / case.name)
         if fate.restores < self.losses:
             fate.problems.append(f"it was restored from only {fate.restores} snapshots")

@@ -2,11 +2,13 @@
 
 import difflib
 import hashlib
+import operator
 import os
 import re
 import shutil
 import subprocess
 from fnmatch import fnmatch
+from itertools import takewhile
 from pathlib import Path
 
 from drills.unchanged.case import Case
@@ -20,13 +22,14 @@ _BARE = (
     "--symlink usr/bin /bin --symlink usr/sbin /sbin --symlink usr/lib /lib --symlink usr/lib64 /lib64 "
     "--proc /proc --dev /dev --tmpfs /tmp --chdir /work"
 )
+_TIMED = 'TIMEFORMAT=%U; { time bash -c "$0" 2>&3 3>&-; } 2>/tmp/cpu && cp /tmp/cpu .'
 
 
 def outside(case: Case, software: Path | None, cache: Path) -> Path:
     """Runs it, unless the cache has its answer. Raises `CalledProcessError`."""
     parts = (case.script, case.settings.cores, software, [path.read_bytes() for path in case.inputs])
     folder = cache / f"{case.name}-{hashlib.sha256(repr(parts).encode()).hexdigest()[:8]}"
-    if (folder / "ready").exists():
+    if (folder / "cpu").exists():
         return folder
     shutil.rmtree(folder, ignore_errors=True)
     (folder / "work").mkdir(parents=True)
@@ -35,7 +38,7 @@ def outside(case: Case, software: Path | None, cache: Path) -> Path:
     mounts = ["--bind", folder / "work", "/work", *(("--ro-bind", software, "/software") if software else ())]
     env = {"PATH": "/software/bin:/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8"}
     done = subprocess.run(
-        [*_BARE.split(), *map(str, mounts), "bash", "-c", case.script],
+        [*_BARE.split(), *map(str, mounts), "bash", "-c", _TIMED, case.script],
         env=env | dict.fromkeys(_THREAD_COUNTS, str(case.settings.cores)),
         stdin=subprocess.DEVNULL,
         capture_output=True,
@@ -43,8 +46,12 @@ def outside(case: Case, software: Path | None, cache: Path) -> Path:
     (folder / "stdout").write_bytes(done.stdout)
     (folder / "stderr").write_bytes(done.stderr)
     done.check_returncode()
-    (folder / "ready").touch()
+    (folder / "work" / "cpu").rename(folder / "cpu")
     return folder
+
+
+def cpu_seconds(outside: Path) -> float:
+    return float((outside / "cpu").read_text())
 
 
 def inside(client: Client, job: str, folder: Path) -> Path:
@@ -86,6 +93,7 @@ def _read(case: Case, folder: Path) -> dict[str, bytes]:
 
 
 def _first_changes(wanted: bytes, found: bytes) -> str:
-    start = wanted.rfind(b"\n", 0, len(os.path.commonprefix([wanted, found]))) + 1
+    alike = sum(takewhile(bool, map(operator.eq, wanted, found)))
+    start = max(wanted.rfind(b"\n", 0, alike) + 1, alike - 100)
     old, new = ([repr(line)[:160] for line in each[start:].splitlines()[:2000]] for each in (wanted, found))
     return "".join(f"\n      {line}" for line in list(difflib.unified_diff(old, new, n=0, lineterm=""))[3:9])

@@ -1,12 +1,17 @@
-"""Takes a job's host after each new snapshot, and says what became of the job."""
+"""Takes a job's host again and again, each time after a new snapshot, and says what became of the job."""
 
+import math
+import os
 import random
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
+from tidepool import process_tree
 from tidepool.client import Client, JobState, JobView
 from tidepool.local.pool import LocalPool
 from tidepool.model.reasons import Reason
@@ -25,9 +30,13 @@ class Fate:
     notes: set[str] = field(default_factory=set)
 
 
-def lose_hosts(pool: LocalPool, client: Client, job: str, losses: float) -> Fate:
-    """Returns when the job is over, or has gone unsaved for too long."""
-    kills, origin, saved, saved_at, notes = 0, 0, 0, time.monotonic(), set[str]()
+def lose_hosts(pool: LocalPool, client: Client, job: str, losses: float, cpu_between: float) -> Fate:
+    """Returns when the job is over, or has gone unsaved for too long.
+
+    Losses are spaced by the job's CPU time, or on a busy machine they would all hit its first moments.
+    """
+    kills, saved, saved_at, notes = 0, 0, time.monotonic(), set[str]()
+    fatal = math.inf  # the checkpoint after which the host goes
     while not (view := client.status(job)).is_over:
         if view.reason_code in _TROUBLES:
             notes.add(view.reason)
@@ -36,15 +45,28 @@ def lose_hosts(pool: LocalPool, client: Client, job: str, losses: float) -> Fate
         if view.state is JobState.HELD or time.monotonic() - saved_at > PATIENCE_SECONDS:
             client.cancel(job)
             break
-        if saved > origin and view.host and kills < losses:
+        if view.host and saved >= fatal:
             time.sleep(random.uniform(0, UNSAVED_SECONDS))
-            origin = _lose(pool, client, view, view.host).saved_checkpoint
-            kills += 1
-        time.sleep(0.05)
+            _lose(pool, client, view, view.host)
+            kills, fatal = kills + 1, math.inf
+        elif view.host and kills < losses and _cpu_seconds(pool, view.host) >= cpu_between:
+            fatal = min(fatal, saved + (1 if cpu_between else random.randint(1, 3)))
+        time.sleep(0.1)
     return judge(client, view, notes)
 
 
-def _lose(pool: LocalPool, client: Client, before: JobView, host: str) -> JobView:
+def _cpu_seconds(pool: LocalPool, host: str) -> float:
+    """In user mode, of the job on that host, whose processes are those at the lowest priority."""
+    agent, ticks = pool.process(pool.select([host])[0]), 0
+    for pid in process_tree.tree(agent.pid) if agent else ():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+            own, _, childrens, _, _, nice = map(int, fields[11:17])
+            ticks += (own + childrens) * (nice == 19)
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def _lose(pool: LocalPool, client: Client, before: JobView, host: str) -> None:
     with _hosts[host]:
         pool.kill(host)
         deadline = time.monotonic() + AWAY_SECONDS
@@ -53,7 +75,6 @@ def _lose(pool: LocalPool, client: Client, before: JobView, host: str) -> JobVie
                 break
             time.sleep(0.05)
         pool.start(host)
-    return view
 
 
 def judge(client: Client, view: JobView, notes: Iterable[str] = ()) -> Fate:

@@ -1,6 +1,6 @@
 #: debian = ["lammps", "openmpi-bin"]
 #: cores = 2
-#: mask = ['Loop time of \S+', '^Performance:.*', '.*CPU use.*', 'CPU = .*', '^\w+ +\|.*']
+#: mask = ['Loop time of \S+', '^Performance:.*', '.*CPU use.*', 'CPU = .*', 'wall time.*', '^\w+ +\|.*']
 cat >melt.in <<'END'
 lattice fcc 0.8442
 region box block 0 10 0 10 0 10
@@ -13,7 +13,7 @@ pair_coeff 1 1 1.0 1.0
 fix 1 all nve
 dump 1 all atom 2000 melt.dump
 thermo 200
-run 16000
+run 12000
 write_restart melt.restart
 END
 mpirun -np 2 lmp -in melt.in

@@ -11,4 +11,4 @@ isosurface {
     pigment { rgb <1, .6, .2> } finish { reflection .4 }
 }
 END
-povray scene.pov +FP +WT1 +W1200 +H900
+povray scene.pov -D +FP +WT1 +W1200 +H900
