@@ -41,7 +41,8 @@ def difference(expected: Answer, got: Answer) -> str:
         if name not in expected or name not in got:
             return f"{name} is {'missing' if name in expected else 'extra'}"
         if expected[name] != got[name]:
-            return f"{name} differs: {len(got[name])} lines for {len(expected[name])}"
+            new = sorted(set(got[name]) - set(expected[name]))[:3]
+            return f"{name} differs: {len(got[name])} lines for {len(expected[name])}, among them {new}"
     return ""
 
 
