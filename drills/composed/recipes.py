@@ -128,7 +128,6 @@ def compose(seed: int, steps: int) -> Recipe:
     script = "\n".join(filter(None, lines))
     job = JobFile(
         command=("bash", "-c", script),
-        checkpoint="snapshot",
         checkpoint_every=1.0,
         checkpoint_signal=signal,
         restart_files=("last.cpt",) if family[0].endswith("files") else None,

@@ -96,7 +96,6 @@ class Drill:
             command=("bash", "-c", case.script),
             name=case.name,
             cores=case.settings.cores,
-            checkpoint="snapshot",
             checkpoint_every=SAVE_SECONDS,
         )
         spread = self.losses, answers.cpu_seconds(expected) / (2.5 * self.losses)  # each awaits a save too
