@@ -22,7 +22,7 @@ _BARE = (
     "--symlink usr/bin /bin --symlink usr/sbin /sbin --symlink usr/lib /lib --symlink usr/lib64 /lib64 "
     "--proc /proc --dev /dev --tmpfs /tmp --chdir /work"
 )
-_TIMED = 'TIMEFORMAT=%U; { time bash -c "$0" 2>&3 3>&-; } 2>/tmp/cpu && cp /tmp/cpu .'
+_TIMED = 'TIMEFORMAT=%U; { time bash -c "$0" 2>&3 3>&-; } 3>&2 2>/tmp/cpu && cp /tmp/cpu .'
 
 
 def outside(case: Case, software: Path | None, cache: Path) -> Path:
