@@ -1,4 +1,4 @@
-"""Runs scripts on a local pool, kills each one's host again and again, and compares it with its run outside.
+"""Runs each script on a local pool, kills its host again and again, and compares it with its run outside.
 
 python -m drills.unchanged FOLDER [SCRIPT_OR_FOLDER...]
 
@@ -14,7 +14,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -58,22 +60,27 @@ def run(folder: Path, cases: list[Case], losses: int, to_the_end: bool, at_once:
     folder.mkdir(parents=True, exist_ok=True)
     record = Path(tempfile.mkdtemp(prefix="run-", dir=folder))
     print(f"The answers and logs go to {record}.", flush=True)
-    labs = tuple(LabEntry(f"lab{number}", hosts=at_once // 2 + 1, cores=4) for number in range(1, 5))
-    pool = bring_up(record / "pool", new_plan(Fleet((CampusEntry("campus1", labs=labs),))))
+    with ThreadPoolExecutor(at_once) as threads:
+        fates = threads.map(Drill(record, losses, to_the_end).run, cases, folders)
+        return {case.name: fate for case, fate in zip(cases, fates, strict=True)}
+
+
+@contextmanager
+def _own_pool(folder: Path) -> Iterator[LocalPool]:
+    """In a shared pool, every host would come to hold every job's software."""
+    labs = tuple(LabEntry(f"lab{number}", hosts=1, cores=4) for number in range(1, 5))
+    pool = bring_up(folder / "pool", new_plan(Fleet((CampusEntry("campus1", labs=labs),))))
     try:
-        with ThreadPoolExecutor(at_once) as threads:
-            fates = threads.map(Drill(pool, record, losses, to_the_end).run, cases, folders)
-            return {case.name: fate for case, fate in zip(cases, fates, strict=True)}
+        yield pool
     finally:
         pool.kill(*(node.name for node in pool.nodes))
         for node in pool.nodes:
-            shutil.copy(pool.folder(node) / "node.log", record / f"{node.name}.log")
+            shutil.copy(pool.folder(node) / "node.log", folder / f"{node.name}.log")
         remove_tree(pool.path)
 
 
 @dataclass
 class Drill:
-    pool: LocalPool
     record: Path
     losses: int
     to_the_end: bool
@@ -99,9 +106,9 @@ class Drill:
             checkpoint_every=SAVE_SECONDS,
         )
         spread = self.losses, answers.cpu_seconds(expected) / (2.5 * self.losses)  # each awaits a save too
-        with Client(self.pool.client_file) as client:
+        with _own_pool(self.record / case.name) as pool, Client(pool.client_file) as client:
             job = client.submit(job_file.spec(), inputs=case.inputs, software=folder)
-            fate = lose_hosts(self.pool, client, job, *((math.inf, 0) if self.to_the_end else spread))
+            fate = lose_hosts(pool, client, job, *((math.inf, 0) if self.to_the_end else spread))
             got = answers.inside(client, job, self.record / case.name)
         if fate.restores < self.losses:
             fate.problems.append(f"it was restored from only {fate.restores} snapshots")

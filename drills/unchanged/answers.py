@@ -55,7 +55,6 @@ def cpu_seconds(outside: Path) -> float:
 
 
 def inside(client: Client, job: str, folder: Path) -> Path:
-    folder.mkdir(parents=True)
     for stream in Stream:
         (folder / stream.name.lower()).write_bytes(b"".join(client.logs(job, stream)))
     if client.status(job).results:

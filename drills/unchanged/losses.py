@@ -3,9 +3,7 @@
 import math
 import os
 import random
-import threading
 import time
-from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -18,9 +16,8 @@ from tidepool.model.reasons import Reason
 
 PATIENCE_SECONDS = 150.0  # without a save
 UNSAVED_SECONDS = 0.3  # the most work after a save, for a loss to throw away
-AWAY_SECONDS = 5.0  # a host returns by then, as it may hold the last copy of another job
+AWAY_SECONDS = 5.0  # or until another host has the job
 _TROUBLES = (Reason.SNAPSHOT_DECLINED, Reason.CAPTURE_FAILED)
-_hosts: dict[str, threading.Lock] = defaultdict(threading.Lock)
 
 
 @dataclass
@@ -67,14 +64,11 @@ def _cpu_seconds(pool: LocalPool, host: str) -> float:
 
 
 def _lose(pool: LocalPool, client: Client, before: JobView, host: str) -> None:
-    with _hosts[host]:
-        pool.kill(host)
-        deadline = time.monotonic() + AWAY_SECONDS
-        while (view := client.status(before.id)).epoch == before.epoch:
-            if view.is_over or time.monotonic() > deadline:
-                break
-            time.sleep(0.05)
-        pool.start(host)
+    pool.kill(host)
+    deadline = time.monotonic() + AWAY_SECONDS
+    while time.monotonic() < deadline and client.status(before.id).epoch == before.epoch:
+        time.sleep(0.05)
+    pool.start(host)
 
 
 def judge(client: Client, view: JobView, notes: Iterable[str] = ()) -> Fate:
