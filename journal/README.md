@@ -21,6 +21,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [vault-batches](vault-batches.md) | Four times the saves and ends: batches, one sync, cheap pings and one core |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [link-scheduler](link-scheduler.md) | Which transfer goes first, and what each rule gains |
+| | [relays](relays.md), [slow-peers](slow-peers.md) | NAT and firewalls; slow holders and dead connections |
 | | [failover](failover.md) | Where the five seconds after a machine's death go |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |
