@@ -12,6 +12,7 @@ from tidepool.model.errors import UNEXPECTED
 from tidepool.net import pacer
 
 os.environ["TIDEPOOL_NO_KVM"] = "1"  # every host that a test starts inherits it
+os.environ["TIDEPOOL_UNSAFE_HOSTS"] = "1"  # so that the suite can run as an ordinary user
 
 
 def pytest_asyncio_loop_factories(config, item):

@@ -24,7 +24,7 @@ def guards() -> None:
     admin = f"cd /srv; {deploy()}"
     submit = f"{admin} submit --memory 200MB --disk 100MB"
     say(doctor("Safeguards"))
-    assert doctor("Safeguards").startswith("ok") and "Kept by cgroups:" in doctor("Job limits")
+    assert "sees signals" in doctor("Safeguards") and "Kept by cgroups:" in doctor("Job limits")
 
     write("/srv/pipeline.sh", PIPELINE)
     inner = "$(pgrep -f '^sleep 7777')"

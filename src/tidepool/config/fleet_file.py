@@ -30,6 +30,7 @@ class LabEntry(Struct, frozen=True):
     link: Rate = _LAB.link
     closes: Annotated[int, parsed_by(_time_of_day)] | None = None
     power: Name | None = None
+    unsafe_hosts: bool = False
     # The rest describe the hosts of a local pool. Real hosts say these things for themselves.
     hosts: Annotated[int, Meta(ge=0, le=10_000)] = 2
     labels: tuple[Name, ...] = ()
@@ -48,11 +49,22 @@ class CampusEntry(Struct, frozen=True):
     share: Annotated[float, Meta(gt=0, le=1)] = _CAMPUS.share
     timezone: Annotated[str, parsed_by(checked_timezone)] = _CAMPUS.timezone
     labs: tuple[LabEntry, ...] = field(default=(), name="lab")
+    unsafe_hosts: bool = False
 
     @property
     def plan(self) -> CampusPlan:
-        labs = tuple(LabPlan(lab.name, lab.link, lab.closes, lab.power) for lab in self.labs)
-        return CampusPlan(self.name, self.uplink, self.host_link, self.share, self.timezone, labs)
+        labs = tuple(
+            LabPlan(lab.name, lab.link, lab.closes, lab.power, lab.unsafe_hosts) for lab in self.labs
+        )
+        return CampusPlan(
+            self.name,
+            self.uplink,
+            self.host_link,
+            self.share,
+            self.timezone,
+            labs,
+            unsafe_hosts=self.unsafe_hosts,
+        )
 
 
 class Fleet(Struct, frozen=True):

@@ -135,7 +135,8 @@ class Agent:
 
     def status(self, written: int, in_cgroups: bool) -> Status:
         core, used = self._core, self.adapter.store.used()
-        return Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
+        status = Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
+        return replace(status, unsafe=core.offer.unsafe)
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(COPY_PATH, self._old_peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]

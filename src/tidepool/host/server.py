@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree, trash_of
-from tidepool.host import memory_folders
+from tidepool.host import memory_folders, safeguards
 from tidepool.host.agent import Agent
 from tidepool.host.core import HostCore, events
 from tidepool.host.damage import Damage
@@ -47,7 +47,7 @@ from tidepool.host.store_adapter import verify_what_is_left
 from tidepool.host.tasks import in_thread
 from tidepool.host.work_folder import WorkFolder
 from tidepool.model.errors import TidepoolError
-from tidepool.model.fleet import Offer
+from tidepool.model.fleet import ALLOW_UNSAFE, Offer
 from tidepool.net.http import client_session, serve
 from tidepool.node.folder import Folder
 from tidepool.node.known_brokers import KnownBrokers
@@ -85,6 +85,9 @@ async def run(folder: Folder) -> None:
     await in_thread(memory_folders.sweep, os.geteuid())
     # The agent's end does not wait for it. The next run goes on.
     threading.Thread(target=_empty_trash, args=(folder.data, folder.data / "copies"), daemon=True).start()
+    if unsafe := await in_thread(safeguards.why_unsafe, work if work.exists() else folder.path):
+        log.warning("This host is unsafe. %s %s", unsafe, ALLOW_UNSAFE)
+        offer = replace(offer, unsafe=unsafe)
     snapshots = Offering(await runtime.added_to(offer, work), work)
     offer = await snapshots.prove()
     mishaps = Mishaps()

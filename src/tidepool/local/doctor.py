@@ -22,7 +22,7 @@ from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.model.errors import TidepoolError
-from tidepool.model.fleet import HostInfo
+from tidepool.model.fleet import ALLOW_UNSAFE, HostInfo
 from tidepool.model.ids import Address
 from tidepool.model.spec import GIB
 from tidepool.model.units import format_size
@@ -153,11 +153,20 @@ def _ask_agent(folder: Folder) -> Iterator[Finding]:
         yield Finding("Job limits", False, f"Cannot ask the agent: {error}")
         return
     yield _job_limits(agent)
+    if agent:
+        yield _safeguards(agent.unsafe)
     if agent and agent.sleep_problem:
         problem = f"The machine may suspend under its jobs: {agent.sleep_problem.rstrip('.')}."
         yield Finding("Sleep", False, f"{problem}\n{awake.POLKIT_FIX}")
     if agent and agent.kvm_problem:
         yield Finding("KVM", True, f"Not used, so guests are emulated: {agent.kvm_problem.rstrip('.')}.")
+
+
+def _safeguards(unsafe: str) -> Finding:
+    """An unsafe host is not wrong in itself, as the administrator may have allowed it."""
+    if unsafe:
+        return Finding("Safeguards", True, f"This host is unsafe. {unsafe}\n{ALLOW_UNSAFE}")
+    return Finding("Safeguards", True, "The agent sees signals that others send to jobs, and a full disk.")
 
 
 def _job_limits(agent: status.Status | None) -> Finding:

@@ -19,6 +19,10 @@ from tidepool.model.errors import Code, TidepoolError
 
 LOG_FILE = "node.log"
 MANY_NODES = 16
+_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",  # or numpy starts a thread a core, in every node
+    "TIDEPOOL_UNSAFE_HOSTS": "1",  # anyone may try a pool, without root
+}
 
 
 def launch(lock: Path, folders: Sequence[Path]) -> None:
@@ -33,7 +37,7 @@ def launch(lock: Path, folders: Sequence[Path]) -> None:
         stderr=subprocess.PIPE,
         start_new_session=True,
         cwd="/",
-        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a thread a core, in every node
+        env=os.environ | _ENVIRONMENT,
     ) as launcher:
         _, complaint = launcher.communicate(msgspec.json.encode([str(folder) for folder in folders]))
     if launcher.returncode:

@@ -14,6 +14,7 @@ from tidepool.model.spec import CHECKPOINT, SNAPSHOTS, JobSpec, Resources
 GBIT = 125_000_000
 LENT_DISK_IS_FULL = "the host's lent disk is full"
 FAILED_A_START = "It failed to start a job and will be tried again"  # a host's reason, before the error
+ALLOW_UNSAFE = "It takes no jobs unless the fleet file has unsafe_hosts = true for its lab or campus."
 
 
 class LabPlan(Struct, frozen=True):
@@ -21,6 +22,7 @@ class LabPlan(Struct, frozen=True):
     link: int = 5 * GBIT
     closes_at: int | None = None  # seconds after midnight on the campus's clock
     power: str | None = None  # a campus's labs with the same name here lose power together
+    unsafe_hosts: bool = False  # they take jobs in spite of `Offer.unsafe`
 
 
 class CampusPlan(Struct, frozen=True):
@@ -33,6 +35,7 @@ class CampusPlan(Struct, frozen=True):
     timezone: str = "UTC"
     labs: tuple[LabPlan, ...] = ()
     drained: tuple[LabName | HostName, ...] = ()  # take nothing new, and give up their jobs and copies
+    unsafe_hosts: bool = False  # as in `LabPlan`, for every lab
 
     def drains(self, host: "HostInfo") -> bool:
         return host.lab in self.drained or host.name in self.drained
@@ -107,6 +110,7 @@ class Offer(Struct, frozen=True):
     features: tuple[str, ...] = ()
     machine_cores: int = 0  # lent or not; 0 from a host of 0.3.0
     platform: Platform | None = None  # None from a host of 0.4.0
+    unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
 
     @property
     def snapshot_platform(self) -> Platform | None:

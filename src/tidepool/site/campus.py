@@ -74,13 +74,15 @@ class Mail(NamedTuple):
 
 
 class CampusCore:
-    def __init__(self, name: CampusName, tuning: Tuning, random: Random, now: float) -> None:
+    def __init__(
+        self, name: CampusName, tuning: Tuning, random: Random, now: float, unsafe_hosts: bool = False
+    ) -> None:
         self.state = state = CampusState(name, tuning, random, now)
         self._transfers = Transfers(state)
         self._remote = RemoteBookings(state)
         self._gauge = UplinkGauge(state.fleet.uplink, state.links)
         self._pacer = Pacer(state)
-        self._membership = Membership(state, self._pacer)
+        self._membership = Membership(state, self._pacer, unsafe_hosts)
         self._reconciler = Reconciler(state, self._transfers, self._pacer)
         self._exchange = Exchange(state, self._reconciler.queue)
         self._admission = Admission(state)
@@ -349,6 +351,7 @@ class CampusCore:
         for host in self.state.fleet.replan(links.Plans(plans)):
             self.state.host_changed(host)
         self.state.dirty.update(dict.fromkeys(self.state.jobs.values()))
+        self._membership.review_unsafe_hosts()
         self.state.reach.refit()
         self.state.links.refit()
         self._chores_at = -inf

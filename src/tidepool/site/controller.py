@@ -90,6 +90,7 @@ class ControllerCore:
     def __init__(self, address: Address, tuning: Tuning, random: Random, now: float) -> None:
         self._address = address
         self._tuning = tuning
+        self.unsafe_hosts = False  # as in `LabPlan`, whatever the plans say; a local pool sets it
         self._random = random
         self._roster = Roster((), (), ())
         self._campuses: dict[CampusName, CampusCore] = {}
@@ -355,7 +356,7 @@ class ControllerCore:
         self._generations[name] = message.generation
         self._appointed[name] = message.generation, message.stamp
         if name not in self._campuses:
-            self._campuses[name] = CampusCore(name, self._tuning, self._random, now)
+            self._campuses[name] = CampusCore(name, self._tuning, self._random, now, self.unsafe_hosts)
             self._place_servers()
         if self._shown:
             self._campuses[name].witness(self._shown)

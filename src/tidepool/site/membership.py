@@ -2,7 +2,7 @@
 
 from math import inf
 
-from tidepool.model.fleet import HostInfo, HostState
+from tidepool.model.fleet import ALLOW_UNSAFE, HostInfo, HostState
 from tidepool.model.host_messages import SHUTTING_DOWN, Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Cause
@@ -15,7 +15,8 @@ REACHES_NO_BROKER = "It cannot reach any broker. Check the route and the firewal
 
 
 class Membership:
-    def __init__(self, state: CampusState, pacer: Pacer) -> None:
+    def __init__(self, state: CampusState, pacer: Pacer, unsafe_hosts: bool) -> None:
+        self._unsafe_hosts = unsafe_hosts
         self._pacer = pacer
         self._state = state
         self._vitals: dict[Host, Vitals] = {}
@@ -128,6 +129,19 @@ class Membership:
             if host.in_touch:
                 self._review(host)
 
+    def review_unsafe_hosts(self) -> None:
+        for host in self._vitals:
+            if host.in_touch and host.offer and host.offer.unsafe:
+                self._review(host)
+
+    def _why_unsafe(self, host: Host) -> str:
+        """Empty if it is safe, or the administrator allows it."""
+        if not (host.offer and host.offer.unsafe):
+            return ""
+        plans = self._state.fleet.plans
+        is_planned = plans.campus(host.lab.campus).unsafe_hosts or plans.lab(host.lab.name).unsafe_hosts
+        return "" if is_planned or self._unsafe_hosts else host.offer.unsafe
+
     def _review(self, host: Host) -> None:
         vitals = self._vitals[host]
         host.room, host.unused_memory = vitals.room, vitals.unused_memory
@@ -139,6 +153,8 @@ class Membership:
             self._set_state(host, HostState.BENCHED, vitals.reason)
         elif not vitals.lending:
             self._set_state(host, HostState.RECLAIMED, vitals.reason)
+        elif unsafe := self._why_unsafe(host):
+            self._set_state(host, HostState.BENCHED, f"{unsafe} {ALLOW_UNSAFE}")
         elif vitals.is_cut_off:
             self._set_state(host, HostState.BENCHED, REACHES_NO_BROKER)
         elif benched := self._state.health.quarantine_reason(host):

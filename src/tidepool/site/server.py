@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import random
 import secrets
 import time
@@ -82,6 +83,7 @@ class Controller:
         self._session = session
         self._tasks = tasks
         self._core = ControllerCore(folder.address, Tuning(), random.Random(), time.monotonic())
+        self._core.unsafe_hosts = os.environ.get("TIDEPOOL_UNSAFE_HOSTS") == "1"
         self._stamp_file = StampFile(folder.data)
         self._saves_file = SavesFile(folder.data)
         self._core.recall(self._stamp_file.stored)

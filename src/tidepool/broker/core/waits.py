@@ -67,6 +67,8 @@ class Waits:
                     hosts["drained"] += count
                 elif not served:
                     hosts[_OUT_OF_REACH] += count
+                elif state is HostState.BENCHED and offer.unsafe:
+                    hosts["benched and unsafe (see `tidepool hosts`)"] += count
                 elif state is not HostState.READY:
                     hosts[state.value] += count
                 else:

@@ -25,6 +25,7 @@ class Status(msgspec.Struct, frozen=True):
     in_cgroups: bool = False  # the kernel keeps its jobs' limits
     sleep_problem: str = ""  # why it cannot keep the machine awake
     kvm_problem: str = ""  # why its guests are emulated, though it was to use KVM
+    unsafe: str = ""  # as in `Offer`
 
 
 def answer(directory: Path, status: Status) -> None:

@@ -1,0 +1,17 @@
+"""A host knows when it could miss harm to a job."""
+
+from pathlib import Path
+
+from tidepool.host.runtime import witness
+from tidepool.host.safeguards import why_unsafe
+
+
+def test_an_agent_that_cannot_see_signals_is_unsafe(monkeypatch):
+    monkeypatch.setattr(witness, "_kernel", lambda agent: None)
+    assert "--service" in why_unsafe(Path("/dev/shm"))
+
+
+def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(monkeypatch):
+    monkeypatch.setattr(witness, "is_available", lambda: True)
+    assert not why_unsafe(Path("/dev/shm"))
+    assert "is on proc" in why_unsafe(Path("/proc"))
