@@ -14,7 +14,7 @@ OUT, IN = Way("north", inward=False), Way("north", inward=True)
 @pytest.fixture
 def pool():
     pool = Pool()
-    pool.core.members.apply_plans([CampusPlan("north", uplink=2000)])
+    pool.core.members.apply_plans([CampusPlan("north", uplink=2500)])  # half is lent, less 250 for messages
     for name, campus in (("one", "north"), ("two", "south")):
         pool.core.members.add(Member(name, Role.BROKER, campus, address=f"{name}:1"))
     pool.flush()
@@ -47,10 +47,10 @@ def test_a_ledger_s_catch_up_is_booked_at_both_ends_until_it_is_no_longer_renewe
         (controller, *_) = assignments.connected.values()
         return {each.campus: each.reserved for each in assignments._roster(controller).postings}
 
-    assert pool.core.uplinks.book_catch_up("two") == 400
-    assert reserved()["north"] == (400, 0)
+    assert pool.core.uplinks.book_catch_up("two") == 500
+    assert reserved()["north"] == (500, 0)
     pool.core.uplinks.book_catch_up("one")
-    assert reserved()["north"] == (0, 400)
+    assert reserved()["north"] == (0, 500)
     pool.wait(CATCH_UP_LEASE_SECONDS + 1)
     rates(pool, "one")
     assert reserved()["north"] == (0, 0)

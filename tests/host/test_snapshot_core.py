@@ -5,6 +5,7 @@ import pytest
 from tests.host.test_host_core import FIRST, Script
 from tidepool.host.core import events
 from tidepool.model.host_messages import Due
+from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import SNAPSHOT, JobSpec
 
 SPEC = JobSpec(("true",), checkpoint=SNAPSHOT)
@@ -58,3 +59,11 @@ def test_output_that_piles_up_is_uploaded_without_a_snapshot(role, work):
     host = Script(spec=SPEC).run(role)
     assert host.step(events.OutputPiledUp) == work
     assert not any(each.at_safe_point for each in host.work)
+
+
+def test_an_end_that_cannot_be_captured_is_not_tried_again_at_once_near_its_time_limit():
+    host = Script(spec=SPEC, time_limit=10.0).run()
+    host.step(events.Stopped, Outcome(Cause.EXITED, 0))
+    host.now += 30
+    assert host.tell(events.Wake()) == "Capture"
+    assert host.step(events.CaptureFailed) == ""

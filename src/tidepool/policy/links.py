@@ -5,7 +5,14 @@ from typing import Protocol
 
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.ids import CampusName, LabName
-from tidepool.policy.tuning import LEDGER_SHARE, PAYLOAD_SHARE, VAULTS_LEAST_SHARE, VAULTS_SHARE
+from tidepool.policy.tuning import (
+    LEDGER_SHARE,
+    MESSAGES_RATE,
+    MESSAGES_SHARES,
+    PAYLOAD_SHARE,
+    VAULTS_LEAST_SHARE,
+    VAULTS_SHARE,
+)
 
 
 class Link:
@@ -64,9 +71,15 @@ def path(source: Endpoint, target: Endpoint) -> list[Link]:
     return crossed
 
 
+def _without_messages(plan: CampusPlan) -> float:
+    budget = plan.uplink * plan.share
+    left, most = (share * budget for share in MESSAGES_SHARES)
+    return budget - min(max(MESSAGES_RATE - left, 0), most)
+
+
 def left_for_vaults(plan: CampusPlan, granted: float) -> float:
     """Of one direction of that campus's uplink, while checkpoints are granted that rate on it."""
-    budget = plan.uplink * plan.share
+    budget = _without_messages(plan)
     return max(budget * VAULTS_SHARE - granted, budget * VAULTS_LEAST_SHARE)
 
 
@@ -88,8 +101,7 @@ class Plans:
         return self._labs.get(name) or LabPlan(name)
 
     def uplink_budget(self, campus: CampusName) -> float:
-        plan = self.campus(campus)
-        return plan.uplink * plan.share * PAYLOAD_SHARE
+        return _without_messages(self.campus(campus)) * PAYLOAD_SHARE
 
     def lab_budget(self, campus: CampusName, lab: LabName) -> float:
         return self.lab(lab).link * self.campus(campus).share * PAYLOAD_SHARE
