@@ -157,3 +157,17 @@ async def test_programs_that_start_after_a_move_find_the_same_locales(
         await job.restore(saved)
         job.go_on()
     assert (await output_of(job)).split() == ["1" if first_has_it else "2"] * 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2301: later opens get the new host's files"
+)
+async def test_a_job_that_checks_its_installed_version_outlasts_an_update(start, packages):
+    version = f"open('{packages}/later').read()"
+    job = await start(python=f"loaded = {version}; move(); print({version} == loaded)")
+    await job.at_move()
+    saved = await job.save()
+    install(packages, "b")
+    await job.restore(saved)
+    job.go_on()
+    assert await output_of(job) == "True"

@@ -127,6 +127,17 @@ async def test_java(exact):
     assert int(result.stdout)
 
 
+async def test_java_starts_programs_without_the_helper_that_an_update_replaces(start):
+    needs("javac")
+    source = """class Job { public static void main(String[] words) throws Exception {
+        var mechanism = new ProcessBuilder("true").start().getClass().getDeclaredField("launchMechanism");
+        mechanism.setAccessible(true); System.out.print(mechanism.get(null)); }}"""
+    job = await start(
+        "java --add-opens java.base/java.lang=ALL-UNNAMED Job.java", inputs={"Job.java": source}
+    )
+    assert (await job.finish()).stdout == "FORK"
+
+
 async def test_a_socket_cluster_of_r(exact):
     needs("Rscript")
     assert (await exact(["Rscript", "-e", CLUSTER], gap=0.3, may_decline=True)).stdout.startswith("[1] ")

@@ -33,6 +33,7 @@ def environment(limits: Resources, own: dict[str, str]) -> dict[str, str]:
     """For the runtimes that ask the kernel directly. The job's `own` variables win."""
     java = f"-XX:ActiveProcessorCount={limits.cores} -XX:MaxRAM={limits.memory}"
     java += f" -XX:MaxRAMPercentage={HEAP_PERCENT} -XX:MinRAMPercentage=50"
+    java += " -Djdk.lang.Process.launchMechanism=FORK"  # its usual helper refuses a JVM from before an update
     defaults = dict.fromkeys(_COUNTS_OF_CORES, str(limits.cores)) | {
         "GOMEMLIMIT": str(limits.memory * HEAP_PERCENT // 100),
         "HWLOC_SYNTHETIC": f"package:1 core:{limits.cores} pu:1",  # which also keeps MPI from pinning ranks
