@@ -13,7 +13,7 @@ from math import inf
 
 from tidepool.model.fleet import FAILED_A_START
 from tidepool.model.host_messages import InstanceReport, TransferFault
-from tidepool.model.ids import JobId, Ticket, UserName
+from tidepool.model.ids import JobId, Ticket, UserName, submission_of
 from tidepool.model.job import Cause, Outcome
 from tidepool.policy.tuning import Tuning
 from tidepool.site.clock import Clock
@@ -86,6 +86,19 @@ class _LabHealth:
     until: float = -inf
 
 
+@dataclass(slots=True)
+class _ArrayHealth:
+    touched_at: float = 0.0
+    good: set[Host] = field(default_factory=set)
+    bad: set[Host] = field(default_factory=set)  # its program failed there
+
+    @property
+    def has_rare_needs(self) -> bool:
+        """It works on a few odd hosts: not throughout any lab, and not at all in most."""
+        good, bad = ({host.lab for host in hosts} for hosts in (self.good, self.bad))
+        return good <= bad and len(self.bad) > REPEATED * len(self.good)
+
+
 class Health:
     def __init__(self, clock: Clock, fleet: Fleet, tuning: Tuning) -> None:
         self._clock = clock
@@ -93,6 +106,7 @@ class Health:
         self._tuning = tuning
         self._jobs: dict[JobId, _JobHealth] = {}  # it outlasts a job's return to the queue
         self._hosts: dict[Host, _HostHealth] = {}
+        self._arrays: dict[JobId, _ArrayHealth] = {}  # a lone job counts as one too
         self._labs: dict[Lab, _LabHealth] = {}
         self._quarantined: dict[Host, tuple[float, str]] = {}  # until when, and why
         self._changed: dict[Host, None] = {}
@@ -119,6 +133,7 @@ class Health:
         stale = self._clock.now - self._tuning.longest_quarantine_seconds
         for job in [job for job, known in self._jobs.items() if known.touched_at < stale]:
             del self._jobs[job]
+        self._arrays = {array: each for array, each in self._arrays.items() if each.touched_at >= stale}
         for known in self._hosts.values():
             known.accused = {job: each for job, each in known.accused.items() if each.at >= stale}
 
@@ -209,6 +224,8 @@ class Health:
         self._count(known, host)
         if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not own_save:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
+            if kind is not Kind.SET_UP:
+                self._array_of(job).bad.add(host)
 
     def ran_well(self, job: Job, host: Host) -> None:
         """Its instance there has succeeded, or has run for `proof_seconds`."""
@@ -220,7 +237,12 @@ class Health:
                 del self._hosts[host]
         self._labs.pop(host.lab, None)
         self._release(host)
-        self._convict(job, (each for each in self._failures(job) if each.host is not host))
+        if failures := [each for each in self._failures(job) if each.host is not host]:
+            (array := self._array_of(job)).good.add(host)
+            array.bad.discard(host)
+            if array.has_rare_needs:
+                self._acquit(submission_of(job.id), array.bad)
+        self._convict(job, failures)
 
     def awaits_proof(self, job: Job, host: Host) -> bool:
         """Whether anything is held against the job, the host or its lab."""
@@ -352,6 +374,32 @@ class Health:
         known = self._jobs.setdefault(job.id, _JobHealth(self._clock.now))
         known.touched_at = self._clock.now
         return known
+
+    def _array_of(self, job: Job) -> _ArrayHealth:
+        known = self._arrays.setdefault(submission_of(job.id), _ArrayHealth())
+        known.touched_at = self._clock.now
+        return known
+
+    def _acquit(self, array: JobId, hosts: set[Host]) -> None:
+        """Of failing that array's program."""
+        for host in hosts & self._hosts.keys():
+            known = self._hosts[host]
+            known.accused = {
+                job: each
+                for job, each in known.accused.items()
+                if submission_of(job) != array or each.kind is Kind.SET_UP
+            }
+        for host, (_, why) in list(self._quarantined.items()):
+            if host in hosts and why.startswith(FAILS_JOBS) and not self._is_convicted(host):
+                self._release(host)
+        for lab, health in list(self._labs.items()):
+            if health.convicted <= hosts and not any(map(self._is_convicted, health.convicted)):
+                del self._labs[lab]
+                for host in lab.hosts:
+                    self._release(host)
+
+    def _is_convicted(self, host: Host) -> bool:
+        return host in self._hosts and self._hosts[host].convictions > 0
 
     def _failures(self, job: Job) -> list[Failure]:
         known = self._jobs.get(job.id)

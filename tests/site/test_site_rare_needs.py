@@ -1,0 +1,21 @@
+"""A host is not broken for lacking what nearly every host lacks."""
+
+import pytest
+
+from drills.chaos.layout import grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_health import endings as endings
+from tests.site.test_site_hosts import SHORT, benched
+from tidepool.model.job import Cause, Outcome
+
+
+@pytest.mark.parametrize("code", [1, 127])
+def test_an_array_that_works_on_one_host_does_not_keep_the_others_benched(endings, code):
+    pool = Pool(grid("north", 3, 2))
+    endings.update({name: Outcome(Cause.EXITED, code) for name in pool.machines if name != "north-a1"})
+    pool.submit(SHORT, array=200)
+    samples = []
+    for _ in range(120):
+        pool.run(1)
+        samples.append(len(benched(pool)))
+    assert sum(samples[30:]) == 0
