@@ -21,8 +21,12 @@ from tidepool.local.plan import Plan
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.net.addresses import split_address
+from tidepool.net.http import client_session
+from tidepool.net.tls import client_context
 from tidepool.node.create import write_settings
+from tidepool.node.enrolment import SERVERS_PATH, Servers
 from tidepool.node.folder import ADMIN_FILE
+from tidepool.node.servers import _ask
 
 
 @pytest.fixture
@@ -81,6 +85,19 @@ def test_a_pool_grows_restarts_and_is_backed_up_with_no_loopback(nat, brokers, t
     )
     with Client(first.path / ADMIN_FILE) as on_its_machine:
         assert all(on_its_machine.admin.broker_health().values())
+
+
+def test_every_broker_tells_a_node_how_to_reach_the_one_behind_its_own_nat(nat, brokers):
+    pool = brokers(3)
+    asker = pool.folder("broker2")
+
+    async def ask(name):
+        async with client_session(client_context(asker.credentials)) as session:
+            return await _ask(session, pool.folder(name).listen, SERVERS_PATH, Servers)
+
+    for name in pool.names:
+        pool.eventually(lambda name=name: asyncio.run(ask(name)))
+        assert asyncio.run(ask(name)).inside[asker.address] == asker.listen
 
 
 @pytest.mark.parametrize("offset", [1, 2])

@@ -87,7 +87,7 @@ def enrolment_routes(
             member = core.members.enrol(
                 secret, asked.name, key, asked.address, owns_key=owns_key, inside=asked.inside
             )
-            return member, _servers(core, _identity_of(member))
+            return member, _servers(core, member.name, member.campus)
 
         refuse_if_abandoned(request)
         member, known = await leadership.call(admit)
@@ -104,15 +104,14 @@ def enrolment_routes(
 
     async def servers(request: web.Request) -> web.Response:
         asker = require_member(request, *Role)
-        if not leadership.leading:  # the asker may never have heard of the broker that does
-            await _require_standing(session, peers, asker.name)
-            return json_response(Servers(tuple(peers.brokers().values()), ()))
-        return json_response(await leadership.call(lambda core: _servers(core, asker)))
+        if not leadership.leading:  # the asker may not know how to reach the broker that does
+            return json_response(await _ask_the_leader(session, peers, asker))
+        return json_response(await leadership.call(lambda core: _servers(core, asker.name, asker.campus)))
 
     async def standing(request: web.Request) -> web.Response:
         require_member(request, Role.BROKER)
-        await leadership.call(lambda core: core.members.refuse_if_revoked(request.match_info["name"]))
-        return json_response({})
+        name, campus = request.match_info["name"], request.query.get("campus", "")
+        return json_response(await leadership.call(lambda core: _servers(core, name, campus)))
 
     async def neighbours(request: web.Request) -> web.Response:
         host = require_member(request, Role.HOST)
@@ -127,13 +126,14 @@ def enrolment_routes(
     ]
 
 
-async def _require_standing(session: aiohttp.ClientSession, peers: BrokerPeers, name: str) -> None:
-    """Only the leader knows who is revoked."""
+async def _ask_the_leader(session: aiohttp.ClientSession, peers: BrokerPeers, asker: Identity) -> Servers:
+    """Which refuses if the asker is revoked. One of 0.4.0 says no more than that."""
     for address, report in peers.reports.items():
         if report.leading:
-            path = _STANDING_PATH + quote(name, safe="")
-            await exchange(session, address, tls_name(Role.BROKER), "GET", path, None, 2.0, 4096)
-            return
+            path = _STANDING_PATH + quote(asker.name, safe="") + f"?campus={quote(asker.campus)}"
+            said = await exchange(session, address, tls_name(Role.BROKER), "GET", path, None, 2.0, 1 << 20)
+            known = msgspec.json.decode(said, type=Servers)
+            return known if known.brokers else Servers(tuple(peers.brokers().values()))
     raise TidepoolError(Code.UNAVAILABLE, "The brokers are choosing a leader. Try again.")
 
 
@@ -159,11 +159,11 @@ def _identity_of(member: Member) -> Identity:
     return Identity(member.role, member.name, member.campus, member.lab or "")
 
 
-def _servers(core: BrokerCore, asker: Identity) -> Servers:
-    core.members.refuse_if_revoked(asker.name)
-    sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != asker.campus)
+def _servers(core: BrokerCore, asker: str, campus: str) -> Servers:
+    core.members.refuse_if_revoked(asker)
+    sites = sorted(core.members.of_role(Role.SITE), key=lambda site: site.campus != campus)
     controllers = tuple(site.address for site in sites if site.address and not site.revoked)
-    return Servers(core.members.brokers(), controllers, core.members.inside_addresses().get(asker.campus, {}))
+    return Servers(core.members.brokers(), controllers, core.members.inside_addresses().get(campus, {}))
 
 
 def _neighbours(core: BrokerCore, asker: Identity) -> list[HostInfo]:

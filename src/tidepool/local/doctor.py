@@ -267,7 +267,7 @@ async def _reach_hosts(folder: Folder, neighbours: list[HostInfo]) -> list[Findi
         lines = [
             "These hosts are behind a firewall or NAT, and cannot be dialled from here:",
             *(f"  {host.name} in {host.lab}, at {others[host]} ({_why(failed[host])})" for host in failed),
-            f"They dial this host, or else use a relay. Opening TCP port {ports} spares it.",
+            f"They dial this host, or use a relay. Without NAT, opening TCP port {ports} avoids that.",
         ]
         findings.append(Finding("Other labs", True, "\n".join(lines)))
     return findings

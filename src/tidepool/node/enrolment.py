@@ -47,6 +47,6 @@ class Renewal(Struct, frozen=True):
 
 
 class Servers(Struct, frozen=True):
-    brokers: tuple[Address, ...]
-    controllers: tuple[Address, ...]  # the asker's campus first; only the leader knows any
-    inside: dict[Address, Address] = {}  # likewise; see `Welcome`
+    brokers: tuple[Address, ...] = ()
+    controllers: tuple[Address, ...] = ()  # the asker's campus first
+    inside: dict[Address, Address] = {}  # see `Welcome`
