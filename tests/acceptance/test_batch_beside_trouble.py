@@ -52,15 +52,19 @@ def leave_a_request_in_a_paused_follower(world):
     with Client(replace(config, brokers=tuple(sorted(config.brokers, key=address.__ne__)))) as client:
         client.me()
         world.local("pause", follower)
-        job = client.submit(JobSpec(("true",), name="once", **SMALL))
+        job = client.submit(JobSpec(("true",), checkpoint="files", name="once", **SMALL))
         client.wait(job, timeout=120)
         client.remove(job)
     world.local("resume", follower)
 
 
 def submit_jobs_that_strain_a_node(world):
-    often = JobSpec(("sh", "-c", "cat $TIDEPOOL_SAFE_POINT"), checkpoint_every=1e-200, **SMALL)
-    for job in world.client.submit_many([often, JobSpec(("python3", "-c", LOUD), **SMALL)]):
+    often = JobSpec(
+        ("sh", "-c", "cat $TIDEPOOL_SAFE_POINT"), checkpoint="files", checkpoint_every=1e-200, **SMALL
+    )
+    for job in world.client.submit_many(
+        [often, JobSpec(("python3", "-c", LOUD), checkpoint="files", **SMALL)]
+    ):
         assert world.client.wait(job, timeout=240).state is JobState.SUCCEEDED
 
 
@@ -79,7 +83,14 @@ def fill_the_brokers(world):
         with pytest.raises(TidepoolError, match="The ledger has"):
             while len(jobs) < 2000:
                 jobs.append(
-                    ada.submit(JobSpec(("sleep", "600"), env={"A": secrets.token_hex(60_000)}, **SMALL))
+                    ada.submit(
+                        JobSpec(
+                            ("sleep", "600"),
+                            checkpoint="files",
+                            env={"A": secrets.token_hex(60_000)},
+                            **SMALL,
+                        )
+                    )
                 )
         for job in reversed(jobs):
             ada.cancel(job)
@@ -93,7 +104,9 @@ def test_a_batch_ends_exactly_right(mount, up):
         mount(world.node(name) / "data", "-t", "tmpfs", "-o", "size=800m,mode=700", "small")
         world.local("start", name)
     world.run("brokers", "--wait")
-    batch = world.client.submit(JobSpec(("python3", "-c", CHAIN), array=TASKS, checkpoint_every=1.0, **SMALL))
+    batch = world.client.submit(
+        JobSpec(("python3", "-c", CHAIN), checkpoint="files", array=TASKS, checkpoint_every=1.0, **SMALL)
+    )
     jobs = [f"{batch}.{task}" for task in range(TASKS)]
     for job in jobs:
         world.saved(job)

@@ -32,7 +32,7 @@ def job_file(tmp_path):
 
 def test_data_is_in_no_checkpoint_and_a_restore_needs_neither_runner_nor_vault(up, job_file):
     world = up(labs=['disk = "200MB"'] * 3)  # of which a cache may otherwise take only a tenth
-    job = world.submit(job_file)
+    job = world.submit("--checkpoint=files", job_file)
     view = world.saved(job)
     copies = world.path.glob("nodes/*/data/copies/**/*")
     assert sum(path.stat().st_blocks * 512 for path in copies if path.is_file()) < 4 * MIB

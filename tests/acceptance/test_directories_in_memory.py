@@ -55,7 +55,7 @@ def on_disk(tmp_path):
 def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
     world = up()
     program = PROGRAM + "while os.environ['TIDEPOOL_EPOCH'] == '1': step('one'); time.sleep(0.1)\nstep('two')"
-    job = world.submit("--memory=200MB", "--disk=300MB", "--", "python3", "-c", program)
+    job = world.submit("--checkpoint=files", "--memory=200MB", "--disk=300MB", "--", "python3", "-c", program)
     host = world.saved(job).host
     [work] = set(_directories(world, host))
     assert work.is_dir()
@@ -69,7 +69,7 @@ def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
 def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up):
     world = up(labs=['memory = "512MB"'] * 3)
     flags = ("--memory=64MB", "--checkpoint-every=1s", "--results=steps")
-    job = world.submit(*flags, "--", "python3", "-c", PROGRAM + REWRITES)
+    job = world.submit("--checkpoint=files", *flags, "--", "python3", "-c", PROGRAM + REWRITES)
     world.status(job, lambda view: view.is_over)
     lines = world.run("logs", job).stdout.splitlines()
     assert lines[:2] == ["started on disk", "mapped in memory"]
@@ -99,7 +99,9 @@ while where != "tmpfs":
     time.sleep(0.05)
 step("mapped")
 """
-    job = world.submit("--memory=64MB", "--results=steps", "--", "python3", "-c", PROGRAM + maps)
+    job = world.submit(
+        "--checkpoint=files", "--memory=64MB", "--results=steps", "--", "python3", "-c", PROGRAM + maps
+    )
     world.status(job, lambda view: view.is_over)
     assert world.run("logs", job).stdout == "mapped in memory\n"
     assert [each.resumed_from for each in world.instances(job)] == [0, 0]
@@ -118,7 +120,7 @@ print(steps.exists())
 sys.exit({then == "fails"} and not steps.exists())
 """
     flags = ("--memory=200MB", "--disk=300MB", "--checkpoint-every=1s")
-    job = world.submit(*flags, "--", "python3", "-c", PROGRAM + program)
+    job = world.submit("--checkpoint=files", *flags, "--", "python3", "-c", PROGRAM + program)
     [work] = set(_directories(world, world.saved(job).host))
     subprocess.run(["find", work.parent, "-type", "f", "-delete"], check=True)
     world.status(job, lambda view: view.is_over)

@@ -11,7 +11,9 @@ def test_a_job_past_its_memory_or_disk_is_held_and_resumes_with_more(up):
         "disk": "head -c 90000000 /dev/zero >/tmp/big; sleep 1.5",
     }
     jobs = {
-        limit: world.submit(f"--{limit}=50MB", "--", "sh", "-c", f"{SAVED_ONCE}; {script}; cat log")
+        limit: world.submit(
+            "--checkpoint=files", f"--{limit}=50MB", "--", "sh", "-c", f"{SAVED_ONCE}; {script}; cat log"
+        )
         for limit, script in excess.items()
     }
     for job in jobs.values():
@@ -28,13 +30,17 @@ def test_a_job_past_its_memory_or_disk_is_held_and_resumes_with_more(up):
 
 def test_a_pool_of_one_lab_says_what_is_at_risk_and_keeps_what_failed_jobs_left(up):
     world = up(labs=1)
-    unsaved = world.submit("--", "sh", "-c", SAVED_ONCE)
+    unsaved = world.submit("--checkpoint=files", "--", "sh", "-c", SAVED_ONCE)
     world.status(unsaved, lambda view: view.state == "running")
     said = world.run("status", unsaved).stdout
     assert "nothing is saved" in said and "At risk" in said and "the pool has only one" in said
 
-    hung = world.submit("--time-limit=1s", "--", "sh", "-c", "echo begun | tee part; sleep 999")
-    forgetful = world.submit("--result=answer.txt", "--", "sh", "-c", "echo begun | tee part")
+    hung = world.submit(
+        "--checkpoint=files", "--time-limit=1s", "--", "sh", "-c", "echo begun | tee part; sleep 999"
+    )
+    forgetful = world.submit(
+        "--checkpoint=files", "--result=answer.txt", "--", "sh", "-c", "echo begun | tee part"
+    )
     assert world.run("wait", hung, "--timeout=1.5s", check=False).returncode == 124  # queueing is free
     assert "waiting for a free slot (1 host: 1 busy)" in world.status(hung).reason
     world.run("cancel", unsaved)

@@ -16,7 +16,7 @@ exit 3
 
 
 def count(world):
-    return world.submit("--checkpoint-every", "1s", "--", "sh", "-c", COUNT)
+    return world.submit("--checkpoint=files", "--checkpoint-every", "1s", "--", "sh", "-c", COUNT)
 
 
 def fetch(world, job, name):

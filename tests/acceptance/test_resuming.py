@@ -47,6 +47,7 @@ def step_in(folder):
 def test_a_job_is_saved_just_before_its_time_limit_and_goes_on_from_there(up, tmp_path):
     world = up()
     job = world.submit(
+        "--checkpoint=files",
         *("--checkpoint-every", "1h", "--time-limit", "4s", "--", "python3", "-c"),
         COUNTER.replace("if guest.due():", "if guest.due() or step == 1:"),
     )
@@ -81,7 +82,17 @@ def test_a_resumed_job_sees_exactly_the_checkpoint_of_a_running_held_or_cancelle
     world = up()
     for name in ("given", "untouched"):
         (tmp_path / name).write_text(name)
-    job = world.submit("-i", tmp_path / "given", "-i", tmp_path / "untouched", "--", "bash", "-c", ODD_FILES)
+    job = world.submit(
+        "--checkpoint=files",
+        "-i",
+        tmp_path / "given",
+        "-i",
+        tmp_path / "untouched",
+        "--",
+        "bash",
+        "-c",
+        ODD_FILES,
+    )
     world.saved(job)
     listing = world.run("logs", job).stdout
     for change in ("status", "hold", "cancel"):
@@ -100,9 +111,10 @@ def test_a_resumed_job_sees_exactly_the_checkpoint_of_a_running_held_or_cancelle
 
 def test_an_array_that_is_cancelled_while_its_hosts_are_away_resumes_from_the_last_copy(up, tmp_path):
     world = up(labs=["slots = 1"] * 3)
-    job = world.submit("--array", 4, "--checkpoint-every", "1s", "--", "python3", "-c", COUNTER.replace(
-        'step = int', 'if os.environ["TIDEPOOL_TASK"] == "3":\n    sys.exit()\nstep = int'
-    ))  # fmt: skip
+    code = COUNTER.replace("step = int", 'if os.environ["TIDEPOOL_TASK"] == "3":\n    sys.exit()\nstep = int')
+    job = world.submit(
+        "--checkpoint=files", "--array=4", "--checkpoint-every=1s", "--", "python3", "-c", code
+    )
     for task in range(3):
         world.saved(f"{job}.{task}")
     world.local("kill", *world.hosts)
@@ -124,7 +136,7 @@ def test_a_checkpoint_that_passes_the_quota_stays_on_its_holders_until_there_is_
     user = world.client.me().name
     world.client.admin.set_user(user, quota=1 << 20)
     script = "head -c 2M /dev/urandom > big; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 600"
-    job = world.submit("--", "bash", "-c", script)
+    job = world.submit("--checkpoint=files", "--", "bash", "-c", script)
     world.saved(job)
     world.run("cancel", job)
     assert "quota" in world.run("fetch", "--checkpoint", job, tmp_path / "out", check=False).stderr

@@ -74,7 +74,9 @@ def test_live_output_is_marked_and_kept_apart_from_what_is_committed(run, pool):
     script = (
         f"echo saved; until [ -e $TIDEPOOL_DUE ]; do sleep .05; done; {SAFE_POINT}; echo risky; sleep 999"
     )
-    job = run("submit", "--checkpoint-every", "1s", "--", "sh", "-c", script).stdout.strip()
+    job = run(
+        "submit", "--checkpoint=files", "--checkpoint-every", "1s", "--", "sh", "-c", script
+    ).stdout.strip()
     with Client(pool.client_file) as client:
         assert next(client.logs(job, follow=True)) == b"saved\n"
         while not client.tail(job, offset=6).data:

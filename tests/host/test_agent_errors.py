@@ -54,7 +54,9 @@ async def test_later_output_waits_for_the_upload_of_a_capture(pool, monkeypatch,
     monkeypatch.setattr(VaultClient, "upload_output", upload_output)
     monkeypatch.setattr(VaultClient, "upload_results", upload_results)
     host = await pool.start("a", await pool.controller())
-    spec = JobSpec(("sh", "-c", f"sleep 0.5; echo a; {OFFER}; echo b; {then}"), disk=20 * MIB)
+    spec = JobSpec(
+        ("sh", "-c", f"sleep 0.5; echo a; {OFFER}; echo b; {then}"), checkpoint="files", disk=20 * MIB
+    )
     await host.run(replace(QUEUED, needs=spec.needs), spec)
     held = await host.says(Holding, lambda held: held.in_memory or held.instance.ending)
     assert held.instance.ending is None or held.instance.ending.outcome.is_success

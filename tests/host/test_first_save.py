@@ -13,7 +13,8 @@ COUNTS_ITS_SAFE_POINTS = """
 def test_a_job_is_saved_at_its_first_safe_point_however_much_there_is_to_copy(pool):
     with Client(pool.client_file) as client:
         specs = (
-            JobSpec(("sh", "-c", COUNTS_ITS_SAFE_POINTS), env={"FILES": files}) for files in ("0", "2000")
+            JobSpec(("sh", "-c", COUNTS_ITS_SAFE_POINTS), checkpoint="files", env={"FILES": files})
+            for files in ("0", "2000")
         )
         covered = []
         for job in list(map(client.submit, specs)):

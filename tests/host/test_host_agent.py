@@ -71,7 +71,8 @@ SPEC = JobSpec(
         "-c",
         "if [ -e state ]; then cat state; else echo kept > state; "
         "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; fi; sleep 600",
-    )
+    ),
+    checkpoint="files",
 )
 QUEUED = JobRecord("7", "ada", 1, JobState.QUEUED, SPEC.needs, campus="north")
 
@@ -243,7 +244,10 @@ async def test_a_job_that_ends_while_its_capture_is_sealed_is_both_captured_and_
     monkeypatch.setattr(VaultClient, "upload_results", upload_results)
     host = await pool.start("a", await pool.controller())
     await host.run(
-        QUEUED, JobSpec(("sh", "-c", "echo a; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; echo b"))
+        QUEUED,
+        JobSpec(
+            ("sh", "-c", "echo a; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; echo b"), checkpoint="files"
+        ),
     )
     ended = await host.reaches(Phase.ENDED)
     assert (ended.ending.outcome.cause, ended.ending.output.stdout.length) == (Cause.EXITED, 4)
@@ -259,7 +263,10 @@ async def test_a_capture_that_is_refused_memory_costs_only_that_save(pool, monke
     host = await pool.start("a", await pool.controller())
     with monkeypatch.context() as patch:
         patch.setattr(Capture, step, refuse)
-        await host.run(QUEUED, JobSpec(("sh", "-c", "while sleep 0.1; do cat $TIDEPOOL_SAFE_POINT; done")))
+        await host.run(
+            QUEUED,
+            JobSpec(("sh", "-c", "while sleep 0.1; do cat $TIDEPOOL_SAFE_POINT; done"), checkpoint="files"),
+        )
         await host.says(Holding, lambda held: "no memory" in held.instance.trouble)
     await host.says(Holding, lambda held: held.instance.proposal)
 
@@ -400,7 +407,9 @@ async def test_an_agent_listens_before_it_has_deleted_what_an_earlier_run_left(p
 @pytest.mark.parametrize(("command", "phase"), [("touch out", Phase.FINISHING), ("true", Phase.ENDED)])
 async def test_a_trial_is_finishing_only_if_it_has_its_results(pool, command, phase):
     host = await pool.start("a", await pool.controller())
-    host.channel.send(Prepare("7", QUEUED, JobSpec(("sh", "-c", command), results=("out",))))
+    host.channel.send(
+        Prepare("7", QUEUED, JobSpec(("sh", "-c", command), checkpoint="files", results=("out",)))
+    )
     trial = Placement("a", (await host.reaches(Phase.READY)).ticket, 1)
     host.channel.send(
         News("7", replace(QUEUED, version=2, trial=trial, last_epoch=1), Stamp(2, "term", "seal"))

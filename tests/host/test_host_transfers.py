@@ -28,7 +28,8 @@ SPEC = JobSpec(
         "-c",
         f"[ -e state ] || head -c {SIZE} /dev/urandom > state; "
         "while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.05; done",
-    )
+    ),
+    checkpoint="files",
 )
 
 

@@ -25,7 +25,7 @@ async def test_the_next_save_is_noted_before_the_last_ones_copy_goes(pool, monke
     site = await pool.controller()
     runner, holder = await pool.start("a", site), await pool.start("b", site)
     script = "while sleep 0.1; do date +%N >state; cat $TIDEPOOL_SAFE_POINT >/dev/null; done"
-    record = await runner.run(QUEUED, JobSpec(("sh", "-c", script), checkpoint_every=0.2))
+    record = await runner.run(QUEUED, JobSpec(("sh", "-c", script), checkpoint="files", checkpoint_every=0.2))
     for number in (1, 2):
         runner.channel.send(Due("7", 1, number, 0.0, 0.2))
         held = await runner.says(

@@ -11,7 +11,7 @@ from tidepool.model.spec import GIB, Bundle, JobSpec, Origin, Resources
 
 def test_no_command_is_started():
     core = HostCore("a", "run", Offer(1, Resources(4 * GIB, 50 * GIB, 1), "x86_64"), 0.0)
-    spec = JobSpec(("work",), resume=Origin(Bundle("c" * 64, 10), 3, is_end=True))
+    spec = JobSpec(("work",), checkpoint="files", resume=Origin(Bundle("c" * 64, 10), 3, is_end=True))
     record = JobRecord("7", "ada", 1, JobState.QUEUED, spec.needs, campus="north")
     done = core.handle(Prepare("7", record, spec), 0.0)
     [ticket] = (each.ticket for each in done if isinstance(each, effects.MakeCandidate))

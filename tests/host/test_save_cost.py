@@ -23,7 +23,7 @@ async def ask(tmp_path):
     sandboxes = []
 
     async def ask(script, **options):
-        spec = JobSpec(("sh", "-c", script), **options)
+        spec = JobSpec(("sh", "-c", script), checkpoint="files", **options)
         (work := tmp_path / "work").mkdir()
         paths = (work, tmp_path / "scratch", tmp_path / "stdout", tmp_path / "stderr")
         launch = Launch("1", 0, 1, 0, spec, spec.needs, *paths)
@@ -69,7 +69,7 @@ def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
     os.sched_setaffinity(0, [min(cores)])
     jobs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2)]
     try:
-        meter, pids = CostMeter(LookFolder(), JobSpec(("true",))), [jobs[0].pid]
+        meter, pids = CostMeter(LookFolder(), JobSpec(("true",), checkpoint="files")), [jobs[0].pid]
         began = time.process_time()
         time.sleep(0.5)  # the two only keep each other waiting
         idle = meter.shared_cpu(pids)

@@ -94,7 +94,9 @@ def test_a_user_sees_only_their_jobs_for_as_long_as_their_token_lasts():
 
 def test_a_real_job_shows_its_restore_and_its_output_as_text(pool):
     with Client(pool.client_file) as client, opened() as page:
-        job = client.submit(JobSpec(("sh", "-c", COUNTER), env={"MARKUP": MARKUP}, checkpoint_every=1.0))
+        job = client.submit(
+            JobSpec(("sh", "-c", COUNTER), checkpoint="files", env={"MARKUP": MARKUP}, checkpoint_every=1.0)
+        )
         answer = page.goto(f"https://{client.config.brokers[0]}/#/jobs/{job}")
         assert "default-src 'none'" in answer.headers["content-security-policy"]
         page.get_by_label("Or choose your client file").set_input_files(pool.client_file)
