@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tidepool.client import Client, JobSpec, JobState, TidepoolError
 from tidepool.model import limits
-from tidepool.model.spec import Bundle
+from tidepool.model.spec import Bundle, Excerpt
 
 TINY, LEAST = (5e-324, 1e-200, 1e-9), limits.MIN_SIZE_BYTES
 EXTREMES = {
@@ -31,8 +31,13 @@ EXTREMES = {
     "checkpoint_signal": ["SIGRTMAX", "SIGRTMIN", "SIGSEGV", "SIGCONT", "SIGTSTP", "SIGCHLD"],
     "runtime": ["vm"],
     "restart_files": [("*",), tuple(f"{number}.*" for number in range(limits.MAX_RESTART_GLOBS))],
+    "checkpoint": ["files", "snapshot", ""],
+    "success_codes": [(255,), tuple(range(85)), (-1,), (1 << 70,)],
+    "after": [("1",), ("0",), ("9" * 100,), ("1.0", "1", "1")],
+    "job_data": [("1",), ("../1",)],
+    "excerpts": [(Excerpt("x"),), (Excerpt("../x", job="1"),), (Excerpt("/", "x" * 300, "1"),)],
 }
-SET_BY_THE_POOL = {"flavour", "resume"}
+SET_BY_THE_POOL = {"flavour", "resume", "gathered", "excerpted"}
 
 
 def test_no_accepted_value_ends_a_node(pool, tmp_path):
@@ -44,6 +49,7 @@ def test_no_accepted_value_ends_a_node(pool, tmp_path):
         extremes = EXTREMES | {
             "inputs": [empty, Bundle("0" * 64, 0)],
             "software": [empty],
+            "each": [empty, data],
             "data": [{"x" * 255: data}, {"a": empty}, {f"-{n} ": data for n in range(limits.MAX_DATA)}],
         }
         assert extremes.keys() | SET_BY_THE_POOL == set(JobSpec.__struct_fields__)

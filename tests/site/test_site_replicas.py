@@ -136,11 +136,11 @@ def moved(pool, jobs):
     return sum(pool.status(job).campus == "south" for job in jobs)
 
 
-def pool_with_replicas(north, *others):
+def pool_with_replicas(north, *others, **light):
     """It is full, and three light jobs in the north have replicas. `others` are programs with options."""
     pool = Pool((*north, *SOUTH), plans(MIB))
     jobs = [start_on_north(pool, program, checkpoint_every=20.0, **options)[0] for program, options in others]
-    movers = start_on_north(pool, LIGHT, LIGHT, LIGHT, checkpoint_every=20.0)
+    movers = start_on_north(pool, LIGHT, LIGHT, LIGHT, checkpoint_every=20.0, **light)
     on_south = [pool.saved_job(checkpoint_every=60.0) for _ in SOUTH]
     pool.until(lambda: all(has_replica(pool, job) for job in movers))
     pool.submit(array=6)
@@ -166,7 +166,9 @@ def test_no_job_moves_off_a_host_that_has_no_disk_for_the_restore():
     roomy = [replace_desktop(each, labels=("roomy",)) for each in grid("north", 6, 1)[3:]]
     small = [replace_desktop(each, spare_disk=60 * MIB) for each in grid("north", 3, 1)]
     stays = (replace(LONG, safe_every=3, size=MIB), {"labels": ("roomy",)})
-    pool, movers, (large, *_), on_south = pool_with_replicas((*small, *roomy), (HEAVY, {}), stays, stays)
+    pool, movers, (large, *_), on_south = pool_with_replicas(
+        (*small, *roomy), (HEAVY, {}), stays, stays, checkpoint="files"
+    )
     assert pool.runner(large).desktop in roomy
     pool.runner(large).power_off()
     pool.run(120)

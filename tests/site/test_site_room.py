@@ -91,7 +91,7 @@ def test_a_job_that_no_host_has_the_disk_to_restore_says_so():
 
 def test_a_checkpoint_that_no_host_could_restore_is_not_called_saved(monkeypatch):
     pool = Pool(desktops(16, 16, 16, 16), longest_interval_seconds=5.0)
-    job = pool.saved_job()
+    job = pool.saved_job(checkpoint="files")
     monkeypatch.setattr(pool.runner(job).agent, "has_room_for", lambda *_: True)  # as in its memory
     grown(pool, job, 96)
     pool.run(20)
@@ -141,10 +141,12 @@ def test_a_restore_whose_mounts_take_disk_goes_before_new_jobs(kind):
     pool = Pool((*runners, *desktops(2048, 2048)))
     bundle = upload(pool, 200 * MIB)
     mounts = {"data": {"ref": bundle}} if kind == "data" else {"software": bundle}
-    job = pool.saved_job(labels=("run",), disk=400 * MIB, **mounts)
+    job = pool.saved_job(labels=("run",), disk=400 * MIB, checkpoint="files", **mounts)
     lost = pool.runner(job)
     for steps in (7, 10):
-        pool.submit(Program(steps=steps, safe_every=0), array=100, labels=("run",), disk=300 * MIB)
+        pool.submit(
+            Program(steps=steps, safe_every=0), array=100, labels=("run",), disk=300 * MIB, checkpoint="files"
+        )
         pool.run(3)
     lost.kill()
     pool.until(lambda: pool.status(job).epoch > 1, 30)
