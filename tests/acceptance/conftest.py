@@ -92,8 +92,12 @@ class World:
     def instances(self, job):
         return self.client.history(job).instances
 
+    def tmp_folders(self, host):
+        """What its jobs see as /tmp."""
+        return list(self.node(host).glob("data/work/*/*/tmp"))
+
     def tell_to_finish(self, job, host):
-        for scratch in self.node(host).glob("data/work/*/scratch/tmp"):
+        for scratch in self.tmp_folders(host):
             with suppress(FileNotFoundError):
                 (scratch / f"finish-{job}").touch()
 

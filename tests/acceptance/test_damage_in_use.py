@@ -9,7 +9,7 @@ def test_a_job_does_not_succeed_on_software_that_was_damaged_under_it(up, tmp_pa
     script += "cat /software/table"
     job = world.submit("--software", tmp_path / "tools", "--", "sh", "-c", script)
     host = world.status(job, lambda view: view.state == "running").host
-    world.until(lambda: list(world.node(host).glob("data/work/*/scratch/tmp")))
+    world.until(lambda: world.tmp_folders(host))
     next(world.node(host).glob("data/work/inputs/*/files/table")).write_text("wrong")
     world.tell_to_finish(job, host)
     world.status(job, lambda view: view.is_over)
@@ -24,9 +24,19 @@ def test_no_checkpoint_counts_after_a_job_has_read_damaged_data(up, tmp_path):
     script += (
         "while [ $TIDEPOOL_EPOCH = 1 ]; do cat $TIDEPOOL_SAFE_POINT >/dev/null; sleep 0.1; done; cat read"
     )
-    job = world.submit("--data", tmp_path / "table", "--checkpoint-every", "1s", "--", "sh", "-c", script)
+    job = world.submit(
+        "--checkpoint=files",
+        "--data",
+        tmp_path / "table",
+        "--checkpoint-every",
+        "1s",
+        "--",
+        "sh",
+        "-c",
+        script,
+    )
     host = world.status(job, lambda view: view.state == "running").host
-    world.until(lambda: list(world.node(host).glob("data/work/*/scratch/tmp")))
+    world.until(lambda: world.tmp_folders(host))
     next(world.node(host).glob("data/work/inputs/*/files/data")).write_text("wrong")
     world.tell_to_finish(job, host)
     assert world.status(job, lambda view: view.is_over or view.saved_checkpoint).is_over

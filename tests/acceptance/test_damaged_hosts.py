@@ -29,7 +29,17 @@ def flip_wherever(folder, content):
 def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
     world = up()
     (world.folder / "fixed").write_bytes(MARK)
-    job = world.submit("-i", world.folder / "fixed", "--checkpoint-every", "1s", "--", "sh", "-c", UNTIL_TOLD)
+    job = world.submit(
+        "--checkpoint=files",
+        "-i",
+        world.folder / "fixed",
+        "--checkpoint-every",
+        "1s",
+        "--",
+        "sh",
+        "-c",
+        UNTIL_TOLD,
+    )
     runner = world.next_save(job).host
     holders = [host for host in world.hosts if host != runner]
     for host in holders:
@@ -52,7 +62,7 @@ def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
 def test_output_that_rots_in_the_spool_is_made_again_and_never_committed(up):
     world = up()
     wait = "until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done"
-    job = world.submit("--", "sh", "-c", f"echo pay-1000; {wait}")
+    job = world.submit("--checkpoint=files", "--", "sh", "-c", f"echo pay-1000; {wait}")
     runner = world.status(job, lambda view: view.state == "running").host
     [spool] = world.until(
         lambda: [p for p in world.node(runner).glob("data/work/*/stdout") if p.stat().st_size]
@@ -71,7 +81,7 @@ def test_cached_software_and_inputs_that_rot_are_fetched_again(up):
     flags = ("--software", world.folder / "tools", "-i", world.folder / "given")
 
     def output():
-        job = world.submit(*flags, "--", "cat", "/software/price", "given")
+        job = world.submit("--checkpoint=files", *flags, "--", "cat", "/software/price", "given")
         world.run("wait", job)
         return world.run("logs", job).stdout
 
@@ -84,7 +94,7 @@ def test_cached_software_and_inputs_that_rot_are_fetched_again(up):
 def test_a_job_may_print_many_times_its_disk_and_leaves_no_folder_when_it_is_removed(up):
     world = up()
     script = f"for i in $(seq 200); do head -c 1000000 /dev/zero; {SAFE_POINT}; sleep 0.02; done"
-    job = world.submit("--disk", "32M", "--", "sh", "-c", script)
+    job = world.submit("--checkpoint=files", "--disk", "32M", "--", "sh", "-c", script)
     view = world.status(job, lambda view: view.is_over or view.state == "held")
     assert (view.state, view.exit_code) == ("succeeded", 0)
     assert len(world.run("logs", job).stdout) == 200_000_000

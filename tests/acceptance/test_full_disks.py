@@ -38,7 +38,7 @@ def leave_free(disk, size):
 
 
 def waiting_job(world, disk, script, *flags):
-    job = world.submit("--label", "runner", *flags, "--", "sh", "-c", WAIT + script)
+    job = world.submit("--checkpoint=files", "--label", "runner", *flags, "--", "sh", "-c", WAIT + script)
     [waiting] = world.until(lambda: list(disk.glob("work/*/scratch/tmp/waiting")))
     return job, waiting.with_name("go")
 

@@ -10,7 +10,7 @@ def test_a_pause_of_its_host_is_no_running_time(up):
     script = "until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done"
     job = world.submit("--time-limit", "12s", "--", "sh", "-c", script)
     host = world.status(job, lambda view: view.state == "running").host
-    world.until(lambda: list(world.node(host).glob("data/work/*/scratch/tmp")))
+    world.until(lambda: world.tmp_folders(host))
     world.local("pause", host)
     time.sleep(13)
     world.local("resume", host)
