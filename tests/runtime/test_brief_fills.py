@@ -29,7 +29,7 @@ async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(
     for name in ("go", "tried"):
         os.mkfifo(work / name)
     script = "cat $TIDEPOOL_SAFE_POINT; exec 3>result; cat go; seq 9999 >&3; cat tried"
-    spec = JobSpec(("sh", "-c", script), disk=2**20)
+    spec = JobSpec(("sh", "-c", script), disk=2**20, checkpoint="files")
     launch = Launch("7", 0, 1, 0, spec, spec.needs, work, *(tmp_path / name for name in ("s", "out", "err")))
     sandbox = HostDisk(disk).guard(await ProcessRuntime().start(launch), launch)
     sandbox.set_wanted(True)

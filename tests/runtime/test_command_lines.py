@@ -39,7 +39,12 @@ asyncio.run(main())
 async def at_safe_point(folder, word):
     (folder / "work").mkdir()
     (folder / "table").touch()
-    spec = JobSpec(("sh", "-c", WAIT, f"{word}-argument"), env={"KEY": f"{word}-key"}, name=f"{word}-name")
+    spec = JobSpec(
+        ("sh", "-c", WAIT, f"{word}-argument"),
+        env={"KEY": f"{word}-key"},
+        name=f"{word}-name",
+        checkpoint="files",
+    )
     paths = (folder / name for name in ("work", "scratch", "stdout", "stderr"))
     launch = Launch("1", 0, 1, 0, spec, spec.needs, *paths, data={f"{word}-data": folder / "table"})
     sandbox = await ProcessRuntime().start(launch)

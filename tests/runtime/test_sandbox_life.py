@@ -331,7 +331,7 @@ from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
 async def main():
-    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&$TIDEPOOL_FD; sleep 600"))
+    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&$TIDEPOOL_FD; sleep 600"), checkpoint="files")
     paths = [pathlib.Path(sys.argv[1], name) for name in ("work", "scratch", "out", "err")]
     paths[0].mkdir()
     sandbox = await ProcessRuntime().start(Launch("j", 0, 1, 0, spec, spec.needs, *paths))
