@@ -18,7 +18,7 @@ def test_the_same_files_make_the_same_drives_so_that_a_key_can_be_repeated(tmp_p
         with drives_of(
             tmp_path / "tools", {"a": tmp_path / "tools", "b": tmp_path / "tools/bin/run"}
         ) as drives:
-            return {name: (path.read_bytes(), path.stat().st_mtime) for name, (path, _) in drives.items()}
+            return {name: (path.read_bytes(), path.stat().st_mtime) for name, (path, *_) in drives.items()}
 
     first = made()
     time.sleep(1.1)  # mke2fs's clock counts whole seconds

@@ -122,7 +122,7 @@ print(json.dumps([
 async def run_with_data(prepare, command, software=None, **data):
     launch = await prepare(command)
     with drives_of(software, data) as drives:
-        copies = {name: Path(shutil.copy(path, launch.stdout.parent)) for name, (path, _) in drives.items()}
+        copies = {name: Path(shutil.copy(path, launch.stdout.parent)) for name, (path, *_) in drives.items()}
     spec = replace(launch.spec, data={name: drive.described(Bundle("", 0)) for name, drive in drives.items()})
     assert await finish(dataclasses.replace(launch, spec=spec, data=copies)) == Outcome(Cause.EXITED, 0), (
         launch.stderr.read_text()
