@@ -118,7 +118,8 @@ from tidepool.model.spec import JobSpec
 async def main():
     orphan = "dd if=/dev/zero of=out bs=1M count=8 status=none & echo $! >pid"
     script = f"({orphan}); while [ -e /proc/$(cat pid) ]; do sleep 0.1; done; cat $TIDEPOOL_SAFE_POINT"
-    spec, paths = JobSpec(("sh", "-c", script), checkpoint="files"), [pathlib.Path(name).absolute() for name in "wsoe"]
+    spec = JobSpec(("sh", "-c", script), checkpoint="files")
+    paths = [pathlib.Path(name).absolute() for name in "wsoe"]
     paths[0].mkdir()
     before = writes._written_by_tree()
     sandbox = await ProcessRuntime().start(Launch("7", 0, 1, 0, spec, spec.needs, *paths))
