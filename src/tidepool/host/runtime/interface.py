@@ -73,7 +73,6 @@ class Launch:
     use: Use = field(default_factory=Use)
     looks: LookFolder = field(default_factory=LookFolder)
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
-    signal_after: float = 0.0
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     carried: Carried | None = None  # what the snapshot in `directory` has beside it, until the first event
