@@ -13,6 +13,7 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.broker.core import BrokerCore
+from tidepool.model.fleet import disk_to_start
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Plans
@@ -58,7 +59,7 @@ class Duties:
             host
             for host in hosts
             if all(
-                _fits(host, each)
+                _fits(host, each, specs[each.id])
                 for each in unplaced
                 if _suits(host, each, specs[each.id]) and _is_in_use(host)
             )
@@ -108,7 +109,7 @@ class Duties:
             is_better = run is None or not self._is_closing(host.node)
             if (
                 _suits(host, record, spec)
-                and _fits(host, record)
+                and _fits(host, record, spec)
                 and is_better
                 and (can_fetch or not record.saved)
             ):
@@ -167,9 +168,10 @@ def _is_in_use(host: Machine) -> bool:
     return host.agent is not None and bool(host.agent.workers)
 
 
-def _fits(host: Machine, record: JobRecord) -> bool:
-    """With its copy, beside all that the host has or is being sent."""
+def _fits(host: Machine, record: JobRecord, spec: JobSpec) -> bool:
+    """With its copy and the room for its memory, beside all that the host has or is being sent."""
     assert host.agent is not None
     room, has_copy = host.agent.core._capacity.room(), (record.id, record.checkpoint) in host.disk.written
-    copy = record.saved.size if record.saved and not has_copy else 0
-    return room.fits(record.needs) and record.needs.disk + copy <= host.agent.core.spare_disk[1]
+    copy = record.saved.size if record.saved else 0
+    disk = max(record.needs.disk + copy, disk_to_start(record, spec, copy, host.desktop.offer.total.disk))
+    return room.fits(record.needs) and disk - copy * has_copy <= host.agent.core.spare_disk[1]
