@@ -57,6 +57,14 @@ def drop_capabilities(mask: int) -> None:
     _call("capset", ctypes.addressof(header), ctypes.addressof(sets))
 
 
+def inotify_init() -> int:
+    return _call("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
+
+
+def inotify_add_watch(inotify: int, path: bytes, mask: int) -> int:
+    return _call("inotify_add_watch", inotify, path, mask)
+
+
 def current_cpu() -> int:
     return _call("sched_getcpu")
 

@@ -136,9 +136,7 @@ def test_unpacked_software_is_checked_for_more_than_its_content(tmp_path, harm):
 
 
 @pytest.mark.parametrize("is_large", [False, True])
-def test_software_in_use_is_checked_for_changes_and_unless_it_is_large_for_rot(
-    tmp_path, monkeypatch, is_large
-):
+def test_software_in_use_is_checked_for_changes_and_for_rot(tmp_path, monkeypatch, is_large):
     packed = contents_of(write(tmp_path / "source", {"table": b"right"}))
     if is_large:
         monkeypatch.setattr(unpacked, "LARGE_BYTES", 0)
@@ -151,7 +149,24 @@ def test_software_in_use_is_checked_for_changes_and_unless_it_is_large_for_rot(
     assert files.is_damaged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 224: fresh rot in large software")
+@pytest.mark.parametrize("opened", [None, "a/table", "b/link", "too many to note"])
+def test_of_large_software_only_what_was_opened_is_read(tmp_path, monkeypatch, opened):
+    monkeypatch.setattr(unpacked, "LARGE_BYTES", 0)
+    source = write(tmp_path / "source", {"a/table": b"right", "b/one": b"1", "b/two": b"2"})
+    os.link(source / "a/table", source / "b/link")
+    monkeypatch.setattr(unpacked, "give_to_jobs", lambda top: (top / "a/table").write_bytes(b"wrong"))
+    packed = contents_of(source)
+    files = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+    if opened == "too many to note":
+        with open("/proc/sys/fs/inotify/max_queued_events") as most:
+            for name in ["b/one", "b/two"] * int(most.read()):
+                (files.folder / name).read_bytes()
+    elif opened:
+        (files.folder / opened).read_bytes()
+    files.check(time.monotonic(), is_in_use=True)
+    assert files.is_damaged == bool(opened)
+
+
 def test_fresh_rot_in_large_software_is_seen(tmp_path, monkeypatch):
     monkeypatch.setattr(unpacked, "LARGE_BYTES", 0)
     monkeypatch.setattr(unpacked.Unpacked, "_stamps_now", lambda _: b"")

@@ -15,16 +15,15 @@ from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor
 from tidepool.files.unpack import survey, unpack
+from tidepool.host.opened_files import OpenedFiles
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import Bundle
 
 BLOCK_BYTES = 4096  # on any file system, so that a job is judged alike on every host
 LONGEST_INLINE_LINK = 59
-# A large folder is read less often, or jobs that share it would keep the disk busy with nothing else.
-LARGE_BYTES = 128 * 2**20
+LARGE_BYTES = 128 * 2**20  # of such a folder, only the files that have been opened are read
 TRUST_LARGE_SECONDS = 60.0
-RESTS_FOR_A_READING = 10
 
 
 class Unpacked:
@@ -38,25 +37,41 @@ class Unpacked:
         remove_tree(folder)  # whatever a broken attempt left
         unpack(bundle, source, folder)
         give_to_jobs(folder)
-        self.can_be_read = os.geteuid() == 0 or all(map(_is_readable, read_index(bundle, source)))
-        self._stamps, self._reading_seconds = self._stamps_now(), 0.0
+        entries = read_index(bundle, source)
+        self.can_be_read = os.geteuid() == 0 or all(map(_is_readable, entries))
+        self._stamps = self._stamps_now()
+        folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
+        self._opened = OpenedFiles(folder, folders) if bundle.size > LARGE_BYTES else None
 
     def is_trusted(self, moment: float) -> bool:
-        """Whether a reading is recent enough for a job that asked at that moment."""
-        return moment <= self._read_at + (TRUST_LARGE_SECONDS if self._bundle.size > LARGE_BYTES else 0.0)
+        """Whether a job may start on it unread. Nothing that the job does is believed without a reading."""
+        return moment <= self._read_at + (TRUST_LARGE_SECONDS if self._opened else 0.0)
 
     def check(self, moment: float, is_in_use: bool = False) -> None:
-        """Any change through the file system is seen at once. Rot is seen only by reading."""
+        """Finds out if anything that was read from it before that moment may have been wrong."""
         self.is_damaged |= self._stamps_now() != self._stamps  # even if it was undone, a job may have met it
-        if self._bundle.size > LARGE_BYTES and is_in_use:
-            moment -= RESTS_FOR_A_READING * self._reading_seconds
-        if self.is_damaged or self.is_trusted(moment) or not self.can_be_read:
+        is_read = moment <= self._read_at if is_in_use else self.is_trusted(moment)
+        if self.is_damaged or is_read or not self.can_be_read:
             return
         began = time.monotonic()
         if self._is_intact():
-            self._read_at, self._reading_seconds = began, time.monotonic() - began
+            self._read_at = began
         else:
             self.is_damaged = True
+
+    def _has_right_content(self, entries: list[Entry]) -> bool:
+        if opened := self._opened:
+            opened.catch_up()
+            linked = {each.target for each in entries if each.kind is Kind.HARD_LINK and each.path in opened}
+            entries = [
+                each
+                for each in entries
+                if each.kind not in (Kind.FILE, Kind.HARD_LINK) or each.path in opened or each.path in linked
+            ]
+        in_place = survey(entries, self.folder, overwrite=True)
+        if opened:
+            opened.catch_up()  # so that our own reading leaves the kernel's queue to the jobs
+        return all(entry.path in in_place for entry in entries)
 
     def _stamps_now(self) -> bytes:
         """No program can change a file and keep its change time."""
@@ -80,7 +95,7 @@ class Unpacked:
             return (
                 found.keys() == {entry.path for entry in entries}
                 and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
-                and survey(entries, self.folder, overwrite=True) >= found.keys()
+                and self._has_right_content(entries)
             )
         except (TidepoolError, OSError):
             return False
