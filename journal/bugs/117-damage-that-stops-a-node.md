@@ -1,6 +1,6 @@
 # 117: three kinds of damage stop or silence a node
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** Reading the code, and the manual.
 
@@ -25,5 +25,9 @@ The same drill then showed a running broker's vault end on a certificate that wa
 Receipts ([867](867-unsaved-jobs-pile-up-receipts.md)) would need about 200 unsaved jobs on one host, or 140 beside that many copies. A greeting in parts was weighed, but the controller must hold all of it before it may believe that anything is absent, so that bounds nothing more.
 The cost is that a host can make its controller hold four times as much. The tests are near the end of `tests/host/test_host_core.py`.
 
-**Still open:** SIGBUS ends the agent like any crash, and the service starts it again. Python cannot catch it, and tables that are not mapped would make an agent's memory grow with its jobs' states, past what its owner lends.
+**Left open in 0.4.0:** SIGBUS ends the agent like any crash, and the service starts it again. Python cannot catch it, and tables that are not mapped would make an agent's memory grow with its jobs' states, past what its owner lends.
 The expected failure is `tests/checkpoint/test_copy_unreadable_tables.py`.
+
+## In 0.5.0
+
+Python cannot catch SIGBUS, but the native module can. An unreadable page of a table now counts as lost, as after a failed write (`checkpoint/tables/read_errors.py`). The test is `tests/checkpoint/test_copy_unreadable_tables.py`.

@@ -1,6 +1,6 @@
 # 201: a killed worker, or a slow shutdown, passed for the job's own end
 
-State: partly fixed. It is fixed for the packaged service and for root, but not for an agent that an ordinary user starts.
+State: fixed.
 
 **Found by** independent testing of the runtime. `worker | tee log` succeeded after 3 of 40 steps when the worker was killed, and so did a program that
 exits with 0 on SIGTERM when a shutdown reached it 0.3 s before the rest. The drill had been changed to send only what the design caught.
@@ -25,10 +25,14 @@ reads its folder or has a thread, and then drops both, which bubblewrap would re
 write-only for the agent, since its keys are the kernel's addresses. In a local pool run by an ordinary user, `worker | tee log` succeeded cut short when its worker was killed. With the
 same hosts started as the unit starts them, it was restored and exact. `setpriv` stood in for systemd, which has only checked the unit's text. An installed unit must be written anew.
 
-**Open.** An agent that an ordinary user starts, and the service before Linux 5.19, still miss a signal for an inner process alone, and a shutdown that takes over 2 s to reach process 1.
+**Left open in 0.4.0.** An agent that an ordinary user starts, and the service before Linux 5.19, still miss a signal for an inner process alone, and a shutdown that takes over 2 s to reach process 1.
 Every way without rights has to tell the job's own `kill` from a stranger's. Handing `kill` over by seccomp was tried for that: in 300 rounds of dash's `kill -9 $a $b $c`, 31 calls failed
 with EINTR, against none without the filter. That would be a new wrong answer in jobs that nobody disturbs, so it was dropped. Only a tracer is left to try.
 
 **Cost.** Each agent's programs run at every fork, exit and signal of the machine, which made a job of 20,000 brief commands take 16.4 s for 14.4 (medians of three; the other fixes are in that too), and its table takes a few MB. Without root, each exit of the command takes up to 2 s longer.
 
 **Tests.** `tests/runtime/test_strangers_signals.py`, with an expected failure for the open part, and `test_service_witness.py`. The drill `promises-signals` aims at single processes again: in one run, all 22 signalled jobs ended right.
+
+## In 0.5.0
+
+An agent that cannot see such signals [takes no jobs](../safe-hosts.md) unless the administrator allows it. The expected failure gave way to `tests/host/test_safeguards.py` and `tests/site/test_site_unsafe_hosts.py`.

@@ -24,7 +24,13 @@ tracer that stays until they end. The agent cannot look for itself, as it is con
 for process 1 clears the note, since process 1 then judges that pause. Clearing it from the agent was dropped: the agent wakes before process 1 has reported, and would lose sound jobs.
 A tool such as `cpulimit`, aimed at a job's process, now costs the instance.
 
-**Still open.** An agent without that witness does not see such a stop.
+**Left open in 0.4.0.** An agent without that witness does not see such a stop.
 
 So is the cost above, which a second reading found to break the promise of progress. The drills hide it, as they continue a host with `wake`. Six hosts were paused for 1 s, four times, in the pool of
 `promises.toml`. With a plain SIGCONT, 13 instances were lost and the checker failed. With `wake` none was, nor at f0639de with a plain SIGCONT (one run each). No answer was wrong. An expected failure shows it.
+
+## In 0.5.0
+
+An agent that cannot see a stop of one process [takes no jobs](../safe-hosts.md) unless the administrator allows it. That ends the wrong answer.
+
+**Still open.** A plain SIGSTOP and SIGCONT of a whole sandbox costs its instance.

@@ -1,6 +1,6 @@
 # 224: cached software was checked by its content alone
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** Independent testing of copies. A program lost its execute bits in a host's cache, and the next job silently ran the host's own
 of that name.
@@ -23,5 +23,30 @@ lost such a job on every host, so there only the times count.
 
 **Test.** `tests/host/test_troubled_disks.py` and `tests/acceptance/test_damage_in_use.py`.
 
-**Still open.** Rot in a large folder between two readings. Rot in a job's own files, and in a VM's output before its checksum is taken: nothing
+**Left open in 0.4.0.** Rot in a large folder between two readings. Rot in a job's own files, and in a VM's output before its checksum is taken: nothing
 says what those should hold, short of a file system with checksums.
+
+## In 0.5.0
+
+Every save and every end now waits for a reading that began after it. Of a folder over 128 MiB, that covers only the files that anyone has opened, as inotify tells (`host/opened_files.py`).
+If the kernel refuses a watch or drops an event, it covers all of them from then on.
+
+| Of 10,000 cached files of 50 KB, opened | CPU seconds for a check, in three runs on a busy machine |
+|---|---|
+| None | 0.25 to 0.28 |
+| 500 | 0.31 to 0.33 |
+| All, which is the cost without inotify | 0.89 to 0.95 |
+
+The check of change times alone, which was all that most saves had, took 0.08 s in one run.
+
+| Also weighed, on paper | Why not |
+|---|---|
+| fs-verity | It checks each page as it is read, which is ideal. But the owner's file system must have it turned on, and the test machine's kernel lacks it. |
+| Access times | A read-only mount does not keep them. |
+| Reading only what is in the page cache | A page that the job read may have been evicted since. |
+
+**Cost.** A job that opens 100 GB of data has all of it read for each save. That was not measured. Jobs that ask together share a reading.
+
+**Limits.** A disk that returns wrong bytes once and right ones later is not caught. Nor is rot in a job's own files. Both are the same outside the pool.
+
+**Tests.** `tests/host/test_troubled_disks.py`.

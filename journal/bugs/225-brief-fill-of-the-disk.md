@@ -1,6 +1,6 @@
 # 225: a write that a brief fill of the disk refused goes unseen
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** The manual's known faults, and reading the code.
 
@@ -13,5 +13,12 @@ of NFS or ZFS. Also, the check of a large `fallocate` took all of a file's block
 
 **Test.** `tests/runtime/test_allocation_offsets.py`.
 
-**Still open.** The brief fill and those quotas, which were not attempted. Only seeing the job's failed calls would be a fact.
+**Left open in 0.4.0.** The brief fill and those quotas, which were not attempted. Only seeing the job's failed calls would be a fact.
 `tests/runtime/test_open_bugs_of_sandboxes.py` shows the first.
+
+## In 0.5.0
+
+BPF counts the blocks that ext4 frees, since the disk never had less room than it has now, less those. On btrfs it counts refusals (`host/runtime/brief_fills.py`). XFS has a count of its own.
+No other disk gives such a fact, so a host whose folder is on NFS, ZFS or an overlay [takes no jobs](../safe-hosts.md) unless the administrator allows it. No figures of cost were kept.
+
+**Tests.** `tests/runtime/test_brief_fills.py` and `tests/host/test_safeguards.py`. Neither mounts NFS or ZFS.

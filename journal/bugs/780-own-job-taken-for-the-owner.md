@@ -16,3 +16,7 @@ While one does, only time at an ordinary priority counts as the owner's, since a
 **Test.** `tests/host/test_host_owners.py`. The case that showed it was run again on an emulated desktop with the service, and the job succeeded.
 
 **Still open.** procfs does not show `SA_NOCLDWAIT`, so an agent without a cgroup still misjudges a job that uses it.
+
+## In 0.5.0
+
+An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administrator allows it. What is open above is left to those that are allowed, and to root's agents outside the service.

@@ -1,6 +1,6 @@
 # 867: jobs that could not be saved locked their host out
 
-State: fixed for hosts of up to about 200 jobs.
+State: fixed.
 
 **Found by** independent testing of the core, once. After 18 minutes of quick captures with no holders, a host's greeting was refused as too large, and its 24 jobs went back.
 
@@ -13,3 +13,7 @@ State: fixed for hosts of up to about 200 jobs.
 **Cost.** When holders return after so long, the next capture may be that sixteenth away.
 
 **Test.** Both that use `unsaved_for_30_hours` in `tests/host/test_host_core.py`. One is an expected failure, for larger hosts.
+
+## In 0.5.0
+
+A greeting stays small however many receipts there are. The reports that do not fit follow the welcome (`host/core/greeting.py`). The test is in `tests/host/test_host_core.py`.

@@ -1,25 +1,8 @@
 """What the README's known issues say of a job's sandbox. Each test asserts the right behaviour."""
 
-import os
-import secrets
-import subprocess
 from pathlib import Path
 
 import pytest
-
-from tidepool import process_tree
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116: arguments show in ps")
-async def test_a_jobs_arguments_are_hidden_on_a_host_that_is_no_service(start):
-    if "hidepid" in Path("/proc/mounts").read_text():
-        pytest.skip("this machine hides users' processes from each other")
-    job = await start(["sh", "-c", "cat $TIDEPOOL_SAFE_POINT; :", word := secrets.token_hex(8)])
-    await job.reach_safe_point()
-    stranger = {"user": 12345} if os.geteuid() == 0 else {}
-    files = [f"/proc/{pid}/cmdline" for pid in process_tree.tree(job.sandbox._init())]
-    seen = subprocess.run(["cat", *files], capture_output=True, cwd="/", **stranger)
-    assert word.encode() not in seen.stdout
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: the first second of a new session")

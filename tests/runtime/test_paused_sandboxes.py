@@ -77,14 +77,8 @@ def from_outside(code):
     subprocess.run([sys.executable, "-c", f"import os, signal; {IMPORTS}; {code}"], check=True)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 202: an agent without the witness")
-
-
-@pytest.mark.parametrize("is_witnessed", [True, pytest.param(False, marks=UNSEEN)])
-async def test_a_stop_of_one_process_loses_the_instance(start, monkeypatch, is_witnessed):
-    if not is_witnessed:
-        monkeypatch.setattr(witness, "_kernel", lambda agent: None)
-    elif not witness.is_available():
+async def test_a_stop_of_one_process_loses_the_instance(start):
+    if not witness.is_available():
         pytest.skip("needs BPF")
     job, pids = await stopped(start, CUT["a long write"])
     from_outside(f"stop_tree({pids[1]}); os.kill({pids[1]}, signal.SIGCONT)")

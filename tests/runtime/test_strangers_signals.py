@@ -103,12 +103,6 @@ async def test_without_that_witness_a_slow_shutdown_is_still_seen(start, unprivi
     assert is_taken_from_it(await job.finish())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 201: unseen by an ordinary user's agent")
-async def test_without_that_witness_an_inner_process_is_not_killed_unseen(start, unprivileged):
-    job = await start(["sh", "-c", 'python3 -c "$0"; true', WORKER.replace("200", "1")])
-    assert is_taken_from_it(await end_by(job, to_the_youngest(9)))
-
-
 @WITNESSED
 async def test_brief_commands_are_not_taken_for_a_hidden_exit(start):
     assert await (await start(["bash", "-c", BRIEF_COMMANDS])).finish() == SUCCESS

@@ -1,0 +1,16 @@
+# 2302: one array benched sound hosts for everyone
+
+State: fixed.
+
+**Found by** independent testing.
+
+**Cause.** A host was blamed whenever a job that it had failed did well elsewhere, even if that was the only host with the job's program.
+
+**Fix.** The controller keeps the hosts where each array has failed and worked. It takes the blame back if over three times as many failed it, among them one in every lab where it worked.
+That last condition keeps a large broken lab benched. In the simulator, with the program on one host of six, seconds 30 to 120 had 417 host-seconds on the bench before, and none after.
+
+**Weighed.** Asking for two users' failures would leave a pool with one user unprotected.
+
+**Limit.** Hosts can be benched for the first moments, until the evidence is in, and for longer if a whole lab has the program.
+
+**Test.** `tests/site/test_site_rare_needs.py`.
