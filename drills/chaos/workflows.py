@@ -1,6 +1,5 @@
 """Researchers whose jobs wait for earlier ones, and who rerun and remove those meanwhile."""
 
-from collections import Counter
 from random import Random
 
 from msgspec.structs import replace
@@ -10,19 +9,19 @@ from drills.chaos.users import Users, random_spec
 from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.model.errors import TidepoolError
-from tidepool.model.ids import JobId, submission_of
+from tidepool.model.ids import submission_of
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import JobView
 
-MOST_RERUNS = 4  # for the sake of one child
+MOST_RERUNS = 12  # for the sake of held jobs
 
 
 class Workflows(Users):
     def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
         super().__init__(world, random, brings_software=brings_software)
         self.new_spec, self.names = self._child_spec, self.names[:1]
-        self._reruns_for = Counter[JobId]()
+        self._reruns = 0
 
     def begin(self, seconds: float) -> None:
         super().begin(seconds)
@@ -74,8 +73,8 @@ class Workflows(Users):
                 run for each in list(oracle.lineage.runs_of(job)) if (run := await self._status(user, each))
             ]
             if all(run.is_over for run in runs) and job in oracle.lineage.awaited_by(view.id):
-                self._reruns_for[view.id] += 1
-                may_try = runs and self._reruns_for[view.id] <= MOST_RERUNS
+                self._reruns += 1
+                may_try = runs and self._reruns <= MOST_RERUNS
                 gives_up |= not (may_try and await self._rerun(user, runs[-1].id, resume=False))
         if gives_up:
             oracle.stopped_by_owner.add(submission_of(view.id))

@@ -1,6 +1,6 @@
 """Fetching the files of an array's jobs, each job's into a folder of its own."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
@@ -12,8 +12,9 @@ from tidepool.client.inputs import as_file_name
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.table import Table
 from tidepool.files.syncing import MOST_SINGLY
+from tidepool.files.wire import in_batches
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId, task_of
+from tidepool.model.ids import Digest, JobId, task_of
 from tidepool.model.rows import filled
 from tidepool.model.spec import Bundle
 from tidepool.model.units import counted
@@ -71,20 +72,36 @@ def fetch_each(
     wanted: Mapping[JobId, Wanted],
     fetch: Callable[[JobId, Bundle, Path, Progress, Fetching], list[str]],
     progress: Progress,
+    get_batch: Callable[[list[JobId]], list[dict[Digest, bytes]]] | None,
 ) -> dict[JobId, list[str]]:
     syncs_once = len(wanted) > MOST_SINGLY
     incomplete: list[NotAllFetched] = []
 
-    def fetch_one(job: JobId) -> list[str]:
+    def fetch_one(job: JobId, blobs: dict[Digest, bytes] | None = None) -> list[str]:
         bundle, folder, how = wanted[job]
         try:
-            return fetch(job, bundle, folder, ignore, replace(how, sync=ignore) if syncs_once else how)
+            return fetch(
+                job,
+                bundle,
+                folder,
+                ignore,
+                replace(how, blobs=blobs, sync=ignore if syncs_once else how.sync),
+            )
         except NotAllFetched as error:
             incomplete.append(error)
             return []
 
+    def fetch_all() -> Iterator[tuple[JobId, list[str]]]:
+        lacking = {job: each.bundle for job, each in wanted.items()}
+        for batch, bundles in ahead(get_batch, list(in_batches(lacking))) if get_batch else ():
+            for job, blobs in zip(batch, bundles, strict=False):
+                if blobs:  # unpacked here, since threads would only contend for the interpreter
+                    del lacking[job]
+                    yield job, fetch_one(job, blobs)
+        yield from ahead(fetch_one, lacking)
+
     fetched, done, total = {}, 0, sum(each.bundle.size for each in wanted.values())
-    for job, paths in ahead(fetch_one, wanted):
+    for job, paths in fetch_all():
         fetched[job] = paths
         progress(done := done + wanted[job].bundle.size, total)
     if syncs_once:
@@ -97,4 +114,4 @@ def fetch_each(
     if incomplete:
         others = f"\nThe same goes for {counted(len(incomplete) - 1, 'other job')}." * (len(incomplete) > 1)
         raise NotAllFetched(Code.CONFLICT, incomplete[0].message + others)
-    return fetched
+    return {job: fetched[job] for job in wanted}

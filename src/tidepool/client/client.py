@@ -355,7 +355,10 @@ class Client:
             if bundle
         }
         fetch = downloads.fetch_results if checkpoints is None else downloads.fetch_checkpoint
-        return arrays.fetch_each(wanted, functools.partial(fetch, self._transport), progress)
+        get_batch = (
+            functools.partial(downloads.batch_of_results, self._transport) if checkpoints is None else None
+        )
+        return arrays.fetch_each(wanted, functools.partial(fetch, self._transport), progress, get_batch)
 
     def checkpoints(self, job: JobId) -> list[CheckpointView]:
         """Have the latest saved checkpoint of a job, or of each job of an array, brought to the vault.

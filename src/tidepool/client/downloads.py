@@ -34,6 +34,7 @@ class Fetching:
     overwrite: bool = False
     only: Sequence[str] = ()
     folder: str = ""  # of the bundle, that holds the job's own files
+    blobs: dict[Digest, bytes] | None = None  # all of them, if they came in a batch
     sync: Callable[[Path, list[Entry], int], None] = sync_unpacked  # the next command may be `remove`
 
 
@@ -49,8 +50,8 @@ def fetch_results(
     how: Fetching = _EVERYTHING,
 ) -> list[str]:
     """Put the job's results in `directory`, and return their paths within it."""
-    source = _source(transport, f"/vault/jobs/{job}/results", _small_results(transport, job))
-    return _fetch(source, bundle, directory, progress, how)
+    known = how.blobs or _small_results(transport, job)
+    return _fetch(_source(transport, f"/vault/jobs/{job}/results", known), bundle, directory, progress, how)
 
 
 def read_result(transport: Transport, job: JobId, bundle: Bundle | None, path: str) -> bytes:
@@ -74,6 +75,12 @@ def _small_results(transport: Transport, job: JobId) -> dict[Digest, bytes]:
     """Every blob in one answer, or none. They are verified as they are used."""
     answer = transport.request("GET", f"/vault/jobs/{job}/results", wait=WAIT_SECONDS)
     return wire.parse(answer.body, dict[Digest, bytes])
+
+
+def batch_of_results(transport: Transport, jobs: list[JobId]) -> list[dict[Digest, bytes]]:
+    """As `_small_results`, for each."""
+    answer = transport.request("GET", f"/vault/results?of={','.join(jobs)}", wait=WAIT_SECONDS)
+    return wire.parse_binary(answer.body, list[dict[Digest, bytes]])
 
 
 def fetch_checkpoint(

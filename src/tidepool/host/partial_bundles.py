@@ -13,7 +13,7 @@ from tidepool.files.bundle import MAX_ENTRIES, BundleManifest, Entry, Kind, Part
 from tidepool.files.excerpts import Tree
 from tidepool.files.items import read_items
 from tidepool.files.pack import IMPLIED_DIRECTORY_MODE, Description
-from tidepool.files.wire import SMALL_BUNDLE_BYTES
+from tidepool.files.wire import SMALL_BUNDLE_BYTES, in_batches
 from tidepool.host.retry import with_retries
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import Download, NearbySource, VaultClient, for_each
@@ -24,6 +24,7 @@ from tidepool.model.parents import JobResults, summed
 from tidepool.model.spec import Bundle
 
 JOBS_AT_ONCE = 8
+BATCHES_AT_ONCE = 2
 
 T = TypeVar("T")
 
@@ -55,17 +56,13 @@ class PartialBundle:
         listing: list[JobResults] | None = None,
         nearby: NearbySource | None = None,
     ) -> None:
-        async def describe_one(download: Download, each: JobResults) -> None:
-            if each.bundle and not await download.small_results(each.bundle, each.job):
-                await download.index(each.bundle, each.job)
-
         async def describe(download: Download) -> None:
             if self._makers is not None and await in_thread(self._has_index):
                 return
             jobs = await self._vault.list_results(order.job, parent) if listing is None else listing
             if summed(jobs) != self._name:
                 raise TidepoolError(Code.INVALID, f"the results of {parent} are not those that it was given")
-            await for_each(jobs, partial(describe_one, download), JOBS_AT_ONCE)
+            await _fetch_indexes(download, {each.job: each.bundle for each in jobs if each.bundle})
             self.bundle, self._makers, kept = await in_thread(_join, jobs, self.blobs)
             self._kept.update(kept)
 
@@ -99,6 +96,18 @@ class PartialBundle:
         return all(
             self.blobs.holds_intact(each.digest) for each in read_manifest(self.bundle, self.blobs.get).index
         )
+
+
+async def _fetch_indexes(download: Download, lacking: dict[JobId, Bundle]) -> None:
+    async def whole(batch: list[JobId]) -> None:
+        for job in await download.small_results(batch):
+            del lacking[job]
+
+    async def index(job: JobId) -> None:
+        await download.index(lacking[job], job)
+
+    await for_each(list(in_batches(lacking)), whole, BATCHES_AT_ONCE)
+    await for_each(lacking, index, JOBS_AT_ONCE)
 
 
 def _join(

@@ -165,7 +165,10 @@ class Download:
         return manifest
 
     async def parts(self, parts: Iterable[Part], owner: Callable[[Digest], Bundle | JobId]) -> None:
-        digests = dict.fromkeys(part.digest for part in parts)
+        def is_here(part: Part) -> bool:  # a thread for each of many small parts would cost more than they do
+            return part.size <= wire.SMALL_BUNDLE_BYTES and self.folder.holds_intact(part.digest)
+
+        digests = await asyncio.to_thread(dict.fromkeys, (part.digest for part in parts if not is_here(part)))
         await for_each(
             digests, lambda each: self.blob(each, owner(each)), 1 if self._rate else wire.PARTS_IN_FLIGHT
         )
@@ -185,23 +188,22 @@ class Download:
             await asyncio.to_thread(self.folder.put, digest, blob)
         self._received += len(blob)
 
-    async def small_results(self, bundle: Bundle, maker: JobId) -> bool:
-        """In one request. False if they must come blob by blob."""
-        if bundle.size > wire.SMALL_BUNDLE_BYTES or self.folder.has(bundle.digest):
-            return False
+    async def small_results(self, batch: list[JobId]) -> list[JobId]:
+        """In one request. Returns the jobs whose results came."""
         await self._keep_pace()
         answer = await self._line.request(
-            "GET", f"/vault/jobs/{self._job}/small-inputs/{maker}?rate={self._rate}"
+            "GET", f"/vault/jobs/{self._job}/small-inputs?of={','.join(batch)}&rate={self._rate}"
         )
         self._received += len(answer)
-        blobs = wire.parse_binary(answer, dict[Digest, bytes])
+        bundles = wire.parse_binary(answer, list[dict[Digest, bytes]])
 
         def keep() -> None:
-            for digest, blob in blobs.items():
-                self.folder.put_unsynced(digest, blob)
+            for blobs in bundles:
+                for digest, blob in blobs.items():
+                    self.folder.put_unsynced(digest, blob)
 
         await asyncio.to_thread(keep)
-        return bool(blobs)
+        return [job for job, blobs in zip(batch, bundles, strict=False) if blobs]
 
     async def _keep_pace(self) -> None:
         if self._rate:

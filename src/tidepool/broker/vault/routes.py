@@ -36,7 +36,7 @@ from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.job import Stream
-from tidepool.model.limits import check_job_id
+from tidepool.model.limits import check_job_id, check_range
 from tidepool.model.lru import LruCache
 from tidepool.model.problem import Problem
 from tidepool.net import ping
@@ -72,11 +72,12 @@ def routes(
         web.get(ping.KEY_PATH, public.get_ping_key),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
+        web.get("/vault/results", public.get_batch_of_results, allow_head=False),
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
         web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
         web.get(f"{job}/inputs/{_DIGEST}", public.get_inputs, allow_head=False),
         web.get(f"{job}/parents/{{parent}}", public.list_results, allow_head=False),
-        web.get(f"{job}/small-inputs/{{of}}", public.get_small_inputs, allow_head=False),
+        web.get(f"{job}/small-inputs", public.get_small_inputs, allow_head=False),
         web.put(f"{job}/small-results/{_DIGEST}", public.put_small_results, expect_handler=public.give_leave),
         web.put(f"{job}/results/{_DIGEST}", public.offer_results, expect_handler=public.give_leave),
         web.put(
@@ -168,7 +169,12 @@ class _Public:
 
     async def get_small_results(self, request: web.Request) -> web.Response:
         async with self._downloads.of(request):
-            return json_response(await self._vault(Vault.read_small_bundle, _for_owner(request)))
+            [blobs] = await self._vault(Vault.read_small_bundles, [_for_owner(request)])
+            return json_response(blobs)
+
+    async def get_batch_of_results(self, request: web.Request) -> web.StreamResponse:
+        token, user = bearer_token(request), acting_as(request)
+        return await self._send_batch(request, [ReadResults(token, job, user) for job in _batch(request)], 0)
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
         host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
@@ -190,14 +196,16 @@ class _Public:
         return json_response((await self._vault(Vault.ask, question)).results)
 
     async def get_small_inputs(self, request: web.Request) -> web.StreamResponse:
-        question = ReadInputs(
-            require_member(request, Role.HOST).name, _job(request), of=request.match_info["of"]
-        )
+        host, job = require_member(request, Role.HOST).name, _job(request)
+        questions: list[Question] = [ReadInputs(host, job, of=parent) for parent in _batch(request)]
+        return await self._send_batch(request, questions, _number(request, "rate"))
+
+    async def _send_batch(
+        self, request: web.Request, questions: list[Question], rate: int
+    ) -> web.StreamResponse:
         async with self._downloads.of(request):
-            blobs = await self._vault(Vault.read_small_bundle, question)
-            return await send_blob(
-                self._vault, request, msgspec.msgpack.encode(blobs), _number(request, "rate")
-            )
+            bundles = await self._vault(Vault.read_small_bundles, questions)
+            return await send_blob(self._vault, request, msgspec.msgpack.encode(bundles), rate)
 
     async def give_leave(self, request: web.Request) -> web.Response | None:
         """Answers `Expect: 100-continue` once the uplinks have room. Reading slowly would hold no crowd."""
@@ -287,6 +295,14 @@ async def _say_continue(request: web.Request) -> None:
 def _job(request: web.Request) -> JobId:
     check_job_id(request.match_info["job"])
     return request.match_info["job"]
+
+
+def _batch(request: web.Request) -> list[JobId]:
+    jobs = request.query.get("of", "").split(",")
+    check_range("the number of jobs", len(jobs), 1, wire.BATCH_JOBS)
+    for job in jobs:
+        check_job_id(job)
+    return jobs
 
 
 def _number(request: web.Request, name: str) -> int:

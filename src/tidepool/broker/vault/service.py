@@ -227,20 +227,27 @@ class Vault:
         read = self.replicas.read_large if size > LARGE_BLOB_BYTES else self.replicas.read
         return await read(grant.namespace, digest)
 
-    async def read_small_bundle(self, question: Question) -> dict[Digest, bytes]:
-        """The granted bundle's blobs, if it is small and all here. Otherwise none."""
-        grant, _ = await self.grant(question)
-        bundle, get = _bundle_of(grant), partial(self.replicas.disk.get, grant.namespace)
+    async def read_small_bundles(self, questions: list[Question]) -> list[dict[Digest, bytes]]:
+        """Each granted bundle's blobs, if it is small, all here, and fits the answer. Otherwise none."""
+        grants = [grant for grant, _ in await asyncio.gather(*map(self.grant, questions))]
+        room = wire.BATCH_BYTES
 
-        def read() -> dict[Digest, bytes]:
-            manifest = get(bundle.digest)
-            parts = parse_manifest(bundle.digest, manifest).parts
-            return {bundle.digest: manifest} | {digest: get(digest) for digest in parts}
+        def read(grant: Grant) -> dict[Digest, bytes]:
+            nonlocal room
+            bundle, get = _bundle_of(grant), partial(self.replicas.disk.get, grant.namespace)
+            if bundle.size > SMALL_BUNDLE_BYTES:
+                return {}
+            try:
+                manifest = get(bundle.digest)
+                parts = parse_manifest(bundle.digest, manifest).parts
+                if (size := len(manifest) + sum(parts.values())) > room:
+                    return {}
+                room -= size
+                return {bundle.digest: manifest} | {digest: get(digest) for digest in parts}
+            except TidepoolError:
+                return {}  # asking for each blob brings it from another broker
 
-        try:
-            return await self.replicas.off_loop(read) if bundle.size <= SMALL_BUNDLE_BYTES else {}
-        except TidepoolError:
-            return {}  # asking for each blob brings it from another broker
+        return await self.replicas.off_loop(lambda: list(map(read, grants)))
 
     async def put_segment(
         self, grant: Grant, brokers: Brokers, stream: Stream, digest: Digest, blob: bytes, other_length: int
