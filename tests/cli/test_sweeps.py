@@ -2,11 +2,13 @@
 
 import json
 import os
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from tests.files.test_bundles import write
-from tidepool.client import JobSpec, TidepoolError
+from tidepool.client import Client, JobSpec, TidepoolError
 
 
 def test_rows_get_their_own_values_and_files_and_a_failure_is_mended_in_place(run, submit, tmp_path):
@@ -108,3 +110,16 @@ def test_python_waits_for_any_of_many_and_reads_single_results(client, monkeypat
         client.wait_any([held], timeout=0.1)
     with pytest.raises(TidepoolError, match="no job"):
         client.wait_any([held, "99999"])
+
+
+def test_the_example_is_fetched_in_one_request_and_only_by_its_owner(submit, client, tmp_path, monkeypatch):
+    array = submit(Path(__file__).parents[2] / "examples/sweep/job.toml")
+    assert client.wait(array, timeout=120).state == "succeeded"
+    monkeypatch.setattr(client._transport, "request", spy := Mock(wraps=client._transport.request))
+    client.fetch_array(array, tmp_path, into="{sample}")
+    rates = {file.parent.name: file.read_text() for file in tmp_path.glob("*/rate.txt")}
+    assert rates == {"wild": "1.00\n", "mutant": "0.50\n", "control": "-1.00\n"}
+    [path] = [call.args[1] for call in spy.call_args_list if call.args[1].startswith("/vault")]
+    client.admin.set_user("bob")
+    with Client(client.admin.add_token("bob")) as bob, pytest.raises(TidepoolError, match="no job"):
+        bob._transport.request("GET", path)

@@ -1,5 +1,10 @@
 """Jobs that wait for others and read their results, on a real pool."""
 
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 from tests.files.test_bundles import write
 
 
@@ -47,6 +52,8 @@ def test_a_path_that_the_parent_did_not_make_fails_the_child_by_name(run, submit
     parent = submit("--", "touch", "right")
     view = client.wait(submit("-i", f"job:{parent}/wrong", "--", "true"), timeout=120)
     assert view.state == "failed" and f"'wrong' is not among the results of {parent}" in view.reason
+    assert len(client.history(view.id).instances) == 1
+    run("wait", run("rerun", view.id, "-i", f"job:{submit('--', 'touch', 'wrong')}/wrong").stdout.strip())
     assert {host.state for host in client.hosts()} == {"ready"}
 
 
@@ -56,3 +63,10 @@ def test_each_job_of_an_array_reads_its_own_parent(run, submit):
     assert run("logs", second).stdout == "from 0\nfrom 1\n"
     for path, cause in (("out", "is an array"), (f"{first}.2/out", "no job"), ("*/out", "wildcards")):
         assert cause in run("submit", "-i", f"job:{first}/{path}", "--", "true", check=False).stderr
+
+
+def test_the_example_counts_the_primes(run, shared_pool):
+    script, path = Path(__file__).parents[2] / "examples/workflow/submit.sh", Path(sys.executable).parent
+    own = {"TIDEPOOL_CONFIG": str(shared_pool.client_file), "PATH": f"{path}:{os.environ['PATH']}"}
+    run("wait", last := subprocess.check_output([script], env=os.environ | own, text=True).strip())
+    assert run("logs", last).stdout == "9592\n"

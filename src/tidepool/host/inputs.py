@@ -24,7 +24,7 @@ from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
-from tidepool.host.own_inputs import OwnInputs, UnusableInputs
+from tidepool.host.own_inputs import OwnInputs
 from tidepool.host.partial_bundles import PartialBundle
 from tidepool.host.retry import with_retries
 from tidepool.host.runtime.software_links import laid_entries, lay_links
@@ -206,10 +206,7 @@ class Inputs:
     async def _index_of_inputs(self, order: Prepare) -> list[Entry]:
         if order.spec.excerpts:
             async with OwnInputs(order, self._vault, self._using_part) as own:
-                try:
-                    return [item.entry for item in await own.items()]
-                except UnusableInputs:  # so none were unpacked
-                    return []
+                return [item.entry for item in await own.items()]
         bundle = order.spec.inputs
         if bundle is None:
             return []

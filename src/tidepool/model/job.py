@@ -113,6 +113,8 @@ class Cause(StrEnum):
     EXITED = "exited"
     MISSING_RESULT = "missing_result"
     TIME_LIMIT = "time_limit"
+    # It fails without having run.
+    BAD_INPUTS = "bad_inputs"
     # The job is held, and can be released from its checkpoint.
     MEMORY_LIMIT = "memory_limit"
     DISK_LIMIT = "disk_limit"

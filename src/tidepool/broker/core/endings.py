@@ -33,7 +33,7 @@ def judge(
     match outcome.cause:
         case Cause.EXITED:
             return Verdict.SUCCEED if outcome.exit_code == 0 else failure
-        case Cause.MISSING_RESULT | Cause.TIME_LIMIT:
+        case Cause.MISSING_RESULT | Cause.TIME_LIMIT | Cause.BAD_INPUTS:
             return Verdict.FAIL
         case Cause.MEMORY_LIMIT | Cause.DISK_LIMIT | Cause.TOO_LARGE | Cause.OVER_QUOTA:
             return Verdict.HOLD
@@ -78,6 +78,8 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
             return f"exited with code {outcome.shown_code}"
         case Cause.MISSING_RESULT:
             return "a declared result is missing"
+        case Cause.BAD_INPUTS:
+            return "it could not be given its inputs"
         case Cause.TIME_LIMIT:
             return f"reached its time limit of {format_duration(record.time_limit or 0)}"
         case Cause.MEMORY_LIMIT:

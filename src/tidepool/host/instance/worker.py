@@ -168,7 +168,7 @@ class Worker:
         except OverDiskLimit as error:
             self._refusal = Outcome(Cause.DISK_LIMIT, detail=error.message)
         except UnusableInputs as error:
-            self._refusal = Outcome(Cause.CANNOT_START, detail=error.message)
+            self._refusal = Outcome(Cause.BAD_INPUTS, detail=error.message)
 
     async def _track(self) -> Tracker:
         self._tracker = await in_thread(Tracker, self.place.job, self.place.directory, self.place.folder)
