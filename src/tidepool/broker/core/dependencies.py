@@ -1,4 +1,4 @@
-"""Keeps a submission out of the queue until its parents have succeeded. See journal/dependencies.md.
+"""Keeps a submission out of the queue until its parents have succeeded. See journal/workflows.md.
 
 All that is stored is in the child's own records, and a review only brings those in line with its parents'.
 So no write spans jobs (rule 1), and a new leader just reviews every child.
