@@ -59,3 +59,10 @@ def test_a_restore_that_fails_is_tried_elsewhere_and_never_from_an_older_state(u
     assert {each.cause for each in failed} == {"cannot_restore"} and last.host == runner
     assert {each.resumed_from for each in (*failed, last)} == {waiting.saved_checkpoint}
     assert world.status(job).retries_used == 0
+
+
+def test_a_save_that_falls_due_after_the_command_has_exited_is_no_trouble(up):
+    world, codes = up(), set()
+    job = world.submit("--checkpoint-every=1s", "--", "sh", "-c", "sleep 6 &")
+    assert world.status(job, lambda view: codes.add(view.reason_code) or view.is_over).state == "succeeded"
+    assert "capture_failed" not in codes

@@ -82,7 +82,7 @@ class Captured(InstanceEvent, frozen=True):
 class CaptureFailed(InstanceEvent, frozen=True):
     """Nothing was captured, and the job goes on."""
 
-    reason: str = "The job would not stay stopped."  # empty if a later safe point is to take its place
+    reason: str = "The job would not stay stopped."  # empty if its command has exited
     is_declined: bool = False  # the job holds something that a snapshot cannot
     pause: float = 0.0  # what the attempt cost the job
 

@@ -247,15 +247,14 @@ class Instance:
             self.proposal = replace(proposal, must_be_saved=True) if self._move else proposal
 
     def capture_failed(self, failure: CaptureFailed, now: float) -> None:
-        """With no reason, it gave way to a later safe point. Tries thin out, as each may cost the job."""
+        """Tries thin out, as each may cost the job."""
         self._number -= 1
         self._captured_at = -inf
         self._capturing = self._has_tried_to_move = False
         self._owes_capture = True
-        if failure.reason:
-            self.trouble, self._is_declined = failure.reason, failure.is_declined
-            self._retry_seconds = self._next_gap(failure.pause)
-            self._capture_after = now + self._retry_seconds
+        self.trouble, self._is_declined = failure.reason, failure.is_declined
+        self._retry_seconds = self._next_gap(failure.pause)
+        self._capture_after = now + self._retry_seconds
 
     def _next_gap(self, pause: float) -> float:
         if not self.spec.snapshots:

@@ -92,6 +92,8 @@ class SaveAttempt(ExitStack):
                 self._decline(str(refusal))
                 return
             if positions is None:
+                if self._place.order.spec.snapshots:  # its command has exited, which is no trouble
+                    self._trouble = ""
                 return
             if isinstance(positions, Frozen) and not point.exited:
                 self._platform = positions.platform
