@@ -58,6 +58,7 @@ from tidepool.model.job import FINAL_STATES
 log = logging.getLogger(__name__)
 
 INPUTS_SHARE_OF_DISK = 10  # the cache of inputs that are not in use takes at most a tenth
+ASK_IF_REMOVED_SECONDS = 15.0
 
 
 class Agent:
@@ -120,6 +121,7 @@ class Agent:
         self._alarm_at = inf
         self._over = False
         self.spawn(self._clock.keep_ticking())
+        self.spawn(self._keep_asking_if_removed())
         self.spawn(self.adapter.memory.keep_watch())
         self.spawn(vault.line.keep_watch(lambda is_cut_off: self.tell(events.CutOff(is_cut_off))))
         mishaps.on_count = lambda count: self.tell(events.Erred(count))
@@ -161,6 +163,10 @@ class Agent:
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
             self._memory.witness(order.stamp)
+        if isinstance(order, News) and order.record is None:
+            asked = self._inputs.latest_users()
+            self._inputs.forget(order.job)
+            self._ask_if_removed(self._inputs.latest_users() - asked)
         if isinstance(order, Due):
             for worker in self._workers_of(order.job):
                 worker.most_output = order.most_output
@@ -282,6 +288,18 @@ class Agent:
         await asyncio.sleep(max(moment - self._clock.now(), 0.001))
         self._alarm_at, self._alarm = inf, None
         self.tell(events.Wake())
+
+    async def _keep_asking_if_removed(self) -> None:
+        """Only this host knows what its cache has, so nobody would tell it unasked."""
+        while True:
+            await asyncio.sleep(ASK_IF_REMOVED_SECONDS)
+            self._ask_if_removed(self._inputs.latest_users())
+            self._divide_disk()
+
+    def _ask_if_removed(self, jobs: set[JobId]) -> None:
+        for job in jobs:
+            if self.link.is_connected and not self._core.has_any_of(job):
+                self.link.send(self._core.empty_holding(job))
 
     async def _note_saves(self) -> None:
         """A recovered ledger gets back only a save that is noted and still here, so the note goes first."""

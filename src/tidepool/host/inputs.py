@@ -73,6 +73,7 @@ class _Cached:
     users: int = 0
     kept_until: float = 0.0
     files: Unpacked | None = None  # software or data, once it has been unpacked whole
+    used_by: dict[JobId, None] = field(default_factory=dict)  # and not known to be removed; the latest last
     mounted_by: set[JobId] = field(default_factory=set)
     excess: int = 0  # as in `Mounts`
     unpacked: int = 0  # how often; a damaged folder stays, for the jobs that are using it
@@ -108,7 +109,7 @@ class Inputs:
         if order.spec.excerpts and not order.spec.resume:
             await self._unpack_with_excerpts(order, directory)
         elif bundle := order.spec.first_files:
-            async with self._using(bundle) as cached:
+            async with self._using(order.job, bundle) as cached:
                 await self._download(order, bundle, cached)
                 if not order.spec.resume:  # which has fitted before, and may be an end that never starts
                     taken = await in_thread(disk_for, bundle, cached.blobs.get)
@@ -123,9 +124,11 @@ class Inputs:
             await in_thread(lay_links, links, directory, WORK)
 
     async def _unpack_with_excerpts(self, order: Prepare, directory: Path) -> None:
-        async with OwnInputs(order, self._vault, self._using_part) as own:
+        async with OwnInputs(order, self._vault, partial(self._using_part, order.job)) as own:
             if shared := order.spec.inputs:  # which nearby hosts may have
-                await self._download(order, shared, await own.enter_async_context(self._using(shared)))
+                await self._download(
+                    order, shared, await own.enter_async_context(self._using(order.job, shared))
+                )
             items = await own.items()
             taken, limit = disk_of(item.entry for item in items), order.record.needs.disk
             if taken > limit:
@@ -136,13 +139,13 @@ class Inputs:
         """For a job of a sweep, with the values of its row filled in."""
         if order.spec.table is None:
             return order
-        async with OwnInputs(order, self._vault, self._using_part) as own:
+        async with OwnInputs(order, self._vault, partial(self._using_part, order.job)) as own:
             return replace(order, spec=spec_for(order.spec, await own.row(order.spec.table)))
 
     @asynccontextmanager
     async def snapshot(self, order: Prepare, bundle: Bundle, directory: Path) -> AsyncIterator[BundledFiles]:
         """Unpacks an exported snapshot, and lends its carried files, which stay packed."""
-        async with self._using(bundle) as cached:
+        async with self._using(order.job, bundle) as cached:
             await self._download(order, bundle, cached)
             await in_thread(unpack, bundle, cached.blobs.get, directory, rename=unless_carried)
             yield await in_thread(BundledFiles, bundle, cached.blobs.get)
@@ -153,7 +156,7 @@ class Inputs:
         spec, excess, folders = order.spec, 0, {}
         async with AsyncExitStack() as lent:
             for bundle in spec.mounted:
-                cached = await lent.enter_async_context(self._using(bundle))
+                cached = await lent.enter_async_context(self._using(order.job, bundle))
                 folders[bundle] = await self._unpacked(order, bundle, cached, excess)
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
@@ -205,12 +208,12 @@ class Inputs:
 
     async def _index_of_inputs(self, order: Prepare) -> list[Entry]:
         if order.spec.excerpts:
-            async with OwnInputs(order, self._vault, self._using_part) as own:
+            async with OwnInputs(order, self._vault, partial(self._using_part, order.job)) as own:
                 return [item.entry for item in await own.items()]
         bundle = order.spec.inputs
         if bundle is None:
             return []
-        async with self._using(bundle) as cached:
+        async with self._using(order.job, bundle) as cached:
             try:
                 return await in_thread(read_index, bundle, cached.blobs.get)
             except TidepoolError as error:
@@ -225,7 +228,7 @@ class Inputs:
             if cached.users:
                 continue
             cached.mounted_by = set(filter(is_held, cached.mounted_by))
-            is_fresh = time.monotonic() <= cached.kept_until and rank < MAX_BUNDLES
+            is_fresh = cached.used_by and time.monotonic() <= cached.kept_until and rank < MAX_BUNDLES
             if cached.mounted_by and cached.size <= standby_bytes:
                 standby_bytes -= cached.size
             elif is_fresh and cached.size <= min(budget_bytes, standby_bytes):
@@ -233,6 +236,15 @@ class Inputs:
             else:
                 del self._cached[digest]
                 self._spawn(_remove(cached.blobs.path))
+
+    def forget(self, job: JobId) -> None:
+        """It was removed. What no other job has used goes at the next `trim`."""
+        for cached in self._cached.values():
+            cached.used_by.pop(job, None)
+
+    def latest_users(self) -> set[JobId]:
+        """A job for each bundle. For as long as that is not removed, the bundle may stay."""
+        return {next(reversed(cached.used_by)) for cached in self._cached.values() if cached.used_by}
 
     def permit(self, order: ShareInputs) -> None:
         if self._shared and order.rendezvous:
@@ -264,15 +276,15 @@ class Inputs:
         raise web.HTTPNotFound(text="This host shares no such blob with you.")
 
     @asynccontextmanager
-    async def _using_part(self, bundle: Bundle) -> AsyncIterator[PartialBundle]:
-        async with self._using(bundle, is_whole=False) as cached:
+    async def _using_part(self, job: JobId, bundle: Bundle) -> AsyncIterator[PartialBundle]:
+        async with self._using(job, bundle, is_whole=False) as cached:
             try:
                 yield cached.partial
             finally:
                 cached.size = max(cached.size, cached.partial.kept_bytes)
 
     @asynccontextmanager
-    async def _using(self, bundle: Bundle, is_whole: bool = True) -> AsyncIterator[_Cached]:
+    async def _using(self, job: JobId, bundle: Bundle, is_whole: bool = True) -> AsyncIterator[_Cached]:
         if bundle.digest not in self._cached:
             blobs = BlobFolder(next(self._folders))
             self._cached[bundle.digest] = _Cached(0, blobs, PartialBundle(bundle, blobs, self._vault))
@@ -280,6 +292,7 @@ class Inputs:
         cached = self._cached[bundle.digest]
         cached.size = max(cached.size, bundle.size * is_whole)
         cached.users += 1
+        cached.used_by[job] = None
         try:
             yield cached
         finally:

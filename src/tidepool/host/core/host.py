@@ -491,6 +491,11 @@ class HostCore:
             self._is_cut_off,
         )
 
+    def empty_holding(self, job: JobId) -> Holding:
+        """Of a job that the host has nothing of. The answer is `News`, as to any report."""
+        self._sequence += 1
+        return Holding(job, self.run, self._sequence)
+
     def _holding(self, share: Share, now: float) -> Holding:
         self._sequence += 1
         report = share.instance.report(now) if share.instance else None
