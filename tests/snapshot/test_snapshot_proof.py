@@ -3,7 +3,7 @@
 import asyncio
 import os
 
-from tidepool.host.runtime.snapshot import offering, plan
+from tidepool.host.runtime.snapshot import offering, plan, proof
 from tidepool.local import doctor
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import Resources
@@ -27,3 +27,14 @@ async def test_the_offer_follows_the_proof_through_an_update_and_its_repair(tmp_
     assert await changes.get() == first
     proving.cancel()
     assert os.listdir(folder) == []
+
+
+async def test_one_disturbed_proof_does_not_withdraw_snapshots(tmp_path, monkeypatch):
+    async def disturbed(*_):
+        monkeypatch.undo()
+        return "it was stopped from outside"
+
+    monkeypatch.setattr(proof, "_problem", disturbed)
+    assert (
+        await offering.Offering(Offer(1, Resources(1, 1, 1), "x86_64"), tmp_path).prove()
+    ).snapshot_platform

@@ -39,7 +39,7 @@ class Offering:
         self._signs = _signs()
         this_platform.cache_clear()
         try:
-            await SnapshotRuntime().probe(self._folder)
+            await self._probe()
         except TidepoolError as error:
             log.warning("This host takes no snapshots: %s", error.message)
             self._latest = self._without
@@ -50,6 +50,12 @@ class Offering:
             self._latest = replace(self._without, features=features, platform=this_platform())
             self._retry_at, self._retry_seconds = inf, LOOK_SECONDS
         return self._latest
+
+    async def _probe(self) -> None:
+        try:
+            await SnapshotRuntime().probe(self._folder)
+        except TidepoolError:  # a pause of the host fails it too
+            await SnapshotRuntime().probe(self._folder)
 
     async def keep_proving(self, on_change: Callable[[Offer], object]) -> None:
         while True:
