@@ -224,6 +224,13 @@ async def test_another_host_at_the_same_private_address_is_no_answer(hosts, impa
     assert found == [meetings.Unreachable] * 2
 
 
+async def test_hosts_that_last_met_at_a_relay_soon_give_up_the_direct_way(hosts, relay, monkeypatch):
+    ends = (hosts[0], "b", None), (hosts[1], "a", None)
+    monkeypatch.setattr(meetings, "REACH_SECONDS", 600)
+    assert await meet(rendezvous(relay), *ends) == [None, None]
+    assert await asyncio.wait_for(meet(rendezvous(), *ends), 30) == [meetings.Unreachable] * 2
+
+
 async def test_a_relay_carries_a_transfer_exactly_and_only_as_far_as_it_was_granted(
     hosts, relay, work, tmp_path, request
 ):

@@ -17,6 +17,7 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import Rendezvous
 from tidepool.model.ids import Address, HostName
+from tidepool.model.lru import LruCache
 from tidepool.net import handover
 from tidepool.net.acceptor import readable
 from tidepool.net.dialling import dial
@@ -27,9 +28,11 @@ from tidepool.relay.protocol import GREETING, JOINED, OPENING, TOKEN_BYTES
 
 HEAD_START_SECONDS = 0.25  # of the end that leads, so that an open network costs one handshake
 REACH_SECONDS = 2.0  # for anything to answer; a lost first packet is sent again after one
+DOUBTED_SECONDS = 0.5  # instead, if the peer last needed a relay, which a new controller does not know
 ORDER_WAIT_SECONDS = 3.0  # the peer's order may have overtaken ours
 MEET_SECONDS = REACH_SECONDS + ORDER_WAIT_SECONDS
 _MOST_GREETINGS = 128  # at once
+_PEERS_REMEMBERED = 1024
 _CHOSEN = b"!"
 
 
@@ -61,6 +64,7 @@ class Meetings:
         self._expected: dict[tuple[HostName, bytes], _Meeting] = {}
         self._ordered = asyncio.Event()
         self._greetings: set[asyncio.Task[None]] = set()
+        self._was_relayed = LruCache[HostName, bool](_PEERS_REMEMBERED)
 
     async def meet(self, peer: Peer, rendezvous: Rendezvous, *, leads: bool) -> SecureSocket:
         """The caller must close what it gets. Raises `ConnectionError`."""
@@ -70,13 +74,16 @@ class Meetings:
         self._ordered.set()
         self._ordered.clear()
         attempts = [asyncio.create_task(each) for each in self._attempts(meeting, rendezvous.relay)]
+        is_doubted = not rendezvous.relay and self._was_relayed.get(peer.name)
         try:
-            await asyncio.wait([meeting.line], timeout=REACH_SECONDS)
+            await asyncio.wait([meeting.line], timeout=DOUBTED_SECONDS if is_doubted else REACH_SECONDS)
             if not meeting.line.done() and meeting.answers:
                 await asyncio.wait([meeting.line], timeout=ORDER_WAIT_SECONDS)
             if meeting.line.cancel():
                 raise ConnectionError("it did not come") if meeting.answers else Unreachable("no answer")
-            return meeting.line.result()
+            line = meeting.line.result()
+            self._was_relayed.put(peer.name, bool(rendezvous.relay))
+            return line
         except asyncio.CancelledError:
             if not meeting.line.cancel() and not meeting.line.exception():
                 meeting.line.result().reset()
