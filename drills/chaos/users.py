@@ -235,6 +235,7 @@ def random_spec(random: Random, world: World) -> JobSpec:
         labels=("gpu",) if has_gpu and random.random() < 0.2 else (),
         retries=random.choice((0, 2)),
         time_limit=random.choice((20.0, 200.0)) if random.random() < 0.15 else None,
+        checkpoint="files",
         checkpoint_every=random.choice((None, 3.0, 10.0)),
     )
 

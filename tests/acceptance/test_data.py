@@ -71,7 +71,7 @@ def test_check_gives_a_job_its_data_and_a_flag_replaces_that_of_the_same_name(ti
         "[ -e n ] || echo 0 > n; while n=$(cat n); [ $n -lt 9 ]; do cat /data/table.txt || exit\n"
         "echo $((n + 1)) > n; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
     )
-    assert "resumes properly: 9 lines" in tidepool("check", job_file).stdout
+    assert "resumes properly: 9 lines" in tidepool("check", job_file, "--checkpoint=files").stdout
 
 
 @pytest.mark.parametrize("option", ["--data", "--input"])

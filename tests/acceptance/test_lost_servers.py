@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from tests.server.conftest import use_new_admin_token
 from tidepool.client import Client
 from tidepool.host import vault
 from tidepool.model.errors import TidepoolError
@@ -96,6 +97,7 @@ def recover_and_use_every_host(world, lost_controller=None):
     world.run("broker", "recover", world.node("broker1"))
     if lost_controller:  # it may know of saves that nothing else in reach does
         world.until(lambda: f"It waits for {lost_controller} to say" in world.log("broker1"))
+        use_new_admin_token(world.pool)
         world.run("revoke", lost_controller)
     world.until(lambda: [host.name for host in world.client.hosts() if host.state == "ready"] == world.hosts)
     job = world.record()

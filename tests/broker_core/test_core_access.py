@@ -15,7 +15,6 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import JoinGrant, Role, UserRequest
-from tidepool.net.identity import Identity
 from tidepool.node.create import found_pool
 
 
@@ -230,5 +229,5 @@ def test_a_controller_moves_only_once_its_old_address_has_had_time_to_return(gap
 def test_a_revoked_node_is_not_told_where_the_servers_are():
     core = Pool().core
     core.members.revoke("north-a1")
-    refused(Code.FORBIDDEN, _servers, core, Identity(Role.HOST, "north-a1", "north", "north-a"))
-    assert _servers(core, Identity(Role.HOST, "forgotten", "north", "north-a")).controllers
+    refused(Code.FORBIDDEN, _servers, core, "north-a1", "north")
+    assert _servers(core, "forgotten", "north").controllers

@@ -10,7 +10,7 @@ from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.site_messages import Load
-from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
+from tidepool.model.spec import FEATURES, GIB, SNAPSHOTS, Bundle, JobSpec, Resources
 from tidepool.model.views import SubmitRequest, UserRequest
 
 NORTH = [f"north-{lab}{number}" for lab in "abc" for number in "12"]
@@ -196,6 +196,26 @@ def test_drained_hosts_are_not_called_busy(pool):
     assert pool.status(job).reason == "waiting for a suitable host that is not drained (12 hosts: 12 drained)"
     pool.core.drainer.set(SOUTH[0], False)
     assert pool.status(job).reason == "waiting for a free slot (12 hosts: 1 busy, 11 drained)"
+
+
+def offer_everywhere(pool, features):
+    for host in (*NORTH, *SOUTH):
+        pool.report(host.partition("-")[0], host, offer=replace(OFFER, features=tuple(features)))
+
+
+def test_status_says_that_an_old_host_takes_no_snapshots(pool):
+    job = pool.running()
+    assert pool.status(job).checkpoint == "files"
+    assert "is upgraded, it saves a job only at safe points" in pool.status(job).reason
+    offer_everywhere(pool, FEATURES)
+    assert pool.status(job).checkpoint == "snapshot"
+    assert "upgraded" not in pool.status(job).reason
+
+
+def test_hosts_whose_snapshots_fail_take_only_jobs_that_save_files(pool):
+    offer_everywhere(pool, set(FEATURES) - {SNAPSHOTS})
+    assert "no host can take snapshots" in refused(Code.INVALID, pool.submit)
+    assert pool.status(pool.submit(checkpoint="files")).checkpoint == "files"
 
 
 def test_status_says_how_much_work_is_at_risk(pool):

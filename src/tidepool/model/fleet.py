@@ -116,6 +116,10 @@ class Offer(Struct, frozen=True):
     def snapshot_platform(self) -> Platform | None:
         return self.platform if SNAPSHOTS in self.features else None
 
+    @property
+    def predates_snapshots(self) -> bool:
+        return CHECKPOINT not in self.features
+
     def lacks(self, saved: Platform | None) -> str:
         """What the host would need to resume a checkpoint that is bound to that. Empty if it can."""
         if saved is None:
@@ -125,7 +129,7 @@ class Offer(Struct, frozen=True):
 
     def has(self, features: tuple[str, ...]) -> bool:
         """A host of 0.4.0 runs a job that leaves out `checkpoint` as it always has, until it is upgraded."""
-        waived = None if CHECKPOINT in self.features else SNAPSHOTS
+        waived = SNAPSHOTS if self.predates_snapshots else None
         return all(feature in self.features or feature == waived for feature in features)
 
     def can_run(self, job: Requirements) -> bool:

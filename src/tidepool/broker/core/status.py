@@ -16,7 +16,7 @@ from tidepool.broker.core.waits import Waits
 from tidepool.model.ids import HostName, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import JobSpec, Resources
+from tidepool.model.spec import FILES, JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView
 
@@ -137,6 +137,9 @@ class Viewer:
         )
 
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
+        offer = self._directory.lines[runner.host].offer
+        if is_on_old_host := bool(spec.snapshots and offer and offer.predates_snapshots):
+            view = replace(view, checkpoint=FILES)
         if record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
         if spec.resume_end or (record.saved and record.saved.end):
@@ -150,6 +153,8 @@ class Viewer:
         warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"
         if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
             warning += ": a checkpoint needs holders in two labs, and the pool has only one"
+        elif is_on_old_host:
+            warning += f": until {runner.host} is upgraded, it saves a job only at safe points"
         elif not view.reason and (way := way_to_save(spec, at_risk)):
             warning += f". {way}"
         if not view.reason:
