@@ -281,6 +281,7 @@ DECLINED = [
     ("a, b = socket.socketpair(type=2); a.send(b'x'); a.send(b'')", "datagrams", "assert b.recv(9) + b.recv(9) == b'x'"),
     ("u = socket.socket(1, 2); u.bind('/tmp/u'); u.sendto(b'x', '/tmp/u')", "datagrams", "assert u.recvfrom(9)[1]"),
     ("s = socket.create_server(('', 0)); c = socket.create_connection(s.getsockname())", "accepted", "a = s.accept()"),
+    ("c, s = socket.socket(1), socket.socket(1); s.bind('/tmp/s'); s.listen(); c.connect('/tmp/s')", "accepted", "a = s.accept()"),
     ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent; b.close(); time.sleep(0.3)"),
     ("a, b = connected(); a.shutdown(1); b.send(b'x'); b.close()", "has ended", "assert a.recv(9) == b'x'; a.close()"),
     ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
@@ -342,6 +343,11 @@ for _ in "12":
     print({libc.syscall(*call, 0, 0) and ctypes.get_errno() for call in (lease, dnotify, no_new_code, dispatch, guard)}); move()
 """
     assert await moved(IMPORTS + program) == "{22}\n{22}\n"
+
+
+async def test_the_usual_users_have_names(moved):
+    program = "import grp, pwd; move(); print(*(each(n)[0] for each in (pwd.getpwuid, grp.getgrgid) for n in (0, 65534)))"
+    assert await moved(program) == "root nobody root nogroup\n"
 
 
 async def test_no_alarm_is_lost_in_the_middle_of_a_dump(exact):

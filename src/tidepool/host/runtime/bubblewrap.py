@@ -218,8 +218,9 @@ def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
     package = f"{OWN_FILES}/{_site_packages()}/tidepool"
     site = own_files.read("tidepool.host.runtime", "python_site.py")
     return {
-        "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n",
-        "/etc/group": b"job:x:1000:\n",
+        "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n"
+        b"root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n",
+        "/etc/group": b"job:x:1000:\nroot:x:0:\nnogroup:x:65534:\n",
         "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
         f"/etc/{_python_name()}/sitecustomize.py": site,  # Debian's Python imports it even under -I
         f"{package}/__init__.py": b"",

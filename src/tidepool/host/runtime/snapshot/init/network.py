@@ -159,11 +159,11 @@ def _check_queue(name: str, each: _socket.socket) -> int:
     events, state = sum(events for _, events in poller.poll(0)), _state(each)
     if events & (select.POLLERR | select.POLLPRI):
         raise passing(f"{name} has a socket with an error or urgent data to read")
-    if state == _SYN_SENT or (state == _LISTENING and events & select.POLLIN):
+    is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
+    if state == _SYN_SENT or (is_listening and events & select.POLLIN):
         raise passing(f"{name} has a connection that is not yet accepted")
     if state == _CLOSED and events & select.POLLRDHUP:  # it would come back as never connected
         raise passing(f"{name} has yet to close a connection that has ended")
-    is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
     return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
 
 
