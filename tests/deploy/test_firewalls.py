@@ -9,7 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from drills.real.network import Namespace, may_make_namespaces
+from tidepool.broker.metrics import _of_campuses
 from tidepool.client import Client
+from tidepool.model.spec import JobSpec
 from tidepool.net.addresses import split_address
 from tidepool.node.create import write_settings
 from tidepool.node.folder import Folder
@@ -88,3 +90,22 @@ def test_a_host_behind_a_forwarded_port_keeps_copies_once_it_advertises_that(poo
         job = tidepool("submit", "--", "sh", "-c", script, config=pool.client_file).stdout.strip()
         while not client.status(job).saved_checkpoint:
             time.sleep(0.1)
+
+
+def test_hosts_that_only_dial_out_save_through_a_relay_and_the_pool_says_so(pool, tidepool):
+    ips, port = ", ".join(place(pool, host)[1] for host in HOSTS), place(pool, HOSTS[0])[2]
+    firewall("filter hook input", f"ip daddr {{ {ips} }} tcp dport {port} drop")
+    with Client(pool.client_file) as client:
+        job = client.submit(JobSpec(("sleep", "600"), checkpoint_every=1.0))
+        deadline = time.monotonic() + 120
+        while not (
+            client.status(job).saved_checkpoint and len(client.pool().campuses[0].network.relayed) == 3
+        ):
+            assert time.monotonic() < deadline, client.status(job)
+            time.sleep(0.2)
+        [metric] = [
+            each for each in _of_campuses(client.pool().campuses) if each.name.endswith("lab_relayed")
+        ]
+    assert [sample.value for sample in metric.samples] == [1, 1, 1]
+    assert "3 labs of campus1" in tidepool("pool", config=pool.client_file).stdout
+    assert tidepool("hosts", config=pool.client_file).stdout.count("relayed to campus1") == 3
