@@ -55,3 +55,4 @@ Such a job starts once more, and may count on what that release did to the logs 
 A new job that exits with 85 by itself behind `| tee log` now empties that log at each start, as it does anywhere. 0.4.0 continued it, at the price of [1055](bugs/1055-silent-tee-keeps-old-lines.md).
 The lines are still in its output, `submit` warns where it can see the pattern, and the changelog says to use `tee -a`.
 A job of files whose workers each offer, or whose output passes through a filter, is no longer waited for.
+A helper that is left running costs 30 s at each exit with 85. Ending the grace once all leftovers sleep was not built: a filter that sleeps on what it has read looks the same, which was bug 216.
