@@ -2,15 +2,33 @@
 
 import subprocess
 import sys
+import unittest
+from collections.abc import Iterator
 from pathlib import Path
-from xml.etree import ElementTree
+
+
+def tests_in(suite: unittest.TestSuite | unittest.TestCase) -> Iterator[unittest.TestCase]:
+    if isinstance(suite, unittest.TestSuite):
+        for each in suite:
+            yield from tests_in(each)
+    elif "UDPLITE" not in suite.id():  # those hang on kernels that have dropped it
+        yield suite
+
+
+def run(module: str) -> None:
+    tests = list(tests_in(unittest.defaultTestLoader.loadTestsFromName(f"test.test_{module}")))
+    verdicts = {test.id(): "ok" for test in tests}
+    result = unittest.TextTestRunner(verbosity=2).run(unittest.TestSuite(tests))
+    verdicts |= {test.id(): "skipped" for test, _ in result.skipped}
+    verdicts |= {
+        getattr(test, "test_case", test).id(): "failed" for test, _ in result.errors + result.failures
+    }
+    Path("/tmp/verdicts").write_text("".join(f"{name} {verdicts[name]}\n" for name in sorted(verdicts)))
+
 
 if __name__ == "__main__":
     for module in sys.argv[1:]:
-        report = Path(f"/tmp/{module}.xml")
-        command = [sys.executable, "-m", "test", "-v", "--timeout=900", f"--junit-xml={report}"]
         with open(f"{module}.log", "w") as log:
-            print(module, "exit", subprocess.call([*command, f"test_{module}"], stdout=log, stderr=log))
-        for test in ElementTree.parse(report).iter("testcase") if report.exists() else ():
-            verdicts = [each.tag for each in test if each.tag in ("skipped", "failure", "error")]
-            print(test.get("name"), *verdicts or ["ok"], flush=True)
+            command = [sys.executable, "-c", f"import cpython; cpython.run({module!r})"]
+            subprocess.check_call(command, stdout=log, stderr=log, timeout=3600)
+        print(Path("/tmp/verdicts").read_text(), end="", flush=True)

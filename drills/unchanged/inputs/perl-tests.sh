@@ -1,14 +1,14 @@
-# Runs tests of Perl's source with the machine's perl, and prints each file's verdicts.
+# Runs these folders of tests of Perl's source with the machine's perl, and prints each file's verdicts.
 mkdir -p /tmp/perl/lib logs
-cp -r /software/{t,ext,dist,cpan} /tmp/perl
-chmod -R u+w /tmp/perl
+cd /software
+cp -r --parents --no-preserve=mode t/*.pl t/TEST t/harness t/lib "$@" /tmp/perl 2>/dev/null
 cd /tmp/perl
-for folder in $(perl -MConfig -e 'print "@Config{qw(privlib archlib)}"'); do cp -rLn "$folder"/. lib; done
+for each in $(perl -MConfig -e 'print "@Config{qw(archlib privlib)}"'); do cp -rsn "$each"/. lib; done
 ln -s /usr/bin/perl t/perl
-for test in $*; do
+for test in $(printf '%s/*.t ' "$@"); do
     log=/work/logs/${test//\//-} home=t
     [[ $test == t/* ]] || home=${test%%/t/*}
     flags=$(sed -En '1s/^#!.*perl.* -w?([Tt]).*/-\1/p' "$test")
-    (cd "$home" && timeout 600 perl $flags "${test#"$home"/}") >"$log" 2>"$log.err"
+    (cd "$home" && PERL_CORE=1 timeout 600 perl $flags "${test#"$home"/}") >"$log" 2>"$log.err"
     echo "$test exit $? ok $(grep -ac '^ok' "$log")" $(grep -ao '^not ok [0-9]*' "$log")
 done

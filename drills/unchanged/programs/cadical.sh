@@ -1,4 +1,4 @@
 #: debian = ["cadical"]
 #: inputs = ["invent.py"]
-python3 invent.py cnf 290 1280 >formula.cnf
+python3 invent.py cnf 310 1370 >formula.cnf
 cadical -q formula.cnf proof.drat || echo "exit $?"

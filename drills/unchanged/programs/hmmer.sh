@@ -2,5 +2,5 @@
 #: inputs = ["invent.py"]
 #: cores = 2
 #: mask = ['^# (CPU time|Mc/sec).*']
-python3 invent.py proteins 60 400 >proteins.fa
+python3 invent.py proteins 80 400 >proteins.fa
 phmmer proteins.fa proteins.fa

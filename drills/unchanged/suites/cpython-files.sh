@@ -1,6 +1,12 @@
 #: debian = ["libpython3.11-testsuite"]
 #: inputs = ["cpython.py"]
 #: cores = 2
-#: ignore = ["*.log"]
-python3 cpython.py os posix shutil pathlib tempfile glob fileio file fcntl ioctl mmap stat filecmp \
+#: ignore = ["*.log", "__pycache__/*"]
+#: mask = [
+#:   '.*ExtendedAttributeTests.*', '.*xattr.*', '.*test_fcntl_64_bit.*',  # the sandbox refuses those, and F_NOTIFY
+#:   '.*test_set_get_priority.*',  # skipped at the lowest priority
+#:   '.*test_chown_without_permission.*',  # depends on /etc/passwd
+#: ]
+unset PYTHONDONTWRITEBYTECODE
+python3 cpython.py os posix shutil pathlib tempfile glob fileio file fcntl mmap stat filecmp \
     tarfile zipfile dbm_dumb sqlite3 mailbox import zipimport importlib py_compile

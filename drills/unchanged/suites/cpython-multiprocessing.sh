@@ -1,5 +1,5 @@
 #: debian = ["libpython3.11-testsuite"]
 #: inputs = ["cpython.py"]
 #: cores = 2
-#: ignore = ["*.log"]
+#: ignore = ["*.log", "__pycache__/*"]
 python3 cpython.py multiprocessing_fork

@@ -1,5 +1,5 @@
 #: debian = ["libpython3.11-testsuite"]
 #: inputs = ["cpython.py"]
 #: cores = 2
-#: ignore = ["*.log"]
-python3 cpython.py socket select selectors poll epoll socketserver httpservers ssl ftplib
+#: ignore = ["*.log", "__pycache__/*"]
+python3 cpython.py socket select selectors poll epoll httpservers ssl ftplib

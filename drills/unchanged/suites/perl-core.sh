@@ -2,4 +2,4 @@
 #: source = "perl"
 #: inputs = ["perl-tests.sh"]
 #: ignore = ["logs/*"]
-bash perl-tests.sh t/{base,cmd,comp,io,run}/'*.t'
+bash perl-tests.sh t/{base,cmd,comp,io,run}
