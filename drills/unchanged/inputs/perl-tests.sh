@@ -8,7 +8,8 @@ ln -s /usr/bin/perl t/perl
 for test in $(printf '%s/*.t ' "$@"); do
     log=/work/logs/${test//\//-} home=t
     [[ $test == t/* ]] || home=${test%%/t/*}
+    cp -n t/test.pl "${test%/*}" # as the build of Perl does for its modules
     flags=$(sed -En '1s/^#!.*perl.* -w?([Tt]).*/-\1/p' "$test")
-    (cd "$home" && PERL_CORE=1 timeout 600 perl $flags "${test#"$home"/}") >"$log" 2>"$log.err"
+    (cd "$home" && timeout 600 perl $flags "${test#"$home"/}") >"$log" 2>"$log.err"
     echo "$test exit $? ok $(grep -ac '^ok' "$log")" $(grep -ao '^not ok [0-9]*' "$log")
 done
