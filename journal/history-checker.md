@@ -582,3 +582,15 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | vms | The same promises for a guest | History, `vms`; `vm/`, `drills.bench.vms`. Never under KVM. |
 | monitoring | Any broker shows the leader's figures; a user sees only totals of others' jobs | `web/`, `api/`; never under faults |
 | deploy | Users see only their own; a host speaks only for itself; revocation; a server's token admits one machine | `api/`, `broker_core/test_core_members`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
+
+## Jobs that print no sign of a restore
+
+Under snapshots a job keeps its first epoch and prints no first line, so the checks that read those would pass on nothing. Having it probe for a new host would have made it a changed program. The checker uses other facts:
+
+| Fault | Shown by |
+|---|---|
+| Memory that is older than the output | The chain breaks, as each line has fresh randomness. The last link is also read from the saved memory on holders' disks. |
+| Memory and output that went back together | A line that a save covered is dated after `status` showed that save. |
+| A stale instance's commit | A line is dated outside the life of the instance whose part of the output it is in, or a saved copy's root covers another epoch. |
+
+`tests/history/` plants each in a record whose history looks sound. None has been planted in a running pool. [The twins' results](snapshots-against-files.md#in-the-drills).

@@ -87,3 +87,11 @@ so pacing it seemed to need a proxy between the members, until [a simpler way](l
 ## Results that starved saves
 Results have a restore's rank, at half of the path, "so that saves go on beside them". Two take it all. In one simulation seed both were over their owner's quota, and
 so waited for saves of their own jobs, which waited for them. Results now give way to an overdue transfer. Keeping two fifths, as others do, would let a few more fill the link again.
+
+## Room for messages
+
+The storm and the power-off, under snapshots, had a budget of 25 Mbit/s carry 105% and 111%. In the power-off's lulls that uplink still carried up to 13%, rising and falling with the checker's reads, which a follower
+relays to the leader. Only a tenth of a budget is left ungranted, and headers and the vaults' floor need most of that. Messages follow the number of hosts and readers, and not the link's rate.
+
+So a thin uplink now sets aside up to 600 kB/s first, and at most a fifth of its budget. One with a budget of 160 Mbit/s or more is as it was. A lower share on every link would have cost thick ones for nothing,
+and pacing messages would delay beats. The bytes were not traced by connection, and the two drills have not yet been run with the change.
