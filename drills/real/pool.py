@@ -118,6 +118,7 @@ class Pool:
                 "uplink": f"{campus.uplink}B/s",
                 "host_link": f"{campus.host_link}B/s",
                 "share": campus.share,
+                **({"relay_link": f"{campus.relay_link}B/s"} if campus.relay_link else {}),
                 "lab": [_lab_table(lab, knows_power) for lab in campus.labs],
             }
             for campus in self._scenario.campuses

@@ -60,7 +60,12 @@ class Wires:
         for campus in scenario.campuses:
             uplink = self._by_campus[campus.name] = _both_ways(campus.name, campus.uplink, campus.share)
             self.uplinks += uplink
-            server = Wire(f"{campus.name} relay", max(campus.host_link, campus.uplink), 1.0, metered=False)
+            server = Wire(
+                f"{campus.name} relay",
+                max(campus.host_link, campus.uplink, campus.relay_link or 0),
+                1.0,
+                metered=False,
+            )
             self._relays[address_of(f"{campus.name}-site")] = server, campus.name
             for lab in campus.labs:
                 link = _both_ways(lab.name, lab.link, campus.share)

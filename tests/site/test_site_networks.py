@@ -6,13 +6,14 @@ from drills.chaos import network_faults
 from drills.chaos.layout import grid
 from drills.chaos.trial import run_seed
 from tests.chaos.scripted import Pool
+from tidepool.config.fleet_file import CampusEntry
 
 TWO_CAMPUSES = (*grid("north", 3, 1), *grid("south", 3, 1))
 RELAYED, DIRECT = "two hosts met at a relay", "two hosts met directly"
 
 
-def pool_of(desktops, *, nat=False, closed=()):
-    pool = Pool(desktops)
+def pool_of(desktops, plans=(), *, nat=False, closed=()):
+    pool = Pool(desktops, plans)
     network_faults.upgrade(pool)
     pool.barriers.behind_nat = set(pool.layout.campuses) if nat else set()
     pool.barriers.closed = set(closed)
@@ -46,6 +47,21 @@ def test_hosts_that_accept_no_connections_save_and_restore_and_are_shown_as_rela
     pool.runner(job).power_off()
     pool.finish(job)
     assert pool.status(job).epoch == 2 and not pool.reached[DIRECT]
+
+
+def test_a_relay_carries_no_more_than_its_plan_allows():
+    desktops, rate = grid("north", 3, 2), 1_000_000
+    pool = pool_of(
+        desktops, (CampusEntry("north", relay_link=rate).plan,), closed={each.lab for each in desktops}
+    )
+    for _ in range(4):
+        pool.submit()
+    totals = []
+    for _ in range(60):
+        pool.run(1)
+        sessions = (each for machine in pool.machines.values() for each in machine.port.sessions.values())
+        totals.append(sum(each.rate for each in sessions if each.is_sending and each.relay))
+    assert rate / 2 < sum(totals) / len(totals) <= rate
 
 
 def test_no_relay_is_used_while_either_end_can_be_dialled():

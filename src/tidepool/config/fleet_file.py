@@ -49,6 +49,7 @@ class CampusEntry(Struct, frozen=True):
     share: Annotated[float, Meta(gt=0, le=1)] = _CAMPUS.share
     timezone: Annotated[str, parsed_by(checked_timezone)] = _CAMPUS.timezone
     labs: tuple[LabEntry, ...] = field(default=(), name="lab")
+    relay_link: Rate | None = None
     unsafe_hosts: bool = False
 
     @property
@@ -64,6 +65,7 @@ class CampusEntry(Struct, frozen=True):
             self.timezone,
             labs,
             unsafe_hosts=self.unsafe_hosts,
+            relay_link=self.relay_link,
         )
 
 

@@ -36,6 +36,7 @@ class CampusPlan(Struct, frozen=True):
     labs: tuple[LabPlan, ...] = ()
     drained: tuple[LabName | HostName, ...] = ()  # take nothing new, and give up their jobs and copies
     unsafe_hosts: bool = False  # as in `LabPlan`, for every lab
+    relay_link: int | None = None  # the most that its relay may carry
 
     def drains(self, host: "HostInfo") -> bool:
         return host.lab in self.drained or host.name in self.drained

@@ -312,8 +312,9 @@ class Fleet:
             host.counted_platform = platform
 
     def server_budget(self, campus: CampusName) -> float:
-        """No plan gives a server's link. It is taken to be as good as a desktop's, and as the uplink."""
-        return max(self.plans.campus(campus).host_link, self.plans.uplink_budget(campus))
+        """Unless its plan says, a server's link is taken to be as good as a desktop's, and as the uplink."""
+        plan = self.plans.campus(campus)
+        return plan.relay_link or max(plan.host_link, self.plans.uplink_budget(campus))
 
     def _is_drained(self, host: Host) -> bool:
         return self.plans.campus(host.lab.campus).drains(host.info)
