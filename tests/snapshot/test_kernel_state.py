@@ -255,6 +255,13 @@ early, late = (os.mkfifo(name) or os.open(name, os.O_NONBLOCK) for name in "ab")
 assert select.select([early, late], [], [], 0)[0] == [late]
 open("a", "w").close(); assert select.select([early], [], [], 0)[0]
 """,
+    "Unix sockets whose files are deleted": """
+server, client, sender, receiver = (socket.socket(socket.AF_UNIX, kind) for kind in (1, 1, 2, 2))
+server.bind("/tmp/s"); server.listen(); client.connect("/tmp/s"); accepted = server.accept()[0]
+receiver.bind("/tmp/r"); sender.connect("/tmp/r"); os.unlink("/tmp/s"); os.unlink("/tmp/r"); client.send(b"a")
+move(); server.close(); move(); sender.send(b"b")
+assert (accepted.recv(9), receiver.recv(9), os.listdir("/tmp")) == (b"a", b"b", [])
+""",
     "a pidfd": """
 child = subprocess.Popen(["sleep", "500"]); handle = os.pidfd_open(child.pid)
 move(); signal.pidfd_send_signal(handle, 15)
