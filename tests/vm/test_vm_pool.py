@@ -102,6 +102,7 @@ def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(po
     """
     (tmp_path / "job.toml").write_text(
         f'command = {json.dumps(["sh", "-c", script])}\ninputs = ["name"]\nsoftware = "tools"\n'
+        'checkpoint = "files"\n'
     )
     job = tidepool("submit", tmp_path / "job.toml", config=pool.client_file).stdout.strip()
     with Client(pool.client_file) as client:
@@ -121,7 +122,7 @@ def test_software_comes_from_a_nearby_host_that_has_it(pool, tmp_path):
         "wc -c </software/large; while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done"
     )
     with Client(pool.client_file) as client:
-        first = client.submit(JobSpec(("sh", "-c", script)), software=tmp_path / "tools")
+        first = client.submit(JobSpec(("sh", "-c", script), checkpoint="files"), software=tmp_path / "tools")
         sharer = saved_with_output(client, first).host
         blobs = [path for path in pool.path.glob("nodes/*/data/vault/users/*/inputs/**/*") if path.is_file()]
         for blob in blobs:
@@ -137,7 +138,7 @@ def test_holders_fetch_the_software_ahead_so_a_restore_needs_neither_runner_nor_
         while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
     """
     with Client(pool.client_file) as client:
-        job = client.submit(JobSpec(("sh", "-c", script)), software=tmp_path / "tools")
+        job = client.submit(JobSpec(("sh", "-c", script), checkpoint="files"), software=tmp_path / "tools")
         runner = saved_with_output(client, job).host
         while len(list(pool.path.glob("nodes/*/data/work/inputs/*/files/large"))) < 3:
             time.sleep(0.05)
