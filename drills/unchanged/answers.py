@@ -25,6 +25,17 @@ _BARE = (
 _TIMED = 'TIMEFORMAT=%U; { time bash -c "$0" 2>&3 3>&-; } 3>&2 2>/tmp/cpu && cp /tmp/cpu .'
 
 
+def bare_command(case: Case, software: Path | None, work: Path) -> tuple[list[str], dict[str, str]]:
+    """Makes `work`, with the inputs. Returns the command that runs the case there, and its environment."""
+    work.mkdir(parents=True)
+    for path in case.inputs:
+        shutil.copy(path, work)
+    mounts = ["--bind", work, "/work", *(("--ro-bind", software, "/software") if software else ())]
+    env = {"PATH": "/software/bin:/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8"}
+    command = [*_BARE.split(), *map(str, mounts), "bash", "-c", _TIMED, case.script]
+    return command, env | dict.fromkeys(_THREAD_COUNTS, str(case.settings.cores))
+
+
 def outside(case: Case, software: Path | None, cache: Path) -> Path:
     """Runs it, unless the cache has its answer. Raises `CalledProcessError`."""
     parts = (case.script, case.settings.cores, software, [path.read_bytes() for path in case.inputs])
@@ -32,17 +43,8 @@ def outside(case: Case, software: Path | None, cache: Path) -> Path:
     if (folder / "cpu").exists():
         return folder
     shutil.rmtree(folder, ignore_errors=True)
-    (folder / "work").mkdir(parents=True)
-    for path in case.inputs:
-        shutil.copy(path, folder / "work")
-    mounts = ["--bind", folder / "work", "/work", *(("--ro-bind", software, "/software") if software else ())]
-    env = {"PATH": "/software/bin:/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8"}
-    done = subprocess.run(
-        [*_BARE.split(), *map(str, mounts), "bash", "-c", _TIMED, case.script],
-        env=env | dict.fromkeys(_THREAD_COUNTS, str(case.settings.cores)),
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-    )
+    command, env = bare_command(case, software, folder / "work")
+    done = subprocess.run(command, env=env, stdin=subprocess.DEVNULL, capture_output=True)
     (folder / "stdout").write_bytes(done.stdout)
     (folder / "stderr").write_bytes(done.stderr)
     done.check_returncode()
