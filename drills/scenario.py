@@ -5,7 +5,9 @@ of a uniform draw.
 """
 
 import tomllib
+from collections.abc import Sequence
 from enum import StrEnum
+from itertools import product
 from math import ceil
 from pathlib import Path
 from typing import Annotated, Literal, TypeAlias
@@ -128,6 +130,7 @@ class JobClass(Struct, frozen=True):
     array: Annotated[tuple[Count, ...], _RANGE] = (1,)
     memory: Size = 2048 * MB
     disk: Size = 6144 * MB
+    cores: Count = 1
     labels: tuple[Name, ...] = ()
     checkpoint_every: Duration | None = None
     # The standard job. In t seconds it changes working_set * (1 - exp(-t / change_time)) bytes.
@@ -164,6 +167,47 @@ class JobClass(Struct, frozen=True):
             raise BadValue((), "`step` and `change_time` must be longer than 0s.")
 
 
+class CoresShare(Struct, frozen=True):
+    share: Share
+    count: Count
+
+
+class StateShare(Struct, frozen=True):
+    share: Share
+    size: Size
+
+
+class Change(Struct, frozen=True):
+    name: Name
+    share: Share
+    working_share: Share  # of the state
+    change_time: Duration
+
+
+class Variety(Struct, frozen=True):
+    """Splits each class of jobs into one for every combination."""
+
+    cores: tuple[CoresShare, ...]
+    states: tuple[StateShare, ...]
+    changes: tuple[Change, ...]
+    memory_factor: float  # what a job asks for, over its state
+
+    def split(self, kind: JobClass) -> list[JobClass]:
+        return [
+            structs.replace(
+                kind,
+                name=f"{change.name}-{state.size // MB}-{cores.count}",
+                share=kind.share * cores.share * state.share * change.share,
+                cores=cores.count,
+                memory=int(self.memory_factor * state.size),
+                state=(state.size,),
+                working_set=int(change.working_share * state.size),
+                change_time=change.change_time,
+            )
+            for cores, state, change in product(self.cores, self.states, self.changes)
+        ]
+
+
 class Load(Struct, frozen=True):
     """How much of the mix is submitted."""
 
@@ -176,6 +220,13 @@ class Load(Struct, frozen=True):
     skew: Annotated[float, Meta(ge=0)] = 0.0  # the nth user submits in proportion to 1 / n ** skew
 
 
+class Machine(Struct, frozen=True):
+    """It lends every core."""
+
+    cores: Count
+    memory: Size
+
+
 class Hosts(Struct, frozen=True):
     """What every host lends, in place of what its lab says."""
 
@@ -183,6 +234,8 @@ class Hosts(Struct, frozen=True):
     memory: Size | None = None
     disk: Size | None = None
     cores: Count = 4  # that the machine has, in a simulation
+    machines: tuple[Machine, ...] = ()  # each lab has one kind, and the kinds have equal shares of the hosts
+    cpu_classes: tuple[Share, ...] = (1.0,)  # shares of the hosts, by whole labs, in a simulation
 
 
 class Firewalls(Struct, frozen=True):
@@ -207,6 +260,7 @@ class Scenario(Struct, frozen=True):
     lab_link: Rate | None = None  # replaces every lab's link
     checkpoint: Literal["files", "snapshot"] | None = None  # replaces every class's
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
+    server_share: Share = 1.0  # of a baseline's server, in a pool that is scaled down
     hosts: Hosts = Hosts()
     firewalls: Firewalls = Firewalls()
     shared_power: tuple[tuple[Name, ...], ...] = ()  # groups of labs, as `power` names them in a fleet file
@@ -214,6 +268,7 @@ class Scenario(Struct, frozen=True):
     sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
     load: Load = Load()
     jobs: tuple[JobClass, ...] = field(default=(), name="job")
+    variety: Variety | None = None
     churn: Churn = Churn()
     faults: tuple[Fault, ...] = field(default=(), name="fault")
 
@@ -230,6 +285,18 @@ class Scenario(Struct, frozen=True):
         """Evenly spaced, from the first."""
         share = self.firewalls.closed
         return {lab.name for n, lab in enumerate(self.labs) if ceil((n + 1) * share) > ceil(n * share)}
+
+    def deal_labs(self, shares: Sequence[float]) -> dict[str, int]:
+        """Gives each lab the index of a share, so that the hosts come near those shares."""
+        dealt, hosts = {}, [0] * len(shares)
+        for lab in sorted(self.labs, key=lambda lab: -lab.hosts):
+            _, index = min(((hosts[n] + lab.hosts / 2) / share, n) for n, share in enumerate(shares) if share)
+            dealt[lab.name] = index
+            hosts[index] += lab.hosts
+        return dealt
+
+    def machine_cores(self, lab: LabEntry) -> int:
+        return lab.slots if self.hosts.machines else self.hosts.cores
 
     @property
     def unfinished_jobs(self) -> int:
@@ -257,14 +324,20 @@ def read_scenario(path: Path) -> Scenario:
     hosts = scenario.hosts
     every_lab = {"link": scenario.lab_link, "slots": hosts.slots, "memory": hosts.memory, "disk": hosts.disk}
     given = {key: value for key, value in every_lab.items() if value}
-    power = {lab: {"power": group[0]} for group in scenario.shared_power for lab in group}
+    by_lab: dict[str, dict[str, object]] = {lab.name: dict(given) for lab in scenario.labs}
+    for group in scenario.shared_power:
+        for name in group:
+            by_lab.get(name, {})["power"] = group[0]
+    for name, index in scenario.deal_labs([1] * len(hosts.machines)).items() if hosts.machines else ():
+        by_lab[name] |= {"slots": hosts.machines[index].cores, "memory": hosts.machines[index].memory}
     campuses = (
-        structs.replace(
-            each, labs=tuple(structs.replace(lab, **given, **power.get(lab.name, {})) for lab in each.labs)
-        )
+        structs.replace(each, labs=tuple(structs.replace(lab, **by_lab[lab.name]) for lab in each.labs))
         for each in scenario.campuses
     )
     scenario = structs.replace(scenario, campuses=tuple(campuses))
+    if variety := scenario.variety:
+        jobs = tuple(each for kind in scenario.jobs for each in variety.split(kind))
+        scenario = structs.replace(scenario, jobs=jobs, variety=None)
     if problem := _problem_with(scenario):
         raise TidepoolError(Code.INVALID, f"{path}: {problem}")
     return scenario

@@ -202,6 +202,7 @@ async def _whole_output(job: Job, stream: str) -> bytes:
 def submit_arguments(key: str, batch: Batch, scratch: Path) -> list[str]:
     kind = batch.kind
     flags = [f"--key={key}", f"--name={kind.name}", f"--memory={kind.memory}B", f"--disk={kind.disk}B"]
+    flags.append(f"--cores={kind.cores}")
     flags += [f"--label={label}" for label in kind.labels]
     if len(batch.tasks) > 1:
         flags.append(f"--array={len(batch.tasks)}")

@@ -1,6 +1,6 @@
 """What became of each job's time, kept from outside whichever policy runs it."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from enum import StrEnum
 from math import ceil, inf
@@ -22,6 +22,7 @@ class Part(StrEnum):
     DISK = "write-back"
     REDONE = "redone work"
     DETECTION = "detection"
+    RESCUE = "saving a draft"
     SLOT = "waiting for a slot"
     FETCHING = "fetching"
     PREPARING = "preparing"
@@ -44,6 +45,9 @@ class Account:
     kept: float = 0.0  # seconds of work; brought up to date when a run stops or is cut short
     kept_earlier: float = 0.0  # before the books were opened
     is_whole: bool = True  # False if it was eligible before that
+    campus: str = "none"  # where it last ran
+    cpu_class: str = "none"
+    lost: defaultdict[Part, float] = field(default_factory=lambda: defaultdict(float))  # under Tidepool
 
     @property
     def kept_in_books(self) -> float:
@@ -82,12 +86,14 @@ class Accounts:
         self.saves = self.drafts = 0
         self.refusals: Counter[str] = Counter()  # of transfers, by fault
         self.written = 0.0  # by all hosts
+        self.writes: defaultdict[str, float] = defaultdict(float)  # by their purpose, under Tidepool
+        self.ages: list[NDArray[np.float32]] = []  # samples of each job's: its save's, and its latest copy's
         self.most_written_a_day = 0.0  # by one
         self._totals: dict[float, NDArray[np.float64]] = {}  # what each host had written, by time
         self.opened_at = now
         self.now = now
         self.seconds = 0.0  # from then to the end of submissions
-        self.kept_in_window = 0.0  # job seconds, up to the end of submissions
+        self.kept_in_window = 0.0  # core seconds, up to the end of submissions
         self.lent_in_window = 0.0  # slot seconds, likewise
 
     def hour(self, now: float) -> Hour:
@@ -96,8 +102,10 @@ class Accounts:
             self.hours.append(Hour())
         return self.hours[index]
 
-    def lose(self, part: Part, seconds: float, now: float) -> None:
+    def lose(self, part: Part, seconds: float, now: float, job: Account | None = None) -> None:
         self.hour(now).lost[part] += seconds
+        if job:
+            job.lost[part] += seconds
 
     def write(self, now: float, totals: ArrayLike) -> None:
         if self._totals and (latest := next(reversed(self._totals))) % HOUR:
@@ -110,12 +118,15 @@ class Accounts:
         self.restores.clear()
         self.refusals.clear()
         self.exposures.clear()
+        self.writes.clear()
+        self.ages.clear()
         for job in self.jobs:
             job.kept_earlier, job.saves, job.saving_seconds = job.kept, 0, 0.0
+            job.lost.clear()
 
     def close_window(self) -> None:
         """Call when submissions end."""
-        self.kept_in_window = sum(job.kept_in_books for job in self.jobs)
+        self.kept_in_window = sum(job.kept_in_books * job.batch.kind.cores for job in self.jobs)
         self.lent_in_window = sum(sum(hour.lent.values()) for hour in self._own_hours())
         totals = {at: each for at, each in self._totals.items() if at >= self.opened_at}
         totals.setdefault(self.opened_at, np.zeros_like(totals[self.now]))
@@ -150,6 +161,9 @@ class Accounts:
             whole.refusals += part.refusals
             whole.drafts += part.drafts
             whole.written += part.written
+            whole.ages += part.ages
+            for purpose, size in part.writes.items():
+                whole.writes[purpose] += size
             whole.most_written_a_day = max(whole.most_written_a_day, part.most_written_a_day)
             whole.seconds += part.seconds
             whole.kept_in_window += part.kept_in_window

@@ -17,20 +17,25 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A capture, on the runner
     pause_floor: float = 0.012
     scan_per_gb: float = 0.095  # of the whole state
-    copy_per_gb: float = 0.3  # of the blocks that have a changed page
-    new_memory_per_gb: float = 1.75  # if it holds everything
-    hash_per_gb: float = 0.47  # of those blocks, after the pause
+    copy_per_gb: float = 0.2  # of the blocks that have a changed page
+    new_memory_per_gb: float = 1.2  # if it holds everything
+    hash_per_gb: float = 0.3  # of those blocks, after the pause
+    encode_per_gb: float = 0.9  # of the changed pages
     capture_threads: int = 4
     seal_floor: float = 0.02
     always_whole_bytes: int = 64 << 20  # a runner holds all of so small a state
 
+    # More for a snapshot, on one thread and within the pause
+    dump_floor: float = 0.04
+    dump_per_gb: float = 0.12
+
     # A transfer, and a holder's work
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.07  # a connection, and the reports around it
-    wire_per_gb: float = 2.0  # at each end
-    fetch_per_gb: float = 0.8  # more at the sending end, to read and encode the pages
-    check_per_gb: float = 2.0  # to rebuild and hash the blocks that have a changed page; not for a draft
-    take_per_gb: float = 4.0  # of what arrives, most of it for new memory
+    wire_per_gb: float = 0.8  # at each end
+    fetch_per_gb: float = 0.5  # more at the sending end, to read and encode the pages
+    check_per_gb: float = 0.9  # to rebuild and hash the blocks that have a changed page; not for a draft
+    take_per_gb: float = 0.25  # of what arrives
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.23
     written_per_byte_changed: float = 1.25  # compaction included
@@ -46,6 +51,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Who pays for the agent's CPU
     watch_share: float = 0.002  # of a core, for each running job
+    watch_share_per_gb: float = 0.006  # of its state
     # The share of it that jobs lose with one core to spare, and with more. With none they lose it all.
     last_core_loss: float = 0.4
     spare_core_loss: float = 0.03
@@ -62,6 +68,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def cpu_share(self, spare_cores: int) -> float:
         return 1.0 if spare_cores <= 0 else self.last_core_loss if spare_cores == 1 else self.spare_core_loss
 
+    def watch(self, state: Amount) -> Amount:
+        return self.watch_share + self.watch_share_per_gb * state / GB
+
     def capture(self, state: Amount, changed: Amount) -> Amount:
         """A change of the whole state stands for a capture that holds everything."""
         work = self.scan_per_gb * state + self.copy_per_gb * touched(state, changed)
@@ -70,8 +79,13 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def pause(self, state: Amount, changed: Amount) -> Amount:
         return self.pause_floor + self.capture(state, changed) / self.capture_threads
 
+    def dump(self, state: Amount) -> Amount:
+        return self.dump_floor + self.dump_per_gb * state / GB
+
     def seal(self, state: Amount, changed: Amount) -> Amount:
-        return self.seal_floor + self.hash_per_gb * touched(state, changed) / GB
+        return (
+            self.seal_floor + (self.hash_per_gb * touched(state, changed) + self.encode_per_gb * changed) / GB
+        )
 
     def send(self, size: Amount) -> Amount:
         return self.talk_per_end + (self.wire_per_gb + self.fetch_per_gb) * size / GB

@@ -5,7 +5,7 @@ from math import inf
 from typing import Any, Protocol
 
 from drills.scenario import JobClass
-from drills.simulator.accounts import Account, Part
+from drills.simulator.accounts import Account, Accounts, Part
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs, touched
 from drills.simulator.hardware import Hardware
@@ -37,7 +37,7 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SaveCost
-from tidepool.model.spec import Bundle
+from tidepool.model.spec import SNAPSHOT, Bundle
 
 NO_OUTPUT = Output()
 PROCESS_BYTES = 16 << 20  # of a job's memory, beside its mapped state
@@ -52,7 +52,7 @@ class Surroundings(Protocol):
     vaults: Vaults
     transfers: Transfers
     costs: Costs
-    cores: int
+    accounts: Accounts
     disk_rate: float
     desktops: dict[str, "Desktop"]
     accounts_by_job: dict[str, Account]
@@ -70,7 +70,9 @@ class Desktop:
         self.core: HostCore | None = None
         self.connected = False
         self.paused_at: float | None = None
-        self.hardware = Hardware(around.cores, around.disk_rate, around.costs, around.clock)
+        self.hardware = Hardware(
+            offer.machine_cores, around.disk_rate, around.costs, around.clock, around.accounts.writes
+        )
         self.store = Store(self.hardware, around.disk_rate, around.costs, around.clock)
         self.runs = self.hardware.runs
         self.carriages: dict[str, Carriage] = {}
@@ -216,14 +218,12 @@ class Desktop:
         began, ended = self.fetched.pop(effect.job, (now, now))
         run = Run(account, effect.job, effect.ticket, origin, now, ended - began if ended == now else 0.0)
         run.work = run.captured_work = origin
-        run.memory, run.is_in_memory = (
-            effect.memory_room or order.record.needs.memory,
-            bool(effect.memory_room),
-        )
+        run.memory = effect.memory_room or order.record.needs.memory
+        run.is_in_memory = bool(effect.memory_room) or order.spec.snapshots
         self.runs[run.ticket] = around.runs[run.ticket] = run
         inputs = order.spec.inputs
         if saved and not run.is_in_memory:
-            self.hardware.written += account.task.state
+            self.hardware.wear(account.task.state, "directories")
         if saved:
             self.later(
                 self.store.restore(run.job, account.task.state, self._cache_bytes()), self._prepared, run
@@ -255,7 +255,7 @@ class Desktop:
     def _unpack(self, run: Run, inputs: Bundle) -> None:
         cache = self.inputs
         if cache.pop(inputs.digest, None) is None:
-            self.hardware.written += inputs.size
+            self.hardware.wear(inputs.size, "inputs")
         while cache and sum(cache.values()) + inputs.size > self.offer.total.disk // INPUTS_SHARE_OF_DISK:
             del cache[next(iter(cache))]
         cache[inputs.digest] = inputs.size
@@ -273,7 +273,7 @@ class Desktop:
         run.hold_up(
             Part.OWN, self._around.costs.program_start + (kind.start_time if run.origin else 0.0), now
         )
-        if not (kind.save_time or run.origin):
+        if not (kind.save_time or run.origin or kind.checkpoint == SNAPSHOT):
             self._offer_safe_point(run)
         if not run.is_in_memory:
             self.later(LOOK_SECONDS[0], self._write_back, run, LOOK_SECONDS[0])
@@ -287,7 +287,7 @@ class Desktop:
             return
         wanted = around.costs.write_back_amplification * kind.working_set / kind.change_time
         rate, age = min(wanted, around.disk_rate), now - run.started_at
-        self.hardware.written += rate * seconds
+        self.hardware.wear(rate * seconds, "directories")
         if rate < wanted:
             run.hold_up(Part.DISK, seconds * (1 - rate / wanted), now)
         if rate * age > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age):
@@ -325,11 +325,14 @@ class Desktop:
         pause, seal = costs.pause(float(state), fresh), costs.seal(float(state), fresh)
         if touched(float(state), fresh) > LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0):
             pause, seal = pause + seal - costs.seal_floor, costs.seal_floor  # with no room to copy the blocks
+        is_snapshot = batch.kind.checkpoint == SNAPSHOT
+        pause += costs.dump(float(state)) * is_snapshot
+        looks = 0.0 if is_snapshot else worked / batch.kind.step
         restart = batch.kind.start_time if batch.kind.exits else 0.0
         self.hardware.capture(run, costs.capture(float(state), fresh))
         self.hardware.watch(run, worked)
         run.hold_up(Part.PAUSES, pause + costs.unseen_pause, now)
-        run.hold_up(Part.OWN, restart + worked / batch.kind.step * costs.unwanted_safe_point, now)
+        run.hold_up(Part.OWN, restart + looks * costs.unwanted_safe_point, now)
         forked = batch.kind.save_time - _own_seconds(batch.kind)
         self.hardware.compute(seal)
         self.hardware.fork(run, forked)
@@ -347,6 +350,7 @@ class Desktop:
             cost=SaveCost(pause, _own_seconds(batch.kind), restart),
             base=base,
             changed=changed,
+            platform=self.offer.platform if is_snapshot else None,
         )
         self.later(pause + forked + seal, self._captured, run, proposal, int(fresh))
 
@@ -359,13 +363,13 @@ class Desktop:
         room = LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0)
         self.store.hold(run.job, copy, min(size, room), proposal.base)
         if size > room:  # the rest goes to a file
-            self.hardware.write(min(size - room, fresh), self._clock.now)
+            self.hardware.write(min(size - room, fresh), self._clock.now, "captures that overflow")
         self.handle(events.Captured(run.job, run.ticket, proposal, copy))
 
     def _persist(self, effect: effects.PersistCopy) -> None:
         account = self._around.accounts_by_job[effect.job]
         changed = self.store.lacking(effect.job, account, effect.checkpoint, on_disk=True)
-        seconds = self.store.write(effect.job, account.task.state, changed, self._clock.now)
+        seconds = self.store.write(effect.job, account.task.state, changed, self._clock.now, "draft")
         self.later(
             seconds, self._persisted, effect.job, events.Copy(effect.checkpoint, account.task.state, changed)
         )

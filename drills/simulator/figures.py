@@ -1,11 +1,13 @@
 """Turns a simulation's accounts into the figures that are reported, whichever policy it ran."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from math import ceil
 from operator import mul
 from statistics import fmean
 from typing import Any, Protocol
+
+import numpy as np
 
 from drills.scenario import DAY, Scenario
 from drills.simulator.accounts import HOUR, Account, Accounts, Part, Restore
@@ -77,6 +79,7 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
     job_seconds = sum(hour.job_seconds for hour in accounts.hours)
     window = accounts.hours[: ceil(accounts.seconds / HOUR)] if drained else accounts.hours
     kept_hours = sum(job.kept_in_books for job in accounts.jobs) / HOUR
+    host_days = sum(lab.hosts for lab in scenario.labs) * accounts.seconds / DAY
     return {
         "jobs": sum(job.is_whole for job in jobs),
         "unfinished": sum(job.finished_at is None and job.seen_until == accounts.now for job in jobs),
@@ -88,16 +91,22 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         "lost_percent_by_part": {
             part.value: 100 * sum(hour.lost[part] for hour in accounts.hours) / job_seconds for part in Part
         },
+        "by_gb": _groups(jobs, weights, shares, lambda job: f"{fmean(job.batch.kind.state) / 1e9:.2g}"),
+        "by_cores": _groups(jobs, weights, shares, lambda job: str(job.batch.kind.cores)),
+        "by_change": _groups(jobs, weights, shares, lambda job: job.batch.kind.name.partition("-")[0]),
+        "by_campus": _groups(jobs, weights, shares, lambda job: job.campus),
+        "by_cpu_class": _groups(jobs, weights, shares, lambda job: job.cpu_class),
+        "age_seconds": _ages(accounts),
         "goodput_percent": 100 * accounts.kept_in_window / accounts.lent_in_window,
         "uplink_mb_per_kept_hour": sum(hour.uplink_bytes for hour in accounts.hours)
         / 1e6
         / max(kept_hours, 1e-9),
         "written_gb_a_host_a_day": {
-            "mean": accounts.written
-            / 1e9
-            / sum(lab.hosts for lab in scenario.labs)
-            / (accounts.seconds / DAY),
+            "mean": accounts.written / 1e9 / host_days,
             "worst": accounts.most_written_a_day / 1e9,
+        },
+        "written_gb_by_purpose": {
+            why: size / 1e9 / host_days for why, size in sorted(accounts.writes.items())
         },
         "kept_hours": kept_hours,
         "saves": accounts.saves,
@@ -127,6 +136,30 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
             for hour in window
             if hour.job_seconds
         ],
+    }
+
+
+def _groups(
+    jobs: list[Account], weights: list[float], shares: list[float], group_of: Callable[[Account], str]
+) -> dict[str, dict[str, float]]:
+    seconds: defaultdict[str, float] = defaultdict(float)
+    lost = seconds.copy()
+    for group, weight, share in zip(map(group_of, jobs), weights, shares, strict=True):
+        seconds[group] += weight
+        lost[group] += weight * share
+    return {
+        group: {"percent_of_hours": 100 * own / sum(weights), "lost_percent": 100 * lost[group] / own}
+        for group, own in sorted(seconds.items())
+    }
+
+
+def _ages(accounts: Accounts) -> dict[str, dict[str, float]]:
+    """In seconds of work. The baselines take no samples."""
+    if not sum(map(len, accounts.ages)):
+        return {}
+    return {
+        name: {"mean": float(ages.mean()), "p99": float(np.percentile(ages, 99)), "worst": float(ages.max())}
+        for name, ages in zip(("saved", "saved or drafted"), np.concatenate(accounts.ages).T, strict=True)
     }
 
 

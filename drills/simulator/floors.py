@@ -77,7 +77,7 @@ def _plans(scenario: Scenario, kind: JobClass, costs: Costs) -> Floats:
     keeping = relay + HOLDERS * costs.check(state, save)
     restore = SILENCE_SECONDS + costs.restore_seconds(state[0], 0.0) + kind.start_time
     lost = capture / drafts + on_holder * (keeping / saves + costs.write_per_gb * written / GB)
-    lost += hazard * (drafts / 2 + draft / rate + restore) + on_runner * costs.watch_share
+    lost += hazard * (drafts / 2 + draft / rate + restore) + on_runner * costs.watch(state)
     lost += costs.unwanted_safe_point / kind.step
     lost += churn.pause / (churn.pause_every or np.inf)
     lost += hazard * save / rate * (drafts < saves)  # a draft is saved before the job resumes

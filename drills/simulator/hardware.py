@@ -7,10 +7,13 @@ from drills.simulator.runs import Run
 
 
 class Hardware:
-    def __init__(self, cores: int, disk_rate: float, costs: Costs, clock: Clock) -> None:
+    def __init__(
+        self, cores: int, disk_rate: float, costs: Costs, clock: Clock, writes: dict[str, float]
+    ) -> None:
         self.runs: dict[str, Run] = {}  # by ticket
         self.written = 0.0
         self.computed = 0.0  # the agent's CPU seconds
+        self._writes = writes
         self._cores = cores
         self._disk_rate = disk_rate
         self._costs = costs
@@ -22,13 +25,14 @@ class Hardware:
         self.computed += seconds
         if self.runs:
             working = self._working()
-            lost = seconds * self._costs.cpu_share(self._cores - len(working))
+            lost = seconds * self._costs.cpu_share(self._cores - _cores_of(working))
+            lost /= max(1, _cores_of(working))
             for run in working:
-                run.hold_up(Part.CPU, lost / len(working), self._clock.now)
+                run.hold_up(Part.CPU, lost, self._clock.now)
 
     def fork(self, run: Run, seconds: float) -> None:
         """A child that only computes raises no interrupts, so any spare core will do for it."""
-        if seconds and len(self._working()) >= self._cores:
+        if seconds and _cores_of(self._working()) >= self._cores:
             run.hold_up(Part.CPU, seconds, self._clock.now)
 
     def capture(self, paused: Run, seconds: float) -> None:
@@ -36,19 +40,25 @@ class Hardware:
         self.computed += seconds
         others = [run for run in self._working() if run is not paused]
         threads = self._costs.capture_threads
-        taken = min(len(others), len(others) + threads - self._cores)
+        busy = _cores_of(others)
+        taken = min(busy, busy + threads - self._cores)
         for run in others if taken > 0 else ():
-            run.hold_up(Part.CPU, seconds / threads * taken / len(others), self._clock.now)
+            run.hold_up(Part.CPU, seconds / threads * taken / busy, self._clock.now)
 
     def watch(self, run: Run, seconds: float) -> None:
         """What it cost to look after that job for so long."""
-        self.computed += seconds * self._costs.watch_share
-        share = self._costs.cpu_share(self._cores - len(self._working()))
-        run.hold_up(Part.CPU, seconds * self._costs.watch_share * share, self._clock.now)
+        spent = seconds * self._costs.watch(float(run.account.task.state))
+        self.computed += spent
+        share = self._costs.cpu_share(self._cores - _cores_of(self._working()))
+        run.hold_up(Part.CPU, spent * share, self._clock.now)
 
-    def write(self, size: float, since: float) -> float:
-        """Returns how soon it will be synced, if the disk could begin at `since`."""
+    def wear(self, size: float, purpose: str) -> None:
         self.written += size
+        self._writes[purpose] += size
+
+    def write(self, size: float, since: float, purpose: str) -> float:
+        """Returns how soon it will be synced, if the disk could begin at `since`."""
+        self.wear(size, purpose)
         self.compute(self._costs.write_per_gb * size / GB)
         return self.use_disk(size, since)
 
@@ -59,3 +69,7 @@ class Hardware:
     def _working(self) -> list[Run]:
         now = self._clock.now
         return [run for run in self.runs.values() if run.is_working(now)]
+
+
+def _cores_of(runs: list[Run]) -> int:
+    return sum(run.account.batch.kind.cores for run in runs)

@@ -1,7 +1,33 @@
-"""The slots that owners lend, by the trace and whatever any scheduler believes."""
+"""What owners lend, by the trace and whatever any scheduler believes."""
 
 from drills.scenario import Scenario
 from drills.simulator.accounts import Accounts
+from tidepool.model.fleet import Offer
+from tidepool.model.platforms import Cpu, Platform
+from tidepool.model.spec import FEATURES, GIB, Resources
+
+
+def offers(scenario: Scenario) -> dict[str, Offer]:
+    """By lab. No CPU class can resume another's snapshots."""
+    classes = scenario.deal_labs(scenario.hosts.cpu_classes)
+    platforms = {index: Platform("linux", Cpu(b"", f"class {index + 1}")) for index in classes.values()}
+    return {
+        lab.name: Offer(
+            lab.slots,
+            Resources(lab.memory or lab.slots * 8 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots),
+            "x86_64",
+            lab.labels,
+            features=FEATURES,
+            machine_cores=scenario.machine_cores(lab),
+            platform=platforms[classes[lab.name]],
+        )
+        for lab in scenario.labs
+    }
+
+
+def cpu_class(offer: Offer) -> str:
+    assert offer.platform
+    return offer.platform.cpu.registers
 
 
 class Lending:

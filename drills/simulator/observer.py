@@ -3,10 +3,13 @@
 from collections.abc import Iterator
 from math import inf
 
+import numpy as np
+
 from drills.simulator.accounts import Account, Accounts, Part, Restore
 from drills.simulator.desktop import Desktop
+from drills.simulator.lending import cpu_class
 from drills.simulator.runs import Run
-from tidepool.model.job import JobRecord, JobState
+from tidepool.model.job import Checkpoint, JobRecord, JobState
 
 
 class Observer:
@@ -61,6 +64,17 @@ class Observer:
             run.account.kept = run.work_at(now) if is_alive else self._surviving(self.records[run.job])
             self._book_pauses(run, now)
 
+    def note_ages(self, now: float) -> None:
+        ages = [
+            [
+                run.work_at(now) - float(each.root if each else 0)
+                for each in (record.checkpoint, protected(record))
+            ]
+            for job, run in self._official.items()
+            for record in [self.records[job]]
+        ]
+        self._accounts.ages.append(np.array(ages, np.float32).reshape(-1, 2))
+
     def book_waiting(self, now: float) -> None:
         """At the end of a run: the jobs that are not yet running again count as far as they have waited."""
         for job, run in self._official.items():
@@ -69,8 +83,8 @@ class Observer:
                 is_stranded = job in self._stranded_since or job in self._stranded_seconds
                 down, redone = now - run.stopped_at, run.work_at(now) - run.account.kept
                 self._accounts.restores.append(Restore(*run.stopped_by, down, redone, is_stranded, False))
-                self._accounts.lose(Part.STRANDED if is_stranded else Part.SLOT, down, now)
-                self._accounts.lose(Part.REDONE, redone, now)
+                self._accounts.lose(Part.STRANDED if is_stranded else Part.SLOT, down, now, run.account)
+                self._accounts.lose(Part.REDONE, redone, now, run.account)
         self._accounts.exposures += [(cause, since, now - since) for cause, since in self._exposed.values()]
 
     def running_on(self) -> Iterator[str]:
@@ -101,23 +115,30 @@ class Observer:
         labs = {holder.lab for holder in holders if _has(holder, record)}
         assert len(labs) >= 2, f"{record} is saved without copies in two labs"
         run = self._official[record.id]
+        run.rescued_at = now
         run.account.saves += 1
         run.account.saving_seconds += now - run.captured_at
         self._book_pauses(run, now)
 
     def _book_pauses(self, run: Run, now: float) -> None:
-        lost = self._accounts.hour(now).lost
-        lost[Part.OWN] += run.own_seconds
-        lost[Part.PAUSES] += run.paused_seconds
-        lost[Part.CPU] += run.cpu_seconds
-        lost[Part.DISK] += run.disk_seconds
-        lost[Part.HOST_PAUSED] += run.stalled_seconds
+        for part, seconds in (
+            (Part.OWN, run.own_seconds),
+            (Part.PAUSES, run.paused_seconds),
+            (Part.CPU, run.cpu_seconds),
+            (Part.DISK, run.disk_seconds),
+            (Part.HOST_PAUSED, run.stalled_seconds),
+        ):
+            if seconds:
+                self._accounts.lose(part, seconds, now, run.account)
         run.own_seconds = run.paused_seconds = run.cpu_seconds = run.disk_seconds = run.stalled_seconds = 0.0
 
     def _took_over(self, record: JobRecord, run: Run, now: float) -> None:
         assert run.origin == (float(record.saved.checkpoint.root) if record.saved else 0.0), record
         accounts, old, started_at = self._accounts, self._official.get(record.id), min(run.started_at, now)
         self._official[record.id] = run
+        assert record.runner
+        desktop = self._desktops[record.runner.host]
+        run.account.campus, run.account.cpu_class = desktop.campus, cpu_class(desktop.offer)
         if old is None:
             run.account.started_at = started_at
             accounts.lose(Part.ENDS, started_at - self._dispatched_at.pop(record.id), now)
@@ -130,12 +151,13 @@ class Observer:
             (Part.PREPARING, run.ready_at - run.asked_at),
             (Part.DETECTION, old.noticed_at - old.stopped_at if old.noticed_at < inf else 0.0),
             (Part.FETCHING, run.fetch_seconds),
+            (Part.RESCUE, max(0.0, old.rescued_at - old.noticed_at)),
             (Part.STRANDED, stranded),
             (Part.SLOT, inf),
         ):
-            accounts.lose(part, min(seconds, left), now)
+            accounts.lose(part, min(seconds, left), now, run.account)
             left -= min(seconds, left)
-        accounts.lose(Part.REDONE, redone, now)
+        accounts.lose(Part.REDONE, redone, now, run.account)
         accounts.restores.append(Restore(*old.stopped_by, down, redone, stranded > 0))
         del self._runs[old.ticket]
 
@@ -148,6 +170,11 @@ class Observer:
         account.finished_at, account.kept = now, account.task.length
         self.finished += 1
         del self.records[record.id], self._runs[run.ticket]
+
+
+def protected(record: JobRecord) -> Checkpoint | None:
+    """What a restore would go on from."""
+    return record.draft if record.drafted_at and record.draft else record.checkpoint
 
 
 def _has(desktop: Desktop, record: JobRecord) -> bool:

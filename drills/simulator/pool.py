@@ -11,18 +11,16 @@ from drills.simulator.accounts import Account, Accounts
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
 from drills.simulator.desktop import Desktop
-from drills.simulator.lending import Lending
-from drills.simulator.observer import Observer
+from drills.simulator.lending import Lending, offers
+from drills.simulator.observer import Observer, protected
 from drills.simulator.runs import Run
 from drills.simulator.servers import Servers
 from drills.simulator.transfers import Transfers
 from drills.simulator.vaults import Vaults
 from drills.simulator.wires import Wires, address_of
 from drills.trace import Arrivals, Outage, Outages, outages, timeline
-from tidepool.config.fleet_file import LabEntry
 from tidepool.host.core import events
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     BUSY_BEAT_SECONDS,
     IDLE_BEAT_SECONDS,
@@ -36,12 +34,12 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.job import Checkpoint, JobRecord, JobState
-from tidepool.model.spec import GIB, Resources
 from tidepool.policy.liveness import CHECK_SECONDS
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host
 
 SAMPLE_SECONDS = 30.0
+AGE_SECONDS = 410.0  # out of step with the class changes
 METER_SECONDS = 1800.0
 FILLING_STEP_SECONDS = 10
 RESUBMIT_SECONDS = 0.5  # for a user to see a job's end and submit the next
@@ -55,7 +53,6 @@ class Pool:
         self.clock = Clock(begin)
         self.wires = Wires(scenario)
         self.costs = costs
-        self.cores = scenario.hosts.cores
         self.disk_rate = float(scenario.disk_rate)
         self.accounts = Accounts(begin)
         self.accounts_by_job: dict[str, Account] = {}
@@ -65,9 +62,9 @@ class Pool:
         self._random = Random(seed)
         self._arrivals = Arrivals(scenario, seed, begin)
         self._outages = Outages()
-        offers = {lab.name: _offer(lab, self.cores) for lab in scenario.labs}
+        by_lab = offers(scenario)
         self.desktops = {
-            node.name: Desktop(node.name, node.campus, node.lab, offers[node.lab], self)
+            node.name: Desktop(node.name, node.campus, node.lab, by_lab[node.lab], self)
             for node in scenario.nodes()
             if node.lab
         }
@@ -102,6 +99,7 @@ class Pool:
             self.clock.at(scenario.duration, self._withdraw_backlog)
         self.clock.after(0.0, self._sample)
         self.clock.after(METER_SECONDS, self._meter_writes)
+        self.clock.after(AGE_SECONDS, self._sample_ages)
 
     @property
     def unfinished(self) -> int:
@@ -123,9 +121,7 @@ class Pool:
     def protected(self, job: str) -> Checkpoint:
         """What a restore would go on from."""
         record = self._observer.records.get(job)
-        return (record and ((record.drafted_at and record.draft) or record.checkpoint)) or Checkpoint(
-            0, 0, "0"
-        )
+        return (record and protected(record)) or Checkpoint(0, 0, "0")
 
     def hear(self, desktop: Desktop, report: Holding | Vitals | TransferFailed) -> None:
         if isinstance(report, TransferFailed):
@@ -176,6 +172,10 @@ class Pool:
         for name in self._servers.campuses:
             hour.busy[name] = hour.busy.get(name, 0.0) + busy[name] * SAMPLE_SECONDS
         self.clock.after(SAMPLE_SECONDS, self._sample)
+
+    def _sample_ages(self) -> None:
+        self._observer.note_ages(self.clock.now)
+        self.clock.after(AGE_SECONDS, self._sample_ages)
 
     def _meter_writes(self) -> None:
         for desktop in self.desktops.values():
@@ -273,8 +273,3 @@ class Pool:
         campus.host_joined(host, hello, desktop.name, now)
         if desktop.name in self.wires.closed:
             campus.host_probed(host, None, now)
-
-
-def _offer(lab: LabEntry, cores: int) -> Offer:
-    total = Resources(lab.memory or lab.slots * 8 * GIB, lab.disk or 50 * GIB, lab.cores or lab.slots)
-    return Offer(lab.slots, total, "x86_64", lab.labels, machine_cores=cores)

@@ -23,7 +23,7 @@ class Run:
     captured_at: float = 0.0
     captured_work: float = 0.0
     memory: int = 0  # set aside for it
-    is_in_memory: bool = True  # its directory
+    is_in_memory: bool = True  # its state
     # Yet to be booked
     own_seconds: float = 0.0
     paused_seconds: float = 0.0
@@ -33,6 +33,7 @@ class Run:
     stopped_at: float = inf
     stopped_by: tuple[str, float] = ("move", inf)  # the outage's cause and time
     noticed_at: float = inf
+    rescued_at: float = 0.0  # when its last capture was saved
     stream: Stream | Flow | Upload | None = None
     rate: int | None = None
 

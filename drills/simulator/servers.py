@@ -85,6 +85,8 @@ class Servers:
             array=size,
             memory=kind.memory,
             disk=kind.disk,
+            cores=kind.cores,
+            checkpoint=kind.checkpoint,
             labels=kind.labels,
             checkpoint_every=kind.checkpoint_every,
         )

@@ -80,11 +80,12 @@ class Store:
         if base:
             shelf.bases[copy.checkpoint] = base
 
-    def write(self, job: str, state: int, changed: int, since: float) -> float:
+    def write(self, job: str, state: int, changed: int, since: float, purpose: str) -> float:
         """Returns how soon that much is synced. All that did not change is read back meanwhile."""
         costs, shared = self._costs, max(0, state - changed) if job in self.shelves else 0
-        size = float(state) if changed >= state else costs.written(float(state), float(changed))
-        seconds = self._hardware.write(size, since)
+        size = min(float(state), costs.written(float(state), float(changed)))
+        has_base = job in self.shelves and self.shelves[job].written_work < inf
+        seconds = self._hardware.write(size, since, f"{purpose}, {'delta' if has_base else 'whole'}")
         self._hardware.compute(
             costs.check(float(state), float(changed)) + costs.read_back_per_gb * shared / GB
         )

@@ -61,6 +61,8 @@ VARIANTS = {
     "small": Variant("small", 0.15),
     "small-whole": Variant("small-whole", 0.2, 24, 9),
     "small-whole-14": Variant("small-whole-14", 0.2, 24, 9),
+    "target": Variant("target", 15.0, 24, 5),
+    "small-target": Variant("small-target", 0.3, 24, 3),
 }
 USUAL = list(VARIANTS)[:9]
 

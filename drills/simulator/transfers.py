@@ -25,6 +25,7 @@ from tidepool.model.host_messages import (
     crawl_report,
 )
 from tidepool.model.job import Checkpoint
+from tidepool.policy.bandwidth import Priority
 
 
 class End(Protocol):
@@ -65,6 +66,7 @@ class Arrival:
         self.job = order.job
         self.checkpoint = order.checkpoint
         self.in_memory = order.in_memory
+        self.priority = order.priority
         self.target = target
         self.state = account.task.state
         self.size = target.store.lacking(order.job, account, order.checkpoint, on_disk=False)
@@ -207,7 +209,10 @@ class Transfers:
         target.hardware.compute(costs.receive(float(arrival.state), size))
         seconds = costs.handshake_seconds
         if not arrival.in_memory:
-            seconds += target.store.write(arrival.job, arrival.state, arrival.changed, arrival.began_at)
+            purpose = Priority(arrival.priority).name.lower().replace("_", " ")
+            seconds += target.store.write(
+                arrival.job, arrival.state, arrival.changed, arrival.began_at, purpose
+            )
         target.later(seconds, self._land, arrival)
         for relay in arrival.relays:
             if relay.arrival:

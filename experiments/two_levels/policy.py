@@ -117,13 +117,13 @@ class LevelScheduler(Scheduler):
         holders = {at: held for at, held in job.copies.items() if hosts[at].is_up and at != name}
         saved = max(holders.values(), default=0.0)
         current = [at for at, held in holders.items() if held == saved]
-        standby = next((at for at in current if placement.slot_on(hosts[at]) is not None), None)
+        standby = next((at for at in current if placement.slot_on(hosts[at], job.needs) is not None), None)
         size = job.account.batch.delta(max(0.0, work - saved)) if standby else job.account.task.state
         if not name or not hosts[name].is_up or work - saved <= size / self.network.budgets[-1]:
             return super()._restore(job)
         if not standby:
             return self._fetch(job, name, work)
-        self._seat(job, placement.slot_on(hosts[standby]), work)
+        self._seat(job, placement.slot_on(hosts[standby], job.needs), work)
         self._enter(job, Part.FETCHING, self._clock.now)
         job.source = name
         self._relying_on[name][job] = None

@@ -11,6 +11,7 @@ from drills.scenario import DAY, JobClass, Scenario
 from drills.simulator.baselines.network import SAVE_LANES, Floats, Indices
 from drills.simulator.baselines.plans import Plan
 from drills.simulator.costs import Costs
+from tidepool.model.spec import SNAPSHOT
 
 _PRICES = np.concatenate([[0.0], np.geomspace(1e-12, 1e-5, 160)])  # in seconds a byte
 _CHOICES = np.geomspace(5, 6 * 3600, 400)
@@ -52,6 +53,7 @@ def _by_price(kind: JobClass, plan: Plan, costs: Costs, hazard: float) -> tuple[
     taking = 0 if plan.keeper == "server" else costs.receive(states, sizes) + costs.check(states, sizes)
     cpu = costs.seal(states, changed) + keepers * (costs.send(sizes) + taking)
     pauses = costs.pause(states, changed) + kind.save_time + kind.exits * kind.start_time
+    pauses = pauses + costs.dump(state) * (kind.checkpoint == SNAPSHOT)
     pauses = pauses + max(plan.cpu_weight, costs.spare_core_loss) * cpu
     best = ((pauses + _PRICES[:, None] * sizes) / choices + hazard * choices / 2).argmin(axis=1)
     return choices[best], (sizes / choices)[best]

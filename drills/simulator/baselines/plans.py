@@ -20,6 +20,7 @@ class Plan(Struct, frozen=True, forbid_unknown_fields=True):
     queue_seconds: Positive = 20.0  # no save begins while its tightest link has this much still to carry
     placement: Literal["random", "load"] = "load"  # by load also avoids labs that are known to close
     headroom: Annotated[float, Meta(ge=0, le=1)] = 0.15  # of a campus, that placing by load fills last
+    keeps_room: bool = False  # a job avoids the hosts on which one of the largest class would still fit
     roommate: bool = False  # one of two campus peers is in the runner's own lab
     patience: Annotated[float, Meta(ge=0)] = 40.0  # after a silence is noticed, in case the host wakes
     trials: bool = (

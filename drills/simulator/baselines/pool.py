@@ -3,6 +3,7 @@
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from drills.scenario import ON_NETWORK, Action, Firewalls, Scenario
 from drills.simulator.accounts import Account, Part
@@ -36,8 +37,10 @@ class BaselinePool:
         self._clock = Clock(begin)
         self._chance = Random(seed)
         self._arrivals = Arrivals(scenario, seed, begin)
-        if scenario.firewalls != Firewalls() or any(each.action in ON_NETWORK for each in scenario.faults):
+        has_walls = scenario.firewalls != Firewalls() and "peers" in plan.keeper  # any host can dial a server
+        if has_walls or any(each.action in ON_NETWORK for each in scenario.faults):
             raise TidepoolError(Code.INVALID, "The baselines know no firewalls, relays or slow hosts.")
+        plan = replace(plan, server_rate=plan.server_rate * scenario.server_share)
         self._outages = Outages()
         self._scheduler = self.scheduler_class(scenario, plan, costs, self._clock, self.wires, self._chance)
         self.accounts = self._scheduler.accounts

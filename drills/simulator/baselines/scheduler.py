@@ -8,18 +8,22 @@ from random import Random
 from drills.scenario import Scenario
 from drills.simulator.accounts import Account, Accounts, Part, Restore
 from drills.simulator.baselines.network import FETCH_LANE, SAVE_LANES, Network
-from drills.simulator.baselines.placement import Campus, Host, Placement
+from drills.simulator.baselines.placement import Campus, Host, Needs, Placement
 from drills.simulator.baselines.plans import Plan
 from drills.simulator.baselines.slots import NO_COPY, Slots
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
+from drills.simulator.lending import cpu_class
 from drills.simulator.wires import Wires
+from tidepool.model.spec import SNAPSHOT
+
+MOST_PASSED_OVER = 100  # new jobs that fit nowhere, before those behind them wait too
 
 
 @dataclass(slots=True, eq=False)
 class Job:
     account: Account
-    weight: float
+    needs: Needs
     doing: Part | None = None  # None while it works
     since: float = 0.0
     slot: int = -1
@@ -30,6 +34,10 @@ class Job:
     source: str | None = None  # of the fetch under way
     setback: Restore | None = None  # that it has yet to recover from
     silent_since: tuple[str, float] = ("", 0.0)  # the outage's cause and time
+
+    @property
+    def weight(self) -> float:
+        return self.needs.weight
 
 
 class Scheduler:
@@ -59,7 +67,7 @@ class Scheduler:
     def submit(self, account: Account) -> None:
         size = account.batch.kind.working_set if self._plan.sends == "delta" else account.task.state
         self.accounts.jobs.append(account)
-        self.queue.append(Job(account, sqrt(size)))
+        self.queue.append(Job(account, Needs(account.batch.kind, sqrt(size))))
         self._stirred = True
 
     def withdraw_queue(self) -> None:
@@ -122,10 +130,13 @@ class Scheduler:
             return
         self._stirred = False
         self._homeless = [job for job in self._homeless if not (self._has_room() and self._restore(job))]
-        while self.queue and self._has_room():
+        misfits: list[Job] = []
+        while self.queue and self._has_room() and len(misfits) < MOST_PASSED_OVER:
             job = self.queue.popleft()
             job.since = self._clock.now
-            self._start_afresh(job)
+            if not self._start_afresh(job):
+                misfits.append(job)
+        self.queue.extendleft(reversed(misfits))
         for job in list(self._short_of_keepers):
             self._find_keepers(job)
 
@@ -186,11 +197,10 @@ class Scheduler:
         if job.doing is Part.STRANDED:
             self._enter(job, Part.SLOT, now)
         if not within_reach:
-            self._start_afresh(job)
-            return True
+            return self._start_afresh(job)
         sources = [at for at, work in within_reach.items() if work == origin]
         for source in sources:
-            if source in hosts and (slot := self.placement.slot_on(hosts[source])) is not None:
+            if source in hosts and (slot := self.placement.slot_on(hosts[source], job.needs)) is not None:
                 self._seat(job, slot, origin)
                 self._prepare(job, now, is_cached=source != job.ran_on)
                 return True
@@ -199,13 +209,13 @@ class Scheduler:
     def _fetch(self, job: Job, source: str, origin: float) -> bool:
         placement, now = self.placement, self._clock.now
         campus = placement.campuses.get(source) or placement.hosts[source].lab.campus
-        if campus.free:
-            slot = placement.slot_in(campus.labs, job.weight)
-        elif list(self._leaving.values()).count(campus) < self._plan.movers:
-            slot, self._leaving[job] = placement.slot_in(placement.labs, job.weight), campus
-        else:
+        slot = placement.slot_in(campus.labs, job.needs)
+        if slot is None and list(self._leaving.values()).count(campus) < self._plan.movers:
+            slot = placement.slot_in(placement.labs, job.needs)
+        if slot is None:
             return False
-        assert slot is not None
+        if placement.host_of[slot].lab.campus is not campus:
+            self._leaving[job] = campus
         self._seat(job, slot, origin)
         self._enter(job, Part.FETCHING, now)
         job.source = source
@@ -222,18 +232,17 @@ class Scheduler:
         self.network.left[job.slot, FETCH_LANE] = 0.0
         self._stirred |= self._leaving.pop(job, None) is not None
 
-    def _start_afresh(self, job: Job) -> None:
-        slot, size = (
-            self.placement.slot_in(self.placement.labs, job.weight),
-            job.account.batch.kind.input_size,
-        )
-        assert slot is not None
+    def _start_afresh(self, job: Job) -> bool:
+        job.needs.cpu_class, size = None, job.account.batch.kind.input_size
+        if (slot := self.placement.slot_in(self.placement.labs, job.needs)) is None:
+            return False
         self._seat(job, slot, 0.0)
         self._enter(job, Part.PREPARING if job.setback else Part.ENDS, self._clock.now)
         own_link = self._wires.between(None, self.placement.host_of[slot].name)[0]
         ready = self._clock.now + size / own_link.budget + self._costs.restore_seconds(size, 0.0)
         self.slots.write(slot, size)
         self._clock.at(ready, self._started, job, job.turn, ready)
+        return True
 
     def _prepare(self, job: Job, now: float, *, is_cached: bool) -> None:
         self._enter(job, Part.PREPARING, now)
@@ -268,7 +277,11 @@ class Scheduler:
             job.setback.redone_seconds += redone
         job.slot, self.seated[slot] = slot, job
         job.copies = {at: work for at, work in job.copies.items() if work <= origin}
-        self.placement.take(slot, job.weight)
+        self.placement.take(slot, job.needs)
+        lab = self.placement.host_of[slot].lab
+        job.account.campus, job.account.cpu_class = lab.campus.name, cpu_class(lab.offer)
+        if job.needs.kind.checkpoint == SNAPSHOT:
+            job.needs.cpu_class = job.account.cpu_class
         self.slots.fill(slot, job.account, origin)
         self._find_keepers(job)
 
@@ -278,7 +291,7 @@ class Scheduler:
             self._drop_keeper(job, lane)
         self._end_fetch(job)
         self._short_of_keepers.pop(job, None)
-        self.placement.release(job.slot, job.weight)
+        self.placement.release(job.slot, job.needs)
         del self.seated[job.slot]
         self._stirred = True
 

@@ -12,6 +12,7 @@ from drills.simulator.baselines.network import NO_WIRE, SAVE_LANES, Floats, Indi
 from drills.simulator.baselines.placement import Placement
 from drills.simulator.baselines.plans import Plan
 from drills.simulator.costs import GB, Costs
+from tidepool.model.spec import SNAPSHOT
 
 NO_COPY = -inf
 SERVER = -1  # in place of a host's number
@@ -41,6 +42,9 @@ class Slots:
         self._length, self._memory, self._state, self._working_set, self._change_time = np.zeros((5, count))
         self._own = np.zeros(count)  # seconds that a save costs the program itself
         self._step = np.ones(count)  # between its safe points
+        self._dump = np.zeros(count)  # what a snapshot adds to a pause
+        self._cores = np.ones(count)
+        self._machine_cores = np.array([host.offer.machine_cores for host in placement.hosts.values()])
         self._numbers = {name: number for number, name in enumerate(placement.hosts)}
         self._host = np.array([self._numbers[host.name] for host in placement.host_of])
         self._keeper = np.full((count, SAVE_LANES), SERVER)
@@ -60,7 +64,9 @@ class Slots:
         self._length[slot], self._state[slot] = account.task.length, account.task.state
         self._memory[slot], self.captured[slot] = kind.memory, origin or NO_COPY
         self._working_set[slot], self._change_time[slot] = kind.working_set, kind.change_time
-        self._step[slot] = kind.step
+        is_snapshot = kind.checkpoint == SNAPSHOT
+        self._step[slot], self._cores[slot] = inf if is_snapshot else kind.step, kind.cores
+        self._dump[slot] = self._costs.dump(float(account.task.state)) * is_snapshot
         self._own[slot] = kind.save_time + kind.exits * kind.start_time
 
     def keep_at(self, slot: int, lane: int, host: str, keeper: str, held: float) -> None:
@@ -83,11 +89,10 @@ class Slots:
         """Jobs lose what their hosts have spent over so many seconds, as on Tidepool's."""
         costs, working = self._costs, np.flatnonzero((self.ends < inf) & (self.ends > now + self._plan.step))
         hosts = self._host[working]
-        jobs = np.bincount(hosts, minlength=len(self._cpu))[hosts]
-        lost = self._cpu[hosts] / jobs + costs.watch_share * seconds
-        lost *= np.array([costs.cpu_share(spare) for spare in range(3)])[
-            (self._scenario.hosts.cores - jobs).clip(0, 2)
-        ]
+        busy = self._busy_cores(working)[hosts]
+        lost = self._cpu[hosts] / busy + costs.watch(self._state[working]) * seconds
+        shares = np.array([costs.cpu_share(spare) for spare in range(3)])
+        lost *= shares[(self._machine_cores[hosts] - busy).clip(0, 2)]
         self._hold_up(Part.CPU, working, lost, now)
         self._cpu[:] = 0.0
 
@@ -142,18 +147,20 @@ class Slots:
         looks = (work - self.captured[slots].clip(min=0.0)) / self._step[slots]
         self.captured[slots] = work
         self._hold_up(Part.OWN, slots, self._own[slots] + looks * costs.unwanted_safe_point, at)
-        self._hold_up(Part.PAUSES, slots, costs.pause(state, changed), at)
+        self._hold_up(Part.PAUSES, slots, costs.pause(state, changed) + self._dump[slots], at)
         # The capture's other threads take the cores of other jobs, where none is idle.
-        jobs, threads = (
-            np.bincount(self._host[self.ends < inf], minlength=len(self._cpu))[hosts],
-            costs.capture_threads,
-        )
-        taken = (jobs - 1 + threads - self._scenario.hosts.cores).clip(0, jobs - 1)
+        others = self._busy_cores(np.flatnonzero(self.ends < inf))[hosts] - self._cores[slots]
+        threads = costs.capture_threads
+        taken = (others + threads - self._machine_cores[hosts]).clip(0, others)
         self._hold_up(Part.CPU, slots, costs.capture(state, changed) / threads * taken, at)
         np.add.at(self._cpu, hosts, costs.seal(state, changed))
         if self._plan.local_copy:
             self._write(hosts, state, changed)
         return changed, at + self._own[slots] + costs.pause(state, changed) + costs.seal(state, changed)
+
+    def _busy_cores(self, working: Indices) -> Indices:
+        """By host."""
+        return np.bincount(self._host[working], self._cores[working], len(self._cpu)).astype(np.intp)
 
     def _charge(self, slots: Indices, sizes: Floats) -> None:
         for lane in range(SAVE_LANES):

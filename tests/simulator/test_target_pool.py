@@ -1,0 +1,39 @@
+"""Unlike hosts and unlike jobs, saved by snapshots."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from drills.scenario import Action, Churn, Fault, Load
+from drills.simulator.baselines.plans import PLANS
+from drills.simulator.costs import Costs
+from drills.simulator.lending import cpu_class, offers
+from drills.simulator.slices import new_pool
+from drills.simulator.sweep import scenario_of
+from tidepool.policy.tuning import Tuning
+
+TWIN = replace(scenario_of("small-target", 24), churn=Churn(), faults=())
+
+
+def test_the_target_pool_has_its_stated_shares():
+    pool = scenario_of("target", 1)
+    by_lab, classes = offers(pool), Counter()
+    for lab in pool.labs:
+        classes[cpu_class(by_lab[lab.name])] += lab.hosts / 4000
+    assert [classes[name] for name in sorted(classes)] == pytest.approx(pool.hosts.cpu_classes, abs=0.01)
+    assert sum(lab.hosts * by_lab[lab.name].machine_cores for lab in pool.labs) == pytest.approx(4e4, 0.01)
+    assert sum(kind.share * kind.state[0] for kind in pool.jobs) == pytest.approx(1.175e9, 0.01)
+    assert sum(kind.share * kind.cores for kind in pool.jobs) == pytest.approx(1.29)
+
+
+@pytest.mark.parametrize("policy", [Tuning(), PLANS["server_deltas"]], ids=["tidepool", "server"])
+def test_a_snapshot_resumes_only_on_its_own_cpu_class(policy):
+    faults = tuple(Fault(500.0, Action.POWER_OFF, lab.name, count=4) for lab in TWIN.labs)
+    small = tuple(kind for kind in TWIN.jobs if kind.state[0] < 2e8)
+    pool = new_pool(replace(TWIN, load=Load(running=40), jobs=small, faults=faults), 1, policy, Costs())
+    pool.run(490.0)
+    before = [job.cpu_class for job in pool.accounts.jobs]
+    pool.run(600.0)
+    assert len(pool.accounts.restores) >= 5 and len(set(before)) == 2
+    assert [job.cpu_class for job in pool.accounts.jobs] == before
