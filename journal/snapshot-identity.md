@@ -1,0 +1,65 @@
+# Files' identity and clocks across a restore
+
+A restore lays the job's files out afresh, perhaps on another kind of file system. They get other devices, inodes and ctimes, and folders list them in another
+order. CPU clocks start from nothing. `find`, `tar` and SQLite then fail. Worse, `du`, git and `tail -F` go wrong in silence, a half-read folder gave 818
+of its 5,000 names, and `dlopen` took one library for another.
+
+## Options
+
+Ten probes were tried on a prototype, and were not measured again:
+
+| Option | Exact | What remained |
+|---|--:|---|
+| Nothing | 0 | |
+| Decline while a folder is open | 1 | Four jobs went unsaved, and four were wrong in silence. |
+| A tmpfs of the job's own, filled in order, which claims the old device | 8 | ctime. Restores took each other's numbers, and files took memory. |
+| Process 1 answers each call through seccomp | 8 | A `stat` took 16 µs for 1.9. A signal could fail it, so dash's `[ -e f ]` was wrong 106 times in 20,000. |
+| A preloaded library | 9 | Static and Go programs pass it by. It sorted every listing, and broke AddressSanitizer. |
+
+Overlayfs passes inode numbers through, and FUSE needed root.
+
+## The choice: a filter for certainty, and a shim for speed
+
+A job runs untouched until its first restore. Each snapshot walks its folders, and records what `stat` and `getdents` show. A restore makes a table from the
+new numbers to the old, and starts the job under a filter that lets those calls pass only from one range of addresses, where the shim is.
+
+Any other caller waits for process 1, which maps the shim into it and sends it there. The shim then turns the `mov` before that `syscall` into a jump, so each
+place in each program pays once. A place that cannot be rewritten is slow, but still right. So it does not matter how a program was linked: the tests
+cover glibc, musl, static, Go, AddressSanitizer and bare `syscall`, across ext4, tmpfs, XFS and btrfs.
+
+A signal would fail a call that waits for process 1. So the shim gives each handler `SA_RESTART`, and itself fails the calls that really wait.
+
+The same way adds the CPU time that was spent before to `clock_gettime`, `getrusage`, `times`, `wait4` and `/proc/PID/stat`, and keeps start times.
+A time namespace carries on the monotonic clocks.
+
+## Cost
+
+`python -m drills.bench.slowdown --pairs 9 --same-priority` times each program outside, inside, and inside after a restore, in turn. The machine had 32 cores
+and a load of 140, so all ran under `chrt -r 1`. These are the median pairs, with quartiles:
+
+| Program | Outside | Before a restore | After one |
+|---|--:|---|---|
+| Python that computes | 1.18 s | +2.6% (-1.0 to 6.2) | +0.5% (-5.0 to 3.0) |
+| Go, with much preemption | 2.34 s | +1.1% (-2.9 to 7.9) | +2.1% (-0.9 to 8.7) |
+| C with a 10 kHz timer | 2.14 s | +1.2% (-2.6 to 4.0) | -1.3% (-3.5 to 4.0) |
+| `find` over 10,000 files | 0.73 s | +3.6% (-4.8 to 14.6) | +6.6% (-1.5 to 18.2) |
+| Python that only calls `stat` | 0.93 s | -0.3% (-2.9 to 4.1) | **+20.5%** (15.0 to 27.4) |
+| A shell that only starts pipelines | 0.71 s | -0.7% (-4.6 to 2.3) | **+49.3%** (39.2 to 53.7) |
+
+An earlier run, which was stopped, gave -3.3% and -3.6% for the first, and +2.4% and +16.1% for `stat`. The targets are 1%, and 3% for a job that forks or calls `stat` all
+the time. The noise is too great to show that either is met, and after a restore the second is clearly missed. Each new program pays a trip to process 1 for each place
+that it calls from, about 0.4 ms in all. Nothing has been tuned. Rewriting the loader's and libc's known places in one trip is the first thing to try.
+
+With 249,900 files in one half-read folder on ext4, every name came back once, in order and with its inode, through two restores. The records take 28 MB. The
+engine's part of a pause was 0.57 to 0.82 s, and 0.91 to 1.30 s after a restore. Restoring took 4.4 and 4.5 s once the files were there, and 187 MB in
+process 1. The machine's load was about 40.
+
+## What went wrong
+
+- The engine steps a thread out of the vDSO, and knew an old vDSO as an ELF image with no file. So is the shim. Stepping over its `pushf` saved the trap flag, and the `popf` later killed the process: 10 deaths in 82 restores of a shell loop, and a wrong `$(...)` with exit code 0. The shim's copy now has no ELF header. The test that showed it had been marked as an expected failure, with another cause.
+- CPU clocks are read by a `syscall` inside the vDSO, which was not rewritten. A loop on `process_time` was nearly always waiting there, and was saved once in 40 s. That place is now rewritten too, and returns into a copy, since the next kernel's vDSO may differ.
+
+## Left open
+
+The host's `/usr` is too large to walk at each snapshot, so only its files and folders that are in use keep their identity. A thread has only one tracer, so
+a program under the job's own debugger sees the real host.

@@ -1,0 +1,54 @@
+# Unlike hosts: files, CPUs and kernels
+
+A process depends on the libraries that it has mapped, the instructions that it found at its start, and the kernel's vDSO. Desktops differ in all three, and
+change while a job runs. Figures marked *prototype* were not measured again. [Placement](placing-snapshots.md) has its own entry.
+
+## The host's files
+
+| Option | Verdict |
+|---|---|
+| CRIU's check of size and build id | One update strands every job. A file of equal size with no id is mapped in silence. |
+| Bind a snapshot to a hash of all packages | It is sound, but one update still strands every job. |
+| One root image for all jobs | It is exact, but jobs lose the hosts' own software. |
+| **Carry the open and mapped files by hash, within one OS release** | The job sees what it would see of an update on a machine of its own. |
+
+The runner may die, so the files go with the snapshot, and not at the restore. Hashing took 18 ms for Python and 164 ms for Java, and 2 ms once remembered
+(*prototype*). The agent keeps them open between snapshots, since an update leaves no other way to the whole of a mapped file.
+
+Locales travel even when they are not mapped. A `sort` that starts after a move would otherwise fall back to the C locale in silence, and a script that
+kept its place in a sorted list skipped some cases and repeated others.
+
+A program that compares itself with its installed files [still fails after an update](bugs/2301-update-under-a-running-program.md).
+
+## CPUs
+
+CRIU's own check is both too strict and unsound. It refused 100 of 110 moves among eleven CPUs, so 24 were forced (*prototype*):
+
+| Move | Its check | Outcome |
+|---|---|---|
+| To another vendor, or gaining protection keys | Mostly refuses | Right |
+| Gaining AVX-512, with a larger XSAVE area | Refuses | Lazy binding crashes |
+| To a smaller area | Refuses | Vector registers corrupted in silence |
+| Losing FMA | **Accepts** | Illegal instruction |
+
+Hiding features from a job does not work. `GLIBC_TUNABLES` did not stop numpy from using AVX-512, and the variables that did changed its results' bits.
+
+So the target must have every user instruction of the last host, and the same XSAVE components at the same offsets, but for gaining PKRU. Both are read
+from CPUID, where an unknown bit counts too. `/proc/cpuinfo` lists only what that kernel knows.
+
+## Kernels
+
+Under another vDSO, CRIU turns the old one's entries into jumps to the new. It missed `clock_getres`, and a thread that was saved inside the vDSO crashed on the way
+back, 44 times in 72 (*prototype*). Now a thread is stepped out first. A snapshot is declined if a signal handler would return there.
+
+That was thought done, until the drill ran again: a loop on the clock crashed at its 10th move, and one with signals at its 2nd. CRIU writes a mark over the
+new vDSO's ELF header, by which we knew a vDSO, so only the *first* move was safe. No test on one kernel can see this, so run the drill after any change to `vdso.h` or the shim.
+
+Under emulation a step takes longer than the clock's tick allows, and a reading never ends. With a limit of 100,000 steps, 34 moves took 12 minutes. The limit is now 2,000.
+
+## The drill
+
+`python -m drills.platforms` moves jobs between emulated hosts with Linux 6.1 and 6.12, or with five CPUs, as an ordinary user under Yama.
+One CPU was Haswell without FMA. OpenBLAS died on that before any snapshot, so it is now Ivy Bridge.
+
+No second real CPU was tried, and QEMU does not emulate AVX-512.
