@@ -16,6 +16,10 @@ import time
 import zlib
 from pathlib import Path
 
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from typing import Any
+
 PAGE = 4096
 STATE, INPUT, RESULT = Path("state.bin"), Path("input.bin"), Path("result.bin")
 HEAD_MARK = b"its-head"  # at both ends of the page of memory on which unchanged.py keeps its last link
@@ -90,12 +94,18 @@ def compute(command: list[str]) -> None:
         sys.exit("The program failed.")
 
 
-def main() -> None:
-    began = time.monotonic()
+def read_plan() -> "tuple[dict[str, Any], float, int]":
+    """With this task's length, and the size of its state."""
     plan = json.loads(sys.argv[1])
     length, size = plan["tasks"][int(os.environ.get("TIDEPOOL_TASK", 0))]
     if zlib.crc32(INPUT.read_bytes()) != plan["input_checksum"]:
         sys.exit("The input is not the one that was submitted.")
+    return plan, length, size
+
+
+def main() -> None:
+    began = time.monotonic()
+    plan, length, size = read_plan()
     program = plan.get("program")
     state = State(0 if program else size)
     epoch = os.environ.get("TIDEPOOL_EPOCH", 0)

@@ -3,7 +3,6 @@
 It cannot tell that it was restored, so its lines name no epoch. Their times show which instance printed them.
 """
 
-import json
 import math
 import mmap
 import os
@@ -14,12 +13,12 @@ import zlib
 
 from standard import (  # type: ignore[import-not-found]
     HEAD_MARK,
-    INPUT,
     OVERSLEEP_SECONDS,
     PAGE,
     RESULT,
     SET_UP_SECONDS,
     link,
+    read_plan,
     result_of,
     steps_in,
     text_of,
@@ -43,10 +42,7 @@ class Chain:
 
 def main() -> None:
     began = time.monotonic()
-    plan = json.loads(sys.argv[1])
-    length, size = plan["tasks"][int(os.environ.get("TIDEPOOL_TASK", 0))]
-    if zlib.crc32(INPUT.read_bytes()) != plan["input_checksum"]:
-        sys.exit("The input is not the one that was submitted.")
+    plan, length, size = read_plan()
     state, places = mmap.mmap(-1, size, mmap.MAP_PRIVATE), range(0, size - PAGE + 1, PAGE)
     sums: dict[int, int] = {}
 
