@@ -24,6 +24,7 @@ from tidepool.host.instance.residence import (
     LOOK_SHARE_OF_AGE,
 )
 from tidepool.host.instance.saving import RECLAIMED_BYTES
+from tidepool.host.meetings import REACH_SECONDS
 from tidepool.host.memory_budget import LEAST_HELD_BYTES
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
@@ -246,7 +247,16 @@ class Desktop:
         if sharer and (wires := around.wires.by_way_of(order.rendezvous, sharer, self.name)):
             run.stream = Stream(Load(self._clock, inputs.size, lambda: self._unpack(run, inputs)), wires)
             run.pace(order.input_rate)
-        elif order.from_vault or inputs.size < UNGRANTED_RATE:
+        elif sharer and order.rendezvous:
+            failure = TransferFailed(run.job, order.rendezvous.token, TransferFault.UNREACHABLE)
+            self.later(REACH_SECONDS, self.report, failure)
+            self.later(REACH_SECONDS, self._fetch_from_vault, run, order, inputs)
+        else:
+            self._fetch_from_vault(run, order, inputs)
+
+    def _fetch_from_vault(self, run: Run, order: Prepare, inputs: Bundle) -> None:
+        around = self._around
+        if order.from_vault or inputs.size < UNGRANTED_RATE:
             run.stream = around.vaults.download(self.name, inputs.size, lambda: self._unpack(run, inputs))
             run.pace(order.input_rate)
         else:
