@@ -42,3 +42,19 @@ That figure was not measured, so this is a sufficient cause and no proof. What a
 
 One run of `python -m drills.bench.snapshots`, at a load of 165 on 32 cores, with medians of three saves. The agents' CPU was the same as for files: 0.35 against 0.31 s for 30 MiB, and 8.6 against 8.8 s for 2,000 MiB.
 The pause was 0.23 and 0.42 s longer, but that load inflates it. The simulator adds 0.04 s and 0.12 s a GB, which is near the prototype's 0.03 s for 30 MB and 0.28 s for 2 GB.
+
+## Before any tuning
+
+All simulated, with the policy of 0.4.0 and its budget of 330 GB, on one seed each. Hours are of the day, and class changes come from 9 to 17.
+
+| Points | Hours | Lost | Pauses | CPU | Redone | Saving a draft | Slot | Fetching | GB a host a day |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The twin | 7 to 11 | **2.70** | 0.07 | 0.41 | 1.64 | 0.11 | 0.21 | 0.20 | 263 |
+| The target pool, server with deltas | 7 to 21 | **3.03** | 0.05 | 0.57 | 1.63 | | 0.55 | 0.19 | 2 |
+| `small-whole`, the server | 9 to 12 | **4.40** | 0.06 | 2.45 | 0.56 | | 0.39 | 0.85 | 1 |
+
+Of the twin's 263 GB, deltas were 144 and captures that overflowed 8. The rest were whole copies: 46 for neighbours, spares and changes of holder, 30 for repairs, 25 for first saves, 9 for restores and 2 in the background.
+Saves were 29 minutes old on average, and drafts 11.
+
+The server's settings were changed one at a time, on the twin with seed 101. None beat the 1.57% of those that it had: `cpu_weight` 0.2 and 0.5 gave 1.57 and 1.60, `fill` 0.7 and 1.2 gave 1.90 and 1.78,
+`queue_seconds` 15 and 80 gave 1.83 and 1.58, and random placement 2.32. Keeping room for the largest jobs gave 1.61, and was on for the full pool's run.
