@@ -34,7 +34,7 @@ def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowh
     home.mkdir()
     (home / "diary").write_text(secret)
     broker = Folder.load(world.node("broker1")).address.split(":")
-    job = world.submit("--", "sh", "-c", LINKER, "linker", home, world.path, *broker)
+    job = world.submit("--checkpoint=files", "--", "sh", "-c", LINKER, "linker", home, world.path, *broker)
     runner = world.saved(job).host
     stored = [file for file in world.path.glob("nodes/*/data/copies/**/*") if file.is_file()]
     assert not any(

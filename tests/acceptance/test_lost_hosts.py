@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.acceptance.unchanged import tell
 from tidepool import process_tree
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -156,9 +157,12 @@ def test_an_end_that_cannot_be_uploaded_is_saved_and_the_command_never_runs_agai
 
 def run_example_through_a_loss(world, name, command):
     """The first instance cannot end, so that the loss always comes in time."""
-    script = f"({command}); code=$?; [ $code != 0 ] || [ $TIDEPOOL_EPOCH != 1 ] || sleep 1000; exit $code"
+    wait = "until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done"
+    script = f"({command}); code=$?; [ $code != 0 ] || {wait}; exit $code"
     job = world.submit(EXAMPLES / name / "job.toml", "--", "sh", "-c", script)
-    world.local("kill", world.saved(job).host)
+    world.local("kill", (before := world.saved(job)).host)
+    world.restored(job, before)
+    tell(world, job, "finish", lambda view: view.is_over)
     world.run("wait", job)
     assert world.instances(job)[-1].resumed_from > 0
     world.run("fetch", job, world.folder / "results")
