@@ -42,6 +42,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "doctor": ("doctor",),
         "upkeep": ("fleet", "usage", "drain", "undrain", "brokers"),
         "backup": ("backup",),
+        "container": ("container",),
     },
     "Your shell": {"completion": ("completion",)},
 }

@@ -93,6 +93,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Sent when one is due.")
 @click.option("--restart-files", multiple=True, metavar="GLOB", help="Save the job as it finishes these.")
 @click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
+@click.option("--container", metavar="IMAGE", help="Its root: a SIF file, archive, folder or docker://NAME.")
 @click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")
 @click.option("--data", multiple=True, type=click.Path(), help="A file or folder to see read-only in /data.")
 @click.option("--image", type=click.Path(), metavar="DIR", help="For a VM. Default: the pool's.")
@@ -117,7 +118,7 @@ def submit(
 
         provide_default_image(client)
     with progress_bar(
-        "Uploading", shown=bool(job.inputs or software or job.software or job.data)
+        "Uploading", shown=bool(job.inputs or software or job.software or job.data or job.container)
     ) as progress:
         job_id = client.submit(
             spec,

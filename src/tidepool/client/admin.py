@@ -14,6 +14,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import Address, UserName
 from tidepool.model.routes import (
+    ContainerRequest,
     FleetRequest,
     ImageRequest,
     JoinTokenRequest,
@@ -128,6 +129,10 @@ class Admin:
     def set_default_image(self, image: Bundle) -> None:
         """For every VM job that names none, from now on. Upload it first."""
         self._call(routes.SET_DEFAULT_IMAGE, ImageRequest(image))
+
+    def set_default_container(self, container: Bundle | None) -> None:
+        """For every job that names none and is not a VM, from now on. Upload it first."""
+        self._call(routes.SET_DEFAULT_CONTAINER, ContainerRequest(container))
 
     def _brokers(self, campus: str | None = None) -> tuple[Address, ...]:
         """For a machine on that campus, or by default anywhere."""

@@ -14,7 +14,7 @@ from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig, client_file
-from tidepool.client.inputs import Inputs, Rows, data_sources, input_sources
+from tidepool.client.inputs import Inputs, Rows, container_named, data_sources, input_sources
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.client.waiting import Waiting
@@ -36,7 +36,7 @@ from tidepool.model.routes import (
     TailQuery,
     TasksQuery,
 )
-from tidepool.model.spec import DATA_ENTRY, VM, Bundle, JobSpec
+from tidepool.model.spec import DATA_ENTRY, HOST_ARCHITECTURE, VM, Bundle, JobSpec
 from tidepool.model.views import (
     CheckpointView,
     History,
@@ -107,7 +107,8 @@ class Client:
         if guest_software is not None and spec.runtime != VM:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
         key = _new_key() if key is None else key
-        has_files = inputs or data or any(x is not None for x in (each, spec.each, software, guest_software))
+        named = (each, spec.each, software, guest_software, container_named(spec))
+        has_files = inputs or data or any(x is not None for x in named)
         may_upload_again = bool(has_files)
         while True:
             complete = spec
@@ -129,7 +130,11 @@ class Client:
         The spec at index N gets the key KEY-N, so the same call with the same key gives the same jobs.
         """
         key = _new_key() if key is None else key
-        requests = [_submission_of(spec, f"{key}-{index}") for index, spec in enumerate(specs)]
+        upload, requests = functools.cache(self.upload_container), []
+        for index, spec in enumerate(specs):
+            if name := container_named(spec):
+                spec = structs.replace(spec, container=upload(name, spec.architecture))
+            requests.append(_submission_of(spec, f"{key}-{index}"))
         refusals = [why_unsendable(request) for request in requests]
         requests = [request for request, refusal in zip(requests, refusals, strict=True) if not refusal]
         outcomes: list[JobId | TidepoolError] = []
@@ -160,6 +165,17 @@ class Client:
 
         [source] = data_sources([path]).values()
         return upload_inputs(self._transport, [(DATA_ENTRY, source)], progress)
+
+    def upload_container(
+        self, image: Path | str, architecture: str = HOST_ARCHITECTURE, *, progress: Progress = ignore
+    ) -> Bundle:
+        """Anything that `JobSpec.container` may name."""
+        from tidepool.client.vault import upload_container
+
+        return upload_container(self._transport, image, architecture, progress)
+
+    def default_container(self) -> Bundle | None:
+        return self._call(routes.DEFAULT_CONTAINER, Nothing()).container
 
     def default_image(self) -> Bundle | None:
         return self._call(routes.DEFAULT_IMAGE, Nothing()).image

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, TypeAlias
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.limits import check_job_id
-from tidepool.model.spec import Excerpt, JobSpec, lands_as
+from tidepool.model.spec import NO_CONTAINER, Excerpt, JobSpec, lands_as
 
 if TYPE_CHECKING:
     from tidepool.client.table import Table
@@ -75,6 +75,11 @@ def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
 def data_name(path: Path | str) -> str:
     """Its base name, as the job sees it in /data."""
     return as_text(os.path.basename(os.path.abspath(path)))
+
+
+def container_named(spec: JobSpec) -> str | None:
+    """The path or name of a container that has yet to be uploaded."""
+    return None if spec.root or spec.container in (None, NO_CONTAINER) else str(spec.container)
 
 
 def data_sources(paths: Iterable[Path | str]) -> dict[str, Path]:

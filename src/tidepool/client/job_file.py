@@ -13,7 +13,15 @@ from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
 from tidepool.model.rows import Row, filled, spec_for
-from tidepool.model.spec import CONTENTS, VM, JobSpec, architecture_name, lands_as
+from tidepool.model.spec import (
+    CONTENTS,
+    NO_CONTAINER,
+    REGISTRY_PREFIX,
+    VM,
+    JobSpec,
+    architecture_name,
+    lands_as,
+)
 
 if TYPE_CHECKING:
     from tidepool.client.table import Table
@@ -49,6 +57,7 @@ class JobFile(Struct, frozen=True):
     runtime: str | None = None
     software: str | None = None
     image: str | None = None
+    container: str | None = None
     data: tuple[str, ...] = ()
     each: str | None = None
     after: tuple[object, ...] | None = None
@@ -157,4 +166,6 @@ def read_job_file(path: Path) -> JobFile:
     settings["inputs"] = tuple(map(found, job.inputs))
     settings["data"] = tuple(map(found, job.data))
     settings |= {key: found(settings[key]) for key in (*_FOLDERS, "each") if settings[key] is not None}
+    if job.container and job.container != NO_CONTAINER and not job.container.startswith(REGISTRY_PREFIX):
+        settings["container"] = found(job.container)
     return JobFile(**settings)

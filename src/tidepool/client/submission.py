@@ -9,11 +9,19 @@ from msgspec.structs import replace
 
 from tidepool.client.calls import Caller
 from tidepool.client.input_plan import InputPlan
-from tidepool.client.inputs import Inputs, Rows, data_sources, is_numbered, jobs_in_data, templates_of
+from tidepool.client.inputs import (
+    Inputs,
+    Rows,
+    container_named,
+    data_sources,
+    is_numbered,
+    jobs_in_data,
+    templates_of,
+)
 from tidepool.client.progress import Progress
 from tidepool.client.table import Table, read_table
 from tidepool.client.transport import Transport
-from tidepool.client.vault import Batch, upload, upload_software
+from tidepool.client.vault import Batch, upload, upload_container, upload_software
 from tidepool.files.pack import Packed, pack_inputs
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
@@ -46,6 +54,9 @@ class Uploads:
             each = Table.of_tasks(spec.array or 0)
         table = None if each is None else _table_for(spec, inputs, each)
         plan = InputPlan(inputs, table, self._scratch)
+        if name := container_named(spec):
+            self.done.append(upload_container(self._transport, name, spec.architecture, self._progress))
+            spec = replace(spec, container=self.done[-1])
         if software is not None:
             self.done.append(upload_software(self._transport, Path(software), self._progress))
             check_spec(spec := replace(spec, software=self.done[-1]))

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tidepool.client import contents
+from tidepool.client.containers import packed_container
+from tidepool.client.containers.cache import Cached
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
@@ -54,7 +56,14 @@ def upload_software(transport: Transport, folder: Path, progress: Progress = ign
         return upload(transport, packed, progress, is_software=True)
 
 
-def upload(transport: Transport, packed: Packed, progress: Progress, *, is_software: bool = False) -> Bundle:
+def upload_container(transport: Transport, name: Path | str, architecture: str, progress: Progress) -> Bundle:
+    with packed_container(name, architecture) as packed:
+        return upload(transport, packed, progress, is_software=True)
+
+
+def upload(
+    transport: Transport, packed: Packed | Cached, progress: Progress, *, is_software: bool = False
+) -> Bundle:
     path = f"/vault/inputs/{packed.bundle.digest}"
     manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts
 

@@ -7,7 +7,7 @@ compressed only if the vault lacks it.
 import os
 import stat
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from itertools import groupby
 from pathlib import Path
@@ -149,11 +149,12 @@ def pack(
     is_whole: bool = False,
     targets: Mapping[bytes, bytes] = {},
     cut_at: int = PART_BYTES,
+    amend: Callable[[Entry], Entry] = lambda entry: entry,
 ) -> Packed:
     """Pack what was found, each under its key. Directories that only the keys imply are made up.
 
     `targets` stand in for those of the links that they name. `is_whole` is for a checkpoint.
-    A part ends with the file that brings it to `cut_at` bytes.
+    A part ends with the file that brings it to `cut_at` bytes. `amend` may change modes and times.
     """
     mode_bits = PERMISSIONS | STICKY if is_whole else PERMISSIONS
     entries: dict[bytes, Entry] = {}
@@ -183,7 +184,7 @@ def pack(
     if len(entries) > MAX_ENTRIES:
         raise too_large(f"there are more than {MAX_ENTRIES:,} files")
     cutter.cut()
-    return Packed(list(entries.values()), cutter, chosen.values(), force)
+    return Packed(list(map(amend, entries.values())), cutter, chosen.values(), force)
 
 
 def _cut_file(cursor: Cursor, cutter: _Cutter, found: Found) -> tree.Content:

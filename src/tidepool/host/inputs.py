@@ -63,6 +63,7 @@ class Mounts(NamedTuple):
     data: dict[str, Path]
     excess: int = 0  # what their files take beyond the spec's `extra_disk`
     folders: tuple[tuple[Bundle, Unpacked], ...] = ()
+    container: Path | None = None
 
 
 @dataclass
@@ -162,7 +163,8 @@ class Inputs:
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
             software = folders[spec.software].folder if spec.software else None
-            yield Mounts(software, data, excess, tuple(folders.items()))
+            container = folders[spec.root].folder if spec.root else None
+            yield Mounts(software, data, excess, tuple(folders.items()), container)
 
     async def require_intact(self, job: JobId, mounts: Mounts) -> None:
         """Call after a capture or the job's end, and before believing either."""

@@ -11,7 +11,16 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
 from tidepool.model.restart_files import is_glob
 from tidepool.model.software_links import MAX_SOFTWARE_LINKS
-from tidepool.model.spec import CHECKPOINT_EXIT_CODE, FILES, SNAPSHOT, VM, Bundle, JobSpec, Resources
+from tidepool.model.spec import (
+    CHECKPOINT_EXIT_CODE,
+    FILES,
+    NO_CONTAINER,
+    SNAPSHOT,
+    VM,
+    Bundle,
+    JobSpec,
+    Resources,
+)
 
 MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
@@ -59,6 +68,7 @@ def check_spec(spec: JobSpec) -> None:
     _check_success_codes(spec)
     _check_excerpts(spec)
     _check_parents(spec)
+    _check_container(spec)
     check_data_names([*spec.data, *spec.job_data], spec.runtime)
     check_needs(spec.needs, spec.time_limit)
     check_range("retries", spec.retries, 0, MAX_RETRIES)
@@ -182,6 +192,13 @@ def _check_success_codes(spec: JobSpec) -> None:
             raise _invalid(
                 f"{code} cannot be a success code: a shell gives it for a program that never finished."
             )
+
+
+def _check_container(spec: JobSpec) -> None:
+    if isinstance(spec.container, str) and not (spec.container and "\0" not in spec.container):
+        raise _invalid("`container` must name an image, or be left out.")
+    if spec.runtime == VM and spec.container not in (None, NO_CONTAINER):
+        raise _invalid("A VM has an `image`, and cannot have a `container`.")
 
 
 def _check_excerpts(spec: JobSpec) -> None:

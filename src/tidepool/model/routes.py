@@ -158,12 +158,20 @@ class ImageRequest(Request, frozen=True):
     image: Bundle  # which you have uploaded
 
 
+class ContainerRequest(Request, frozen=True):
+    container: Bundle | None  # which you have uploaded
+
+
 class UploadsRequest(Request, frozen=True):
     bundles: Annotated[tuple[Bundle, ...], Meta(max_length=MAX_BATCH)] = ()
 
 
 class DefaultImage(Struct, frozen=True):
     image: Bundle | None
+
+
+class DefaultContainer(Struct, frozen=True):
+    container: Bundle | None
 
 
 class Users(Struct, frozen=True):
@@ -223,6 +231,12 @@ ME = Route("GET", "/v1/me", Nothing, UserView, "Show your quota and usage")
 USAGE = Route("GET", "/v1/usage", UsageQuery, Usage, "Show the time that was used and lent")
 DEFAULT_IMAGE = Route("GET", "/v1/image", Nothing, DefaultImage, "Show the image for VMs that name none")
 SET_DEFAULT_IMAGE = Route("POST", "/v1/image", ImageRequest, Nothing, "Set that image", admin=True)
+DEFAULT_CONTAINER = Route(
+    "GET", "/v1/container", Nothing, DefaultContainer, "Show the container for jobs that name none"
+)
+SET_DEFAULT_CONTAINER = Route(
+    "POST", "/v1/container", ContainerRequest, Nothing, "Set that container", admin=True
+)
 USERS = Route("GET", "/v1/users", Nothing, Users, "List the users", admin=True)
 SET_USER = Route("POST", "/v1/users", UserRequest, UserView, "Make or change a user", admin=True)
 ADD_TOKEN = Route("POST", _TOKENS, TokenRequest, UserView, "Give a user a token", admin=True)

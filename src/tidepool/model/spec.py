@@ -14,6 +14,8 @@ SNAPSHOT, FILES = "snapshot", "files"  # what a checkpoint holds: the whole sand
 CONTENTS = "."  # in place of a name: what a folder holds goes straight into the job's directory
 DATA_ENTRY = "data"  # whatever a job calls it, so that the same files have the same hash
 SOFTWARE_DRIVE = ".software"  # a VM's `software` goes as data of this name, since its image takes the place
+REGISTRY_PREFIX = "docker://"  # of a container that the client pulls
+NO_CONTAINER = "none"  # in place of one: the host's software, even if the pool has a default container
 HOST_ARCHITECTURE = "x86_64"  # the only one that the sandbox runs on
 # What older releases cannot read in a spec. A host offers them by name, and gets only jobs that it knows.
 RESUME = "resume"
@@ -34,6 +36,7 @@ FEATURES = (
     "each",
     "excerpts",
     "job_data",
+    "container",
 )
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
@@ -125,6 +128,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     excerpts: tuple[Excerpt, ...] = ()
     after: tuple[JobId, ...] = ()
     job_data: tuple[JobId, ...] = ()  # whose results it sees at /data/ID
+    container: Bundle | str | None = None  # its read-only root. The client uploads a path or a name.
     # The broker sets these two for hosts. Their digests only tell sets of files apart, and name no blob.
     gathered: dict[JobId, Bundle] = {}  # the results of each of `read_jobs`
     excerpted: Bundle | None = None  # the most that this job's excerpts take
@@ -146,6 +150,14 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def snapshots(self) -> bool:
         """Whether its processes are saved. A VM's memory is one of its files."""
         return self.checkpoint != FILES and self.runtime != VM
+
+    @property
+    def root(self) -> Bundle | None:
+        return self.container if isinstance(self.container, Bundle) else None
+
+    def platform_on(self, host: Platform) -> Platform:
+        """What the snapshots that it takes on such a host are bound to."""
+        return Platform("", host.cpu, host.format) if self.root else host
 
     @property
     def checkpoint_kind(self) -> str:
@@ -180,7 +192,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     @property
     def _all_data(self) -> list[Bundle]:
-        return [*self.data.values(), *filter(None, map(self.gathered.get, self.job_data))]
+        return [*self.data.values(), *filter(None, (*map(self.gathered.get, self.job_data), self.root))]
 
     @property
     def table(self) -> Bundle | None:
@@ -190,7 +202,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def uploads(self) -> list[Bundle]:
         """All that its owner sent for it."""
         excerpts = (each.bundle for each in self.excerpts)
-        return _distinct(self.inputs, self.software, *self.data.values(), self.table, *excerpts)
+        return _distinct(self.inputs, self.software, self.root, *self.data.values(), self.table, *excerpts)
 
     def bundles(self, resuming: bool = False) -> list[Bundle]:
         """What a host must fetch to start the job."""

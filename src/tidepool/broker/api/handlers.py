@@ -16,6 +16,8 @@ from tidepool.model.job import Stream, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
 from tidepool.model.routes import (
     A,
+    ContainerRequest,
+    DefaultContainer,
     DefaultImage,
     FleetRequest,
     ImageRequest,
@@ -161,6 +163,11 @@ async def _revoke_member(call: Call, request: Nothing) -> Member:
     return member
 
 
+def _set_default_container(core: BrokerCore, user: UserName, _: str, request: ContainerRequest) -> Nothing:
+    core.storage.set_default_container(user, request.container)
+    return Nothing()
+
+
 def _set_default_image(core: BrokerCore, user: UserName, _subject: str, request: ImageRequest) -> Nothing:
     core.storage.set_default_image(user, request.image)
     return Nothing()
@@ -232,6 +239,8 @@ _step(routes.DRAIN, lambda core, _, name, __: core.drainer.set(name, True))
 _step(routes.UNDRAIN, lambda core, _, name, __: core.drainer.set(name, False))
 _step(routes.DEFAULT_IMAGE, lambda core, *_: DefaultImage(core.storage.default_image))
 _step(routes.SET_DEFAULT_IMAGE, _set_default_image)
+_step(routes.DEFAULT_CONTAINER, lambda core, *_: DefaultContainer(core.storage.default_container))
+_step(routes.SET_DEFAULT_CONTAINER, _set_default_container)
 _step(routes.USERS, lambda core, *_: Users(core.reports.users()))
 _step(routes.SET_USER, _set_user)
 _step(routes.ADD_TOKEN, _add_token)

@@ -25,7 +25,7 @@ from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
-from tidepool.model.spec import CONTENTS, SNAPSHOTS, VM, Bundle, JobSpec
+from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, VM, Bundle, JobSpec
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
@@ -244,6 +244,10 @@ class Admission:
             return submission  # as its checkpoints were made
         if spec.flavour:
             submission = replace(submission, spec=(spec := replace(spec, flavour=None)))
+        if spec.container == NO_CONTAINER:
+            submission = replace(submission, spec=(spec := replace(spec, container=None)))
+        elif spec.runtime != VM and not submission.rerun_of:
+            return self._in_container(submission)
         if spec.runtime != VM:
             return submission
         flavour, image = (
@@ -259,6 +263,18 @@ class Admission:
         if image == self._storage.default_image:
             lender = self._storage.image_lender
         return replace(submission, spec=replace(spec, flavour=flavour, software=image), lender=lender)
+
+    def _in_container(self, submission: Submission) -> Submission:
+        spec, default = submission.spec, self._storage.default_container
+        if spec.container and not spec.root:
+            raise TidepoolError(
+                Code.INVALID, "`container` must be an uploaded image. The pool pulls none itself."
+            )
+        if default is None or spec.root not in (None, default):
+            return submission
+        return replace(
+            submission, spec=replace(spec, container=default), lender=self._storage.container_lender
+        )
 
     def _flavour_for(self, demand: Demand) -> Flavour:
         require_offered(demand, self._directory)
@@ -343,8 +359,13 @@ def _is_repeated_by(first: Submission, again: Submission) -> bool:
     """Apart from what the broker filled in, and from the times of its files."""
     if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
         return True
-    software = again.spec.software or (first.spec.software if first.lender else None)
-    spec = replace(again.spec, flavour=first.spec.flavour, software=software)
+    spec = replace(again.spec, flavour=first.spec.flavour)
+    if first.lender and spec.runtime == VM:
+        spec = replace(spec, software=spec.software or first.spec.software)
+    elif first.lender:
+        spec = replace(spec, container=spec.container or first.spec.container)
+    if spec.container == NO_CONTAINER:
+        spec = replace(spec, container=None)
     return (first.spec, first.rerun_of) == (spec, again.rerun_of) and not first.origins
 
 

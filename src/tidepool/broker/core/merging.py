@@ -131,7 +131,7 @@ class _Merger:
             return {Table.INPUTS.key(name): _encode(replace(ours, is_spare=False))}
         if not (theirs and self._skipped.has(UPLOAD_COUNTER, theirs.number)):
             return None
-        row = _encode(replace(theirs, is_default_image=False))
+        row = _encode(replace(theirs, is_default_image=False, is_default_container=False))
         return {Table.INPUTS.key(name): row} | _claim(UPLOAD_COUNTER, theirs.number)
 
     def _stopped(self, record: JobRecord, hold: str) -> JobRecord:

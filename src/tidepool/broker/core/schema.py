@@ -186,6 +186,11 @@ class Inputs(Struct, frozen=True):
     whole: bool = False
     is_default_image: bool = False  # which keeps it, and lets any user's job name it
     is_spare: bool = False  # its submission was refused. It is not charged, and gives way to other uploads.
+    is_default_container: bool = False
+
+    @property
+    def is_default(self) -> bool:
+        return self.is_default_image or self.is_default_container
 
 
 class Kept(Struct, frozen=True):
@@ -226,7 +231,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     rest_hold: Sweep | None = None  # if a recovery has held them
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
-    lender: UserName | None = None  # who uploaded its software, if that was the pool's default image
+    lender: UserName | None = None  # who uploaded its image or container, if that was the pool's default
     origins: dict[int, Origin] = {}  # by task, the checkpoints of `rerun_of` that they resume
     may_lack_ends: bool = False  # its cancelled jobs may have committed output that the ledger has lost
     resumes_nothing: bool = False  # it was asked to resume, and none of its jobs had saved
@@ -267,7 +272,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
         """The bundles that it keeps in the vault, and whose each is."""
         spec = self.spec
         bundles = [*spec.uploads, *(origin.bundle for origin in self.origins.values())]
-        return {each: (each == spec.software and self.lender) or self.user for each in bundles}
+        return {each: (each == (spec.root or spec.software) and self.lender) or self.user for each in bundles}
 
 
 def is_oversized(row: Struct) -> bool:

@@ -54,11 +54,15 @@ class Storage:
         self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
+        self.default_container: Bundle | None = None
+        self.container_lender: UserName = ""
         self._skipped = SkippedNumbers(snapshot)
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
                 self.default_image, self.image_lender = inputs.bundle, user
+            if inputs.is_default_container:
+                self.default_container, self.container_lender = inputs.bundle, user
             self._enter(user, digest, inputs)
             if not jobs.portfolios[user].inputs[digest]:
                 self.pin(user, digest)
@@ -214,7 +218,7 @@ class Storage:
                 continue
             del self._claims[key]
             inputs = self._inputs[key]
-            if inputs.is_default_image or self._jobs.portfolios[user].inputs[bundle.digest]:
+            if inputs.is_default or self._jobs.portfolios[user].inputs[bundle.digest]:
                 self.unpin(*key)
             elif not inputs.is_spare:  # it stays, for the corrected submission or another that shares it
                 self._outbox.boundary()
@@ -232,15 +236,26 @@ class Storage:
 
     def set_default_image(self, user: UserName, image: Bundle) -> None:
         """Jobs that were given the one before it keep theirs."""
-        self.require_inputs(user, image)
-        self.charge_again(user, [image])
-        self._outbox.boundary()
-        former, lender = self.default_image, self.image_lender
+        self._move_mark("is_default_image", self.image_lender, self.default_image, user, image)
         self.default_image, self.image_lender = image, user
-        self._store(user, image.digest, replace(self._inputs[user, image.digest], is_default_image=True))
-        if former and (former, lender) != (image, user):
-            demoted = replace(self._inputs[lender, former.digest], is_default_image=False)
-            self._store(lender, former.digest, demoted)
+
+    def set_default_container(self, user: UserName, container: Bundle | None) -> None:
+        """Likewise."""
+        self._move_mark(
+            "is_default_container", self.container_lender, self.default_container, user, container
+        )
+        self.default_container, self.container_lender = container, user
+
+    def _move_mark(
+        self, mark: str, lender: UserName, former: Bundle | None, user: UserName, new: Bundle | None
+    ) -> None:
+        if new:
+            self.require_inputs(user, new)
+            self.charge_again(user, [new])
+            self._outbox.boundary()
+            self._store(user, new.digest, replace(self._inputs[user, new.digest], **{mark: True}))
+        if former and (former.digest, lender) != (new and new.digest, user):
+            self._store(lender, former.digest, replace(self._inputs[lender, former.digest], **{mark: False}))
             self.drop_if_unused(lender, former.digest)
 
     def unpin(self, user: UserName, digest: Digest) -> None:
@@ -260,7 +275,7 @@ class Storage:
 
     def drop_if_unused(self, user: UserName, digest: Digest) -> None:
         inputs = self._inputs.get((user, digest))
-        if inputs and inputs.is_default_image:
+        if inputs and inputs.is_default:
             return
         if (user, digest) not in self._pins and not self._jobs.portfolios[user].inputs[digest]:
             del self._jobs.portfolios[user].inputs[digest]

@@ -110,6 +110,7 @@ class Workplace:
             stderr=self.spool.path(Stream.STDERR),
             software=self.mounts.software,
             data=self.mounts.data,
+            container=self.mounts.container,
             mounted_excess=self.mounts.excess,
             use=self.use,
             looks=self.looks,

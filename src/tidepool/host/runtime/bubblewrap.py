@@ -9,7 +9,7 @@ from pathlib import Path
 
 from tidepool import linux
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.host.runtime import looks, machine, own_files, stage
+from tidepool.host.runtime import container, looks, machine, own_files, stage
 from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.software_links import lay_links, link_options
@@ -30,6 +30,7 @@ from tidepool.model.job_paths import (
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
+_HOSTS_VARIABLES = {"PATH": SYSTEM_PATH, "LANG": "C.UTF-8"}
 NICE_RANGE = 39  # added to any priority, it gives the lowest
 MAX_PROCESSES = 1024  # threads count too
 JOB_USER = 65533  # when the agent is root: Debian leaves it unassigned, while daemons share `nobody`
@@ -79,15 +80,15 @@ def due_path(launch: Launch) -> Path:
 
 def environment(launch: Launch) -> dict[str, str]:
     """Reaches the job alone: bubblewrap and the sandbox's init never have it in their own."""
+    system = container.variables(launch.container) if launch.container else _HOSTS_VARIABLES
+    own = system | {"PATH": _path_start(launch) + system["PATH"]} | launch.spec.env
     defaults = {
-        "PATH": f"{OWN_SOFTWARE}/bin:" * bool(launch.software) + SYSTEM_PATH,
         "HOME": TMP,
         "USER": "job",
-        "LANG": "C.UTF-8",
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
-    python_path = [launch.spec.env.get("PYTHONPATH"), f"{CONTROL}/{_site_packages()}"]
+    python_path = [own.get("PYTHONPATH"), f"{CONTROL}/{_site_packages(launch)}"]
     fixed = {
         "PWD": WORK,
         "PYTHONPATH": ":".join(filter(None, python_path)),
@@ -102,7 +103,11 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_BACKGROUND_REPORT": os.devnull,
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
-    return defaults | machine.environment(launch.limits, launch.spec.env) | fixed
+    return defaults | machine.environment(launch.limits, own) | fixed
+
+
+def _path_start(launch: Launch) -> str:
+    return f"{OWN_SOFTWARE}/bin:" * bool(launch.software)
 
 
 def prepare(launch: Launch) -> None:
@@ -151,12 +156,24 @@ class Command(ExitStack):
         shown = {
             at: path.absolute() for at, path in (plan.writable | plan.read_only | _shown(launch)).items()
         }
+        if launch.container:
+            shown["/"] = launch.container.absolute()
         if os.geteuid() == 0:
             staged = {f"shown{number}": source for number, source in enumerate(shown.values())}
             self.callback(os.close, namespace := stage.make(scratch, staged))
             scratch, shown = stage.STAGE, dict(zip(shown, map(stage.STAGE.joinpath, staged), strict=True))
             chain = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", *_as_job_user(launch.devices)]
-        options = [*_host_mounts(), "--ro-bind", f"{scratch}/control", CONTROL, *plan.options]
+        image = shown.pop("/", None)
+        options = [
+            "--proc",
+            "/proc",
+            "--chdir",
+            "/",
+            "--ro-bind",
+            f"{scratch}/control",
+            CONTROL,
+            *plan.options,
+        ]
         for at, source in shown.items():
             options += ["--bind" if at in plan.writable else "--ro-bind", str(source), at]
         options += [word for device in map(str, launch.devices) for word in ("--dev-bind", device, device)]
@@ -167,7 +184,7 @@ class Command(ExitStack):
         for path, content in plan.programs.items():
             options += ["--perms", "755", "--file", self._pass(content), path]
         for other in sorted(
-            _PYTHONS - {ours := _python_name()}
+            _PYTHONS - {ours := _python_name(launch)}
         ):  # each seeks a user's packages under its name
             options += ["--symlink", ours, f"{OWN_FILES}/lib/{other}"]
         options += ["--dir", "/sys/class/net"]  # or UCX, under MPI, complains on the job's stdout
@@ -177,8 +194,12 @@ class Command(ExitStack):
             "--remount-ro",
             "/",
         ]  # or they would be memory that no limit counts
-        packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in options))
-        order = self._pass(own_files.init_with(plan.init, plan.order, PYTHON))
+        if launch.container and image:
+            options = container.root_options(
+                [*options, "--cap-add", "CAP_SYS_ADMIN"], launch.container, image
+            )
+        packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in (*_host_mounts(), *options)))
+        order = self._pass(_order(launch, plan))
         init = [PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, order, *map(str, job_ends)]
         return [*chain, bwrap, *_ISOLATION, "--hostname", name, "--args", packed, *init]
 
@@ -187,6 +208,21 @@ class Command(ExitStack):
         os.pwrite(file, content, 0)
         self.descriptors.append(file)
         return str(file)
+
+
+def _order(launch: Launch, plan: Plan) -> bytes:
+    if not launch.container:
+        return own_files.init_with(plan.init, plan.order, PYTHON)
+    script = ""
+    if container.has_scripts(launch.container):
+        kept = {
+            name: value
+            for name, value in environment(launch).items()
+            if name in launch.spec.env or name.startswith("TIDEPOOL_")
+        }
+        script = container.script(kept, _path_start(launch), f"{CONTROL}/{_site_packages(launch)}")
+    order = (plan.init, launch.spec.snapshots, script, *plan.order)
+    return own_files.init_with(container.INIT, order, PYTHON, plan.init)
 
 
 def _as_job_user(devices: tuple[Path, ...]) -> list[str]:
@@ -215,17 +251,21 @@ def _plan_for_files(launch: Launch) -> Plan:
 
 
 def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
-    package = f"{OWN_FILES}/{_site_packages()}/tidepool"
+    package = f"{OWN_FILES}/{_site_packages(launch)}/tidepool"
     site = own_files.read("tidepool.host.runtime", "python_site.py")
-    return {
-        "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n"
-        b"root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n",
-        "/etc/group": b"job:x:1000:\nroot:x:0:\nnogroup:x:65534:\n",
-        "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
-        f"/etc/{_python_name()}/sitecustomize.py": site,  # Debian's Python imports it even under -I
-        f"{package}/__init__.py": b"",
-        f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
-    } | {path: text.encode() for path, text in machine.files(launch.limits).items()}
+    for_python = {f"/etc/{_python_name(launch)}/sitecustomize.py": site}  # Debian's imports it even under -I
+    return (
+        ({} if launch.container else for_python)
+        | {
+            "/etc/passwd": b"job:x:1000:1000:Tidepool job:/tmp:/bin/sh\n"
+            b"root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n",
+            "/etc/group": b"job:x:1000:\nroot:x:0:\nnogroup:x:65534:\n",
+            "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
+            f"{package}/__init__.py": b"",
+            f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
+        }
+        | {path: text.encode() for path, text in machine.files(launch.limits).items()}
+    )
 
 
 def _shown(launch: Launch) -> dict[str, Path]:
@@ -241,14 +281,15 @@ def _host_mounts() -> list[str]:
             words += ["--symlink", target, path]  # far cheaper than a mount
         elif os.path.exists(path):
             words += ["--ro-bind-try", path, path]
-    return [*words, "--proc", "/proc", "--chdir", "/"]
+    return words
 
 
 def _software_links(launch: Launch, shown: dict[str, Path]) -> list[str]:
     """Those in the folders that the job may write are there already."""
     links = [link for link in launch.spec.software_links if not any(map(link.is_below, (WORK, *SCRATCH)))]
     read_only = {at: (real, shown[at]) for at, real in _shown(launch).items()}
-    return link_options(links, read_only | {at: (Path(at), Path(at)) for at in SOFTWARE})
+    hosts = {} if launch.container else {at: (Path(at), Path(at)) for at in SOFTWARE}
+    return link_options(links, read_only | hosts)
 
 
 def _oom_score(launch: Launch) -> int:
@@ -260,9 +301,10 @@ def _oom_score(launch: Launch) -> int:
     return max(0, 990 - 2 * 1000 * launch.limits.memory // total)  # twice, for mapped files and overshoot
 
 
-def _site_packages() -> str:
-    return f"lib/{_python_name()}/site-packages"
+def _site_packages(launch: Launch) -> str:
+    return f"lib/{_python_name(launch)}/site-packages"
 
 
-def _python_name() -> str:
-    return Path(PYTHON).resolve().name
+def _python_name(launch: Launch) -> str:
+    """Any of `_PYTHONS` will do for a container, so long as every host takes the same."""
+    return min(_PYTHONS) if launch.container else Path(PYTHON).resolve().name

@@ -66,6 +66,7 @@ class Launch:
     stderr: Path
     software: Path | None = None  # the spec's, unpacked; shared with other jobs, so never written
     data: dict[str, Path] = field(default_factory=dict)  # likewise, by name
+    container: Path | None = None  # likewise, as in `files/containers.py`
     mounted_excess: int = 0  # what their small files take beyond the room for them; it counts as the job's
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, cgroups, usage
 from tidepool.host.runtime.channels import Channels
+from tidepool.host.runtime.container import BadImage
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.watch import Watch
@@ -102,6 +103,8 @@ class Life(ABC, Generic[R]):
                 if (outcome.cause, outcome.exit_code) != (Cause.EXITED, CHECKPOINT_EXIT_CODE):
                     return outcome
                 await self._rest_between_runs()
+        except BadImage as error:
+            self._end(Outcome(Cause.CANNOT_START, 127, str(error)))
         except OSError as error:
             self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
         assert self._verdict is not None

@@ -32,15 +32,15 @@ def read(package: str, name: str) -> bytes:
     return (files(package) / name).read_bytes()
 
 
-def init_with(main: str, order: tuple[Any, ...], python: str) -> bytes:
+def init_with(main: str, order: tuple[Any, ...], python: str, *others: str) -> bytes:
     """What `RUN_INIT` reads to run that module. It blocks the first time, and after that Python's upgrade."""
-    modules = _compiled(main, python, os.stat(python).st_mtime_ns)
+    modules = _compiled((main, *others), python, os.stat(python).st_mtime_ns)
     return marshal.dumps((modules, main, order), 4)  # any Python 3 reads that
 
 
-def _sources(main: str) -> dict[str, bytes]:
-    """Of that module, and all of ours that it reaches by `from ... import`. Packages are left empty."""
-    found, names = {}, [main]
+def _sources(*mains: str) -> dict[str, bytes]:
+    """Of those modules, and all of ours that they reach by `from ... import`. Packages are left empty."""
+    found, names = {}, list(mains)
     for name in names:
         path = name.removeprefix("tidepool.").replace(".", "/") + ".py"
         if name not in found and (files("tidepool") / path).is_file():
@@ -54,9 +54,9 @@ def _sources(main: str) -> dict[str, bytes]:
 
 
 @cache
-def _compiled(main: str, python: str, version: int) -> dict[str, bytes]:
+def _compiled(mains: tuple[str, ...], python: str, version: int) -> dict[str, bytes]:
     """By the sandbox's Python, which may not be the agent's."""
-    sources = marshal.dumps(list(_sources(main).items()), 4)
+    sources = marshal.dumps(list(_sources(*mains).items()), 4)
     done = subprocess.run(
         [python, "-I", "-S", "-c", _COMPILE], input=sources, capture_output=True, check=False
     )

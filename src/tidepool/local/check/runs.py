@@ -46,6 +46,7 @@ class Subject(NamedTuple):
     software: Path | None
     data: dict[str, Path]
     runtime: Runtime
+    container: Path | None
 
 
 class Saved(NamedTuple):
@@ -208,6 +209,7 @@ class Runner:
             stderr=run.stderr,
             software=subject.software,
             data=subject.data,
+            container=subject.container,
             memory_room=0
             if self._directory.parent == run.folder
             else most_room(subject.spec.needs, subject.spec),

@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.client.containers import packed_container
 from tidepool.client.drives import drives_of
-from tidepool.client.inputs import data_sources, input_sources
+from tidepool.client.inputs import container_named, data_sources, input_sources
 from tidepool.client.job_file import JobFile
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
@@ -68,6 +69,12 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
             unpack(packed.bundle, packed.blob, folder / "software")
         spec = replace(spec, software=packed.bundle)
         give_to_jobs(folder / "software")
+    root = None
+    if image := container_named(spec):
+        with packed_container(image, spec.architecture) as container:
+            unpack(root := container.bundle, container.blob, folder / "container")
+        give_to_jobs(folder / "container")
+    spec = replace(spec, container=root)
     data, given = {}, data_sources(job.data)
     with drives_of(job.guest_software(), given if spec.runtime == VM else {}) as drives:
         sources = given | {name: drive.file for name, drive in drives.items()}
@@ -85,6 +92,7 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
         folder / "software" if software else None,
         data,
         SnapshotRuntime() if spec.snapshots else ProcessRuntime(),
+        folder / "container" if root else None,
     )
 
 

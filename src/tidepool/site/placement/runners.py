@@ -91,9 +91,10 @@ class RunnerPlacement:
     def _confined(self, job: Job, host: Host) -> float:
         """A snapshot is bound to its host's platform, which may leave it few places to resume."""
         fleet, tuning = self._state.fleet, self._state.tuning
-        if not (job.spec.snapshots and host.counted_platform) or host.counted_platform == job.platform:
+        platform = host.counted_platform and job.spec.platform_on(host.counted_platform)
+        if not (job.spec.snapshots and platform) or platform == job.platform:
             return 0.0
-        labs = fleet.platforms.resuming(host.counted_platform)
+        labs = fleet.platforms.resuming(platform)
         if len(labs) < 2:
             return tuning.stranding_loss_seconds * (1 + 1 / labs[host.lab.name])
         is_near = any(lab != host.lab.name and fleet.labs[lab].campus == host.lab.campus for lab in labs)

@@ -47,7 +47,7 @@ class Running:
         job.run.platform = None
         if runner.in_touch and instance and not ending:
             if job.spec.snapshots and runner.offer and instance.phase is not Phase.FINISHING:
-                job.run.platform = runner.offer.platform
+                job.run.platform = runner.offer.platform and job.spec.platform_on(runner.offer.platform)
             self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None

@@ -19,6 +19,7 @@ from msgspec import Meta, Struct
 
 from tidepool import linux, process_tree
 from tidepool.checkpoint.carried import Carried, Extract
+from tidepool.host.runtime.container import is_the_sandboxes
 from tidepool.host.runtime.snapshot import image_files
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SOFTWARE
 
@@ -71,9 +72,9 @@ def _digest(file: _Open) -> str:
 class HostFiles:
     """Of one sandbox, which shows the folder `copies` at `COPIES`."""
 
-    def __init__(self, copies: Path, env: Mapping[str, str]) -> None:
+    def __init__(self, copies: Path, env: Mapping[str, str], has_container: bool) -> None:
         self.extracts: dict[str, Extract] = {}  # as last gathered
-        self._copies = copies
+        self._copies, self._has_container = copies, has_container
         named = (value for name, value in env.items() if name == "LANG" or name.startswith("LC_"))
         self._languages = ("C.", "locale-archive", *(value[:2] for value in named if value))
         # They stay open between snapshots, since an update leaves no other way to the whole of a mapped file.
@@ -144,7 +145,7 @@ class HostFiles:
 
     def _take(self, listed: bytes, criu: int) -> dict[int, tuple[bytes, int]]:
         rows = [line.split(b" ", 5) for line in listed.split(b"\0")[:-1]]
-        rows = [row for row in rows if not os.fsdecode(row[-1]).startswith((f"{OWN_SOFTWARE}/", f"{DATA}/"))]
+        rows = [row for row in rows if self._is_hosts(os.fsdecode(row[-1]))]
         wanted = {(int(device), int(inode), True) for _, _, _, device, inode, _ in rows}
         for key in self._held.keys() - wanted:
             os.close(self._held.pop(key))
@@ -158,7 +159,14 @@ class HostFiles:
                 used[int(number)] = path, self._held[key]
         return used
 
+    def _is_hosts(self, path: str) -> bool:
+        if self._has_container:
+            return is_the_sandboxes(path)
+        return not path.startswith((f"{OWN_SOFTWARE}/", f"{DATA}/"))
+
     def _open_locales(self, folder: Path) -> Iterator[tuple[bytes, int]]:
+        if self._has_container:
+            return
         found = {path: path.stat() for path in sorted(folder.rglob("*")) if path.is_file()}
         are_few = sum(each.st_size for each in found.values()) <= ALL_LOCALES_BYTES
         for path, status in found.items():
@@ -174,6 +182,8 @@ class HostFiles:
     def _is_here(self, entry: Entry) -> bool:
         """The path comes from another host, so it may lead only to what every job can read anyway."""
         path = _path(entry)
+        if self._has_container:
+            return False
         if not any(map(path.is_relative_to, SOFTWARE)) or (self.locales() and path.is_relative_to(LOCALES)):
             return False
         with suppress(OSError):

@@ -31,13 +31,15 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def __init__(self, bwrap: str, launch: Launch, platform: Platform) -> None:
         super().__init__(bwrap, launch)
-        self._platform = platform
+        self._platform = launch.spec.platform_on(platform)
         self._host_name = ""
         self._due = False
         self._frozen: Frozen | None = None
         self._is_held = False
         self._calls: Calls | None = None  # of the command's latest run
-        self._host_files = HostFiles(launch.scratch / "control" / "host", launch.spec.env)
+        self._host_files = HostFiles(
+            launch.scratch / "control" / "host", launch.spec.env, bool(launch.container)
+        )
         self._memory = JobMemory(self._image)
         self._restores = False
         self._started = asyncio.Event()  # the command's latest run

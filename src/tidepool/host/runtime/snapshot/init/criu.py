@@ -12,6 +12,7 @@ TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from collections.abc import Callable
 
+_NO_CODE = "/proc/sys"  # where it seeks helpers and plugins, which a container could supply elsewhere
 _OPTIONS = (
     *("--no-default-config", "--unprivileged", "--manage-cgroups=ignore", "--network-lock=skip"),
     *("--file-locks", "--tcp-established", "--ghost-limit=1024G", "-v1"),
@@ -80,7 +81,8 @@ class Criu:
                 os._exit(127)
 
         command = ["criu", *words, *_OPTIONS, "--images-dir", self.image, "--work-dir", self._scratch]
-        environment = {"TIDEPOOL_HOOKS": "1", "XDG_RUNTIME_DIR": self._scratch, "PATH": "/nowhere"}
+        environment = {"TIDEPOOL_HOOKS": "1", "XDG_RUNTIME_DIR": self._scratch, "PATH": _NO_CODE}
+        environment["CRIU_LIBS_DIR"] = _NO_CODE
         environment["TIDEPOOL_OWN_85"] = "1"  # it makes a zombie again by exiting with that one's code
         with open(f"{self._scratch}/log", "wb") as log:
             return self.under_filter(fork)

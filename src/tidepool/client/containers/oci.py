@@ -1,0 +1,77 @@
+"""Images made of layers. Skopeo fetches and verifies them, and umoci lays one on another."""
+
+import hashlib
+import re
+import tarfile
+import zlib
+from contextlib import suppress
+from functools import partial
+from lzma import LZMAError
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from tidepool.client.containers import tools
+from tidepool.client.containers.tools import Image, Settings
+from tidepool.model.errors import Code, TidepoolError
+
+LAYOUT, INDEX = "oci-layout", "index.json"
+_GO_NAMES = {"x86_64": "amd64", "aarch64": "arm64"}
+_ON_THIS_MACHINE = re.compile(r"docker://(localhost|127(\.\d+){3})(:\d+)?/")
+_TAG_AND_DIGEST = re.compile(r"(:[^:/@]+)?(@[^/]+)?$")
+
+
+class _Configuration(Struct):
+    architecture: str = ""
+    config: Settings | None = None
+
+
+def transport_of(archive: Path) -> str | None:
+    """What skopeo calls such a file, if it is an image."""
+    with suppress(tarfile.TarError, EOFError, zlib.error, LZMAError), tarfile.open(archive) as tar:
+        for member in tar:
+            if transport := {"manifest.json": "docker-archive", LAYOUT: "oci-archive"}.get(
+                member.name.removeprefix("./")
+            ):
+                return transport
+    return None
+
+
+def on_disk(transport: str, path: Path, hash: str, architecture: str) -> Image:
+    def unpack(root: Path) -> list[str]:
+        root.with_name("source").symlink_to(path)  # skopeo would cut a path at a colon
+        return _unpack([f"{transport}:source"], architecture, root)
+
+    return Image(hash, unpack)
+
+
+def in_registry(name: str, architecture: str) -> Image:
+    """What the name means now. As for Docker, a registry on this very machine needs no TLS."""
+    tools.require("skopeo", "umoci")
+    plain = ["tls-verify=false"] if _ON_THIS_MACHINE.match(name) else []
+    repository = _TAG_AND_DIGEST.sub("", name, count=1)
+    if pinned := re.search(r"@sha256:([0-9a-f]{64})$", name):
+        hash = pinned[1]
+    else:
+        manifest = tools.run("skopeo", "inspect", "--raw", *(f"--{each}" for each in plain), name)
+        hash = hashlib.sha256(manifest).hexdigest()
+    source = [*(f"--src-{each}" for each in plain), f"{repository}@sha256:{hash}"]
+    return Image(hash, partial(_unpack, source, architecture))
+
+
+def _unpack(source: list[str], architecture: str, root: Path) -> list[str]:
+    tools.require("skopeo", "umoci")
+    run = partial(tools.run, folder=root.parent)
+    platform = ("--override-os=linux", f"--override-arch={_GO_NAMES.get(architecture, architecture)}")
+    options = ("--quiet", "--remove-signatures", "--dest-compress-format=gzip", "--dest-compress-level=1")
+    run("skopeo", f"--tmpdir={root.parent}", *platform, "copy", *options, *source, "oci:layers:image")
+    try:
+        described = msgspec.json.decode(
+            run("skopeo", "inspect", "--config", "oci:layers:image"), type=_Configuration
+        )
+    except msgspec.DecodeError as error:
+        raise TidepoolError(Code.INVALID, f"The container's configuration is damaged: {error}.") from None
+    tools.require_architecture(described.architecture, architecture)
+    run("umoci", "--log=error", "raw", "unpack", "--rootless", "--image=layers:image", root.name)
+    return (described.config or Settings()).env or []
