@@ -72,10 +72,10 @@ def timed(what: str) -> Iterator[None]:
 
 
 @contextmanager
-def researcher(keep: Path | None) -> Iterator[Researcher]:
+def researcher(keep: Path | None, hosts_a_lab: int = 2) -> Iterator[Researcher]:
     with tempfile.TemporaryDirectory(prefix="tidepool-") as scratch:
         folder = keep or Path(scratch)
-        pool = bring_up(folder / "pool", replace(new_plan(regular_fleet(1, 3, 2)), brokers=3))
+        pool = bring_up(folder / "pool", replace(new_plan(regular_fleet(1, 3, hosts_a_lab)), brokers=3))
         try:
             yield Researcher(pool, folder)
             for node in pool.nodes:

@@ -42,7 +42,9 @@ def main(seed: int, keep: Path | None, root: Path | None, links: int, gap: float
         with killing(user.pool, random.Random(seed), gap):
             for _ in range(MOST_ROUNDS):
                 jobs = {kind: _submit(user, kind, image, links) for kind, image in left.items()}
-                left = {kind: left[kind] for kind, job in jobs.items() if not _resumes(user, kind, job, links)}
+                left = {
+                    kind: left[kind] for kind, job in jobs.items() if not _resumes(user, kind, job, links)
+                }
         require(not left, f"No job resumed in these: {', '.join(left)}.")
     print("Every answer was right.")
 

@@ -13,19 +13,27 @@ from contextlib import contextmanager
 from pathlib import Path
 
 
-def oci_layout(folder: Path, layers: Sequence[bytes], env: Sequence[str] = (), architecture: str = "amd64") -> Path:
+def oci_layout(
+    folder: Path, layers: Sequence[bytes], env: Sequence[str] = (), architecture: str = "amd64"
+) -> Path:
     """Each layer is a tar archive."""
     (blobs := folder / "blobs" / "sha256").mkdir(parents=True)
 
     def put(kind: str, content: bytes) -> dict[str, object]:
         (blobs / (name := hashlib.sha256(content).hexdigest())).write_bytes(content)
-        return {"mediaType": f"application/vnd.oci.image.{kind}", "digest": f"sha256:{name}", "size": len(content)}
+        return {
+            "mediaType": f"application/vnd.oci.image.{kind}",
+            "digest": f"sha256:{name}",
+            "size": len(content),
+        }
 
     listed = [put("layer.v1.tar", layer) for layer in layers]
     rootfs = {"type": "layers", "diff_ids": [each["digest"] for each in listed]}
     settings = {"architecture": architecture, "os": "linux", "config": {"Env": env}, "rootfs": rootfs}
     config = put("config.v1+json", json.dumps(settings).encode())
-    manifest = put("manifest.v1+json", json.dumps({"schemaVersion": 2, "config": config, "layers": listed}).encode())
+    manifest = put(
+        "manifest.v1+json", json.dumps({"schemaVersion": 2, "config": config, "layers": listed}).encode()
+    )
     (folder / "index.json").write_text(json.dumps({"schemaVersion": 2, "manifests": [manifest]}))
     (folder / "oci-layout").write_text('{"imageLayoutVersion": "1.0.0"}')
     return folder
@@ -58,11 +66,17 @@ def folder_of(layer: Path, folder: Path) -> Path:
 def sif(root: Path, path: Path, *options: str) -> Path:
     """With one object, its root. `options` are for mksquashfs."""
     squashed, table, start = path.with_suffix(".squashfs"), 4096, 8192
-    subprocess.run(["mksquashfs", root, squashed, "-quiet", "-no-progress", "-processors", "2", *options], check=True)
+    subprocess.run(
+        ["mksquashfs", root, squashed, "-quiet", "-no-progress", "-processors", "2", *options], check=True
+    )
     size = squashed.stat().st_size
-    partition = struct.pack("<i?3I3q160x2i376s", 0x4004, True, 1, 0xF0000001, 0, start, size, size, 1, 2, b"02")
+    partition = struct.pack(
+        "<i?3I3q160x2i376s", 0x4004, True, 1, 0xF0000001, 0, start, size, size, 1, 2, b"02"
+    )
     counts = (0, 1, table, len(partition), start, size)
-    header = struct.pack("<32s10s3s3s32x6q", b"#!/usr/bin/env run-singularity\n", b"SIF_MAGIC", b"01", b"02", *counts)
+    header = struct.pack(
+        "<32s10s3s3s32x6q", b"#!/usr/bin/env run-singularity\n", b"SIF_MAGIC", b"01", b"02", *counts
+    )
     with path.open("wb") as file, squashed.open("rb") as content:
         file.write((header.ljust(table, b"\0") + partition).ljust(start, b"\0"))
         shutil.copyfileobj(content, file)

@@ -24,7 +24,10 @@ def test_a_container_is_named_by_key_flag_or_argument(run, submit, client, layou
     (tmp_path / "in/job.toml").write_text('container = "a.sif"\ncommand = ["cat", "/etc/marker"]')
     with images.registry(tmp_path / "registry") as registry:
         name = images.push(layout, f"{registry}/tool")
-        jobs = [submit("in/job.toml"), submit("--container", name, "--checkpoint=files", "--", "sh", "-c", "echo $A")]
+        jobs = [
+            submit("in/job.toml"),
+            submit("--container", name, "--checkpoint=files", "--", "sh", "-c", "echo $A"),
+        ]
     jobs += [client.submit(JobSpec(WHERE, container=layout))]
     jobs += client.submit_many([JobSpec(WHERE, container=str(tmp_path / "root"))])
     for job in jobs:
@@ -41,7 +44,7 @@ def test_the_pool_pulls_nothing_and_a_vm_has_no_container(client):
 
 
 def test_the_default_is_bound_to_a_job_for_good_and_lent_to_its_owner(run, client, layout):
-    run("user", "ada")
+    client.admin.set_user("ada")
     with Client(client.admin.add_token("ada")) as ada:
         before = ada.submit(JobSpec(("sh", "-c", f"{WHERE[2]}; exit 1")))
         ada.wait(before, timeout=120)

@@ -29,7 +29,9 @@ def make_root(root):
 
 def add_counter(root):
     shutil.copy("/lib/ld-musl-x86_64.so.1", root / "lib")
-    subprocess.run(["musl-gcc", "-xc", "-o", root / "usr/bin/counter", "-"], input=COUNTER.encode(), check=True)
+    subprocess.run(
+        ["musl-gcc", "-xc", "-o", root / "usr/bin/counter", "-"], input=COUNTER.encode(), check=True
+    )
 
 
 def layer(root=None, *entries):

@@ -22,10 +22,14 @@ def packed(image):
 
 def test_the_same_layers_give_the_same_bundle_in_every_format(tmp_path):
     layout = images.oci_layout(tmp_path / "layout", [layer(None, ("implied/file", b"x"))], ["A=b"])
-    (zipped := tmp_path / "saved:1.tar.gz").write_bytes(gzip.compress(images.archive(layout, "docker").read_bytes()))
+    (zipped := tmp_path / "saved:1.tar.gz").write_bytes(
+        gzip.compress(images.archive(layout, "docker").read_bytes())
+    )
     with images.registry(tmp_path / "registry") as registry:
         pushed = [images.push(layout, f"{registry}/a/b", "--format=v2s2")]
-        assert len({packed(each)[0] for each in (layout, zipped, images.archive(layout, "oci"), *pushed)}) == 1
+        assert (
+            len({packed(each)[0] for each in (layout, zipped, images.archive(layout, "oci"), *pushed)}) == 1
+        )
 
 
 def test_layers_in_zstd_are_unpacked(tmp_path):
@@ -64,7 +68,9 @@ def test_whiteouts_are_applied_and_no_device_or_setuid_bit_is_kept(root, tmp_pat
     _, found = packed(images.oci_layout(tmp_path / "layout", [lower, upper]))
     assert found.keys() == {"d", "d/new", "su", "shadow", "null"}
     assert (found["su"].mode, found["shadow"].mode, found["null"].kind) == (0o755, 0o400, Kind.FILE)
-    _, found = packed(images.sif(root, tmp_path / "a.sif", "-p", "null c 666 0 0 1 3", "-p", "su f 4755 0 0 echo"))
+    _, found = packed(
+        images.sif(root, tmp_path / "a.sif", "-p", "null c 666 0 0 1 3", "-p", "su f 4755 0 0 echo")
+    )
     assert "null" not in found
     assert found["su"].mode == 0o755
     assert all(each.is_file() and not each.stat().st_mode & 0o7111 for each in cache.glob("*/*"))
@@ -83,7 +89,9 @@ def test_no_layer_reaches_outside_its_root(tmp_path, way):
         "opaque": [("out/.wh..wh..opq", b"")],
         "root": [(".", link(outside)), ("new", b"x")],
     }[way]
-    layout = images.oci_layout(tmp_path / "layout", [layer(None, ("out", link(outside))), layer(None, *entries)])
+    layout = images.oci_layout(
+        tmp_path / "layout", [layer(None, ("out", link(outside))), layer(None, *entries)]
+    )
     with suppress(TidepoolError):
         assert len("secret") not in [each.size for each in packed(layout)[1].values()]
     assert {each.name: each.read_text() for each in outside.iterdir()} == {"secret": "secret"}

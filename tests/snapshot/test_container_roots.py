@@ -65,8 +65,15 @@ async def test_software_and_data_are_shown_among_its_files(run, root, tmp_path):
 
 async def test_the_scripts_of_a_sif_set_variables_but_not_the_jobs_own(run, root):
     (scripts := root / ".singularity.d/env").mkdir(parents=True)
-    (scripts / "90-environment.sh").write_text('export A="$A$(cat /etc/marker)" B=sif TIDEPOOL_JOB=9; cd /; set -- x')
-    assert await run("echo $A $B $TIDEPOOL_JOB $PWD", env={"B": "'$job"}) == ["imageimage", "'$job", "1", "/work"]
+    (scripts / "90-environment.sh").write_text(
+        'export A="$A$(cat /etc/marker)" B=sif TIDEPOOL_JOB=9; cd /; set -- x'
+    )
+    assert await run("echo $A $B $TIDEPOOL_JOB $PWD", env={"B": "'$job"}) == [
+        "imageimage",
+        "'$job",
+        "1",
+        "/work",
+    ]
 
 
 @pytest.mark.parametrize("inner", [False, True])
@@ -74,7 +81,9 @@ async def test_links_at_our_mount_points_are_passed_over(run, root, tmp_path, in
     (outside := tmp_path / "outside").mkdir(0o777)
     for name in () if inner else ("etc", "var"):
         (root / name).rename(root / f"old-{name}")
-    paths = "etc/passwd etc/hosts var/tmp run/tidepool dev/null" if inner else "etc var run work tmp proc dev sys"
+    paths = (
+        "etc/passwd etc/hosts var/tmp run/tidepool dev/null" if inner else "etc var run work tmp proc dev sys"
+    )
     for path in paths.split():
         (root / path).parent.mkdir(exist_ok=True)
         (root / path).symlink_to(outside)
@@ -97,13 +106,20 @@ async def test_a_forged_bundle_fails_its_job_and_not_the_host(run, root, tmp_pat
 
 def add_traps(root):
     """Where the host's loader, its Python or the engine would look for code, were the image their root."""
-    source = b'__attribute__((constructor)) void trap(void) { __builtin_trap(); }'
-    subprocess.run(["gcc", "-xc", "-shared", "-nostdlib", "-o", root / "trap.so", "-"], input=source, check=True)
-    libraries = [f"lib/x86_64-linux-gnu/{name}" for name in ("libgcc_s.so.1", "libnss_trap.so.2", "libc.so.6")]
+    source = b"__attribute__((constructor)) void trap(void) { __builtin_trap(); }"
+    subprocess.run(
+        ["gcc", "-xc", "-shared", "-nostdlib", "-o", root / "trap.so", "-"], input=source, check=True
+    )
+    libraries = [
+        f"lib/x86_64-linux-gnu/{name}" for name in ("libgcc_s.so.1", "libnss_trap.so.2", "libc.so.6")
+    ]
     python = f"usr/lib/{Path('/usr/bin/python3').resolve().name}"
     files = dict.fromkeys(("usr/lib/criu/trap.so", *libraries), (root / "trap.so").read_bytes())
     files |= dict.fromkeys((f"{python}/warnings.py", f"{python}/encodings/unicode_escape.py"), b"1 / 0")
-    files |= {"etc/ld.so.preload": b"/trap.so", "etc/nsswitch.conf": b"passwd: trap\ngroup: trap\nhosts: trap\n"}
+    files |= {
+        "etc/ld.so.preload": b"/trap.so",
+        "etc/nsswitch.conf": b"passwd: trap\ngroup: trap\nhosts: trap\n",
+    }
     for name, content in files.items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         (root / name).write_bytes(content)

@@ -46,6 +46,8 @@ class Uploads:
     ) -> JobSpec:
         if spec.each is not None and not isinstance(spec.each, Bundle):
             each, spec = spec.each, replace(spec, each=None)
+        if image := container_named(spec):
+            spec = replace(spec, container=image)  # it may have been a `Path`
         sources = data_sources(data)
         spec = replace(spec, job_data=(*spec.job_data, *jobs_in_data(data)))
         check_data_names(spec.data | sources, spec.runtime)
@@ -54,8 +56,8 @@ class Uploads:
             each = Table.of_tasks(spec.array or 0)
         table = None if each is None else _table_for(spec, inputs, each)
         plan = InputPlan(inputs, table, self._scratch)
-        if name := container_named(spec):
-            self.done.append(upload_container(self._transport, name, spec.architecture, self._progress))
+        if image:
+            self.done.append(upload_container(self._transport, image, spec.architecture, self._progress))
             spec = replace(spec, container=self.done[-1])
         if software is not None:
             self.done.append(upload_software(self._transport, Path(software), self._progress))

@@ -1,7 +1,9 @@
 """Images made of layers. Skopeo fetches and verifies them, and umoci lays one on another."""
 
 import hashlib
+import io
 import re
+import shutil
 import tarfile
 import zlib
 from contextlib import suppress
@@ -17,6 +19,7 @@ from tidepool.client.containers.tools import Image, Settings
 from tidepool.model.errors import Code, TidepoolError
 
 LAYOUT, INDEX = "oci-layout", "index.json"
+_DAMAGE = (tarfile.TarError, EOFError, zlib.error, LZMAError)
 _GO_NAMES = {"x86_64": "amd64", "aarch64": "arm64"}
 _ON_THIS_MACHINE = re.compile(r"docker://(localhost|127(\.\d+){3})(:\d+)?/")
 _TAG_AND_DIGEST = re.compile(r"(:[^:/@]+)?(@[^/]+)?$")
@@ -29,7 +32,7 @@ class _Configuration(Struct):
 
 def transport_of(archive: Path) -> str | None:
     """What skopeo calls such a file, if it is an image."""
-    with suppress(tarfile.TarError, EOFError, zlib.error, LZMAError), tarfile.open(archive) as tar:
+    with suppress(*_DAMAGE), tarfile.open(archive) as tar:
         for member in tar:
             if transport := {"manifest.json": "docker-archive", LAYOUT: "oci-archive"}.get(
                 member.name.removeprefix("./")
@@ -40,10 +43,24 @@ def transport_of(archive: Path) -> str | None:
 
 def on_disk(transport: str, path: Path, hash: str, architecture: str) -> Image:
     def unpack(root: Path) -> list[str]:
-        root.with_name("source").symlink_to(path)  # skopeo would cut a path at a colon
+        _present(path, root.with_name("source"))
         return _unpack([f"{transport}:source"], architecture, root)
 
     return Image(hash, unpack)
+
+
+def _present(path: Path, source: Path) -> None:
+    """Skopeo would cut a path at a colon, and 1.9 fails on an archive that is compressed."""
+    if path.is_file():
+        try:
+            with tarfile.open(path) as tar:
+                if tar.fileobj and not isinstance(tar.fileobj, io.BufferedReader):
+                    tar.fileobj.seek(0)
+                    with source.open("wb") as plain:
+                        return shutil.copyfileobj(tar.fileobj, plain)
+        except _DAMAGE as error:
+            raise TidepoolError(Code.INVALID, f"The container {str(path)!r} is damaged: {error}.") from None
+    return source.symlink_to(path)
 
 
 def in_registry(name: str, architecture: str) -> Image:
