@@ -58,6 +58,7 @@ def ask_properly(client, name, job="1", **headers):
         routes.REVOKE_JOIN_TOKEN: {"secret": secret},
         routes.ADD_JOIN_TOKEN: {"secret": secret, "grant": {"role": "broker", "campus": "north"}},
         routes.APPLY_FLEET: {"campuses": []},
+        routes.SET_DEFAULT_CONTAINER: {"container": None},
         routes.SET_DEFAULT_IMAGE: {"image": {"digest": "a" * 64, "size": 1}},
     }
     body = json.dumps(bodies[route]) if route in bodies else None

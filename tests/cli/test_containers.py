@@ -60,7 +60,7 @@ def test_the_default_is_bound_to_a_job_for_good_and_lent_to_its_owner(run, clien
         assert ada.submit(JobSpec(WHERE, container="none"), key="outside") == outside[0]
         for job in (inside, *outside, ada.submit(JobSpec(WHERE))):
             ada.wait(job, timeout=120)
-            assert b"".join(ada.output(job)) == (b"image\n" if job == inside else b"host\n")
+            assert b"".join(ada.logs(job)) == (b"image\n" if job == inside else b"host\n")
 
 
 @pytest.mark.usefixtures("layout")

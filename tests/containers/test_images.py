@@ -54,7 +54,8 @@ def test_an_image_is_unpacked_again_only_if_its_cache_is_damaged(root, tmp_path,
     first = packed(sif := images.sif(root, tmp_path / "a.sif"))
     with monkeypatch.context() as patch:
         patch.setenv("PATH", "")
-        assert packed(sif := sif.rename(tmp_path / "b.sif")) == first
+        sif = sif.rename(tmp_path / "b.sif")
+        assert packed(sif) == first
         os.truncate(max(cache.glob("*/*"), key=os.path.getsize), 1000)
         with pytest.raises(TidepoolError, match="apt install squashfs-tools"):
             packed(sif)

@@ -46,7 +46,8 @@ def run(request, root, tmp_path):
 
 async def test_it_sees_only_the_image_read_only_and_has_no_privilege(run):
     script = """echo $A $B $PATH; cat /etc/marker; ls /usr; ls /..; grep CapPrm /proc/self/status
-    for at in / /etc/ /usr/ /var/ /var/lib/ /run/ /tmp/ /var/tmp/ /work/; do touch ${at}new && echo $at; done"""
+    for at in / /etc/ /usr/ /var/ /var/lib/ /run/ /tmp/ /var/tmp/ /work/
+    do touch ${at}new && echo $at; done"""
     path = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
     top = "bin dev etc lib proc run sys tmp usr var work"
     expected = f"image job {path} image bin {top} CapPrm: {0:016} /tmp/ /var/tmp/ /work/"

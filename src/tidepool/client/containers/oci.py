@@ -3,7 +3,6 @@
 import hashlib
 import io
 import re
-import shutil
 import tarfile
 import zlib
 from contextlib import suppress
@@ -57,7 +56,7 @@ def _present(path: Path, source: Path) -> None:
                 if tar.fileobj and not isinstance(tar.fileobj, io.BufferedReader):
                     tar.fileobj.seek(0)
                     with source.open("wb") as plain:
-                        return shutil.copyfileobj(tar.fileobj, plain)
+                        return plain.writelines(iter(partial(tar.fileobj.read, 1 << 20), b""))
         except _DAMAGE as error:
             raise TidepoolError(Code.INVALID, f"The container {str(path)!r} is damaged: {error}.") from None
     return source.symlink_to(path)
