@@ -50,6 +50,7 @@ def test_no_accepted_value_ends_a_node(pool, tmp_path):
             "inputs": [empty, Bundle("0" * 64, 0)],
             "software": [empty],
             "each": [empty, data],
+            "container": [empty, data, "none"],
             "data": [{"x" * 255: data}, {"a": empty}, {f"-{n} ": data for n in range(limits.MAX_DATA)}],
         }
         assert extremes.keys() | SET_BY_THE_POOL == set(JobSpec.__struct_fields__)
