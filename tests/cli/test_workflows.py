@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 from tests.files.test_bundles import write
+from tidepool.client import JobSpec
 
 
 def until(client, job, state):
@@ -70,3 +71,22 @@ def test_the_example_counts_the_primes(run, shared_pool):
     own = {"TIDEPOOL_CONFIG": str(shared_pool.client_file), "PATH": f"{path}:{os.environ['PATH']}"}
     run("wait", last := subprocess.check_output([script], env=os.environ | own, text=True).strip())
     assert run("logs", last).stdout == "9592\n"
+
+
+def test_a_row_that_has_a_parents_result_open_goes_on_after_a_loss_and_a_resume(client, shared_pool):
+    parent = client.submit(JobSpec(("sh", "-c", "seq 40 >steps")))
+    loop = f"while read n; do echo {{name}}$n >>out; sleep 0.2; done </data/{parent}/steps; cat steps >>out"
+    array = client.submit(
+        JobSpec(("sh", "-c", loop), checkpoint_every=1.0),
+        each=[{"name": "a"}],
+        inputs=[f"job:{parent}/steps"],
+        data=[f"job:{parent}"],
+    )
+    saved = next(view for view in client.watch(f"{array}.0", timeout=120) if view.saved_checkpoint)
+    resumed = client.rerun(array, resume=True)
+    shared_pool.kill(saved.host)
+    shared_pool.start(saved.host)
+    for job in (f"{array}.0", f"{resumed}.0"):
+        lines = client.read(client.wait(job, timeout=120), "out").decode().split()
+        assert lines == [f"{name}{step}" for name in ("a", "") for step in range(1, 41)]
+    assert client.history(f"{array}.0").instances[-1].resumed_from
