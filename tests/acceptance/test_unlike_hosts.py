@@ -4,6 +4,8 @@ import os
 
 import msgspec
 
+from tests.containers.small import make_root
+
 
 def restart(world, host, platform=None):
     claimed = {"TIDEPOOL_TEST_PLATFORM": msgspec.json.encode(platform).decode()} if platform else {}
@@ -35,3 +37,17 @@ def test_drain_doctor_and_status_name_what_a_snapshot_needs(up):
     world.run("wait", job)
     assert world.run("logs", job).stdout.split() == [str(number) for number in range(1, 101)]
     assert [(each.host, each.resumed_from > 0) for each in world.instances(job)[1:]] == [(home.host, True)]
+
+
+def test_a_job_in_a_container_resumes_on_the_new_release(up, tmp_path):
+    world = up()
+    own = ("--container", make_root(tmp_path / "root"), "--checkpoint-every", "1s")
+    job = world.submit(*own, "--", "sh", "-c", "for n in $(seq 60); do echo $n; sleep 0.1; done")
+    new = msgspec.structs.replace(world.host(world.saved(job).host).offer.platform, os="debian-99")
+    world.run("hold", job)
+    for host in world.hosts:
+        restart(world, host, new)
+    world.run("release", job)
+    world.run("wait", job)
+    assert world.run("logs", job).stdout.split() == [str(number) for number in range(1, 61)]
+    assert world.instances(job)[-1].resumed_from > 0

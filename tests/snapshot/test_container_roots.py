@@ -139,3 +139,18 @@ async def test_a_snapshot_holds_none_of_the_image_runs_none_of_it_and_names_no_r
         job.go_on()
     result = await job.finish()
     assert (result.outcome, result.stdout, job.saves) == (SUCCESS, "0\n1\n2\nimage\n1\n", 3)
+
+
+async def test_odd_names_and_modes_among_the_mounts_stop_no_restore(start, root):
+    for name in ("--bind", "a\nb c\\n", os.fsdecode(b"\xff"), "x (deleted)", "é" * 127):
+        (root / name).mkdir()
+        (root / "etc" / name).touch(0)
+    os.mkfifo(root / "etc/fifo")
+    (root / "locked").mkdir(0)
+    script = "touch waiting; while test -e waiting; do sleep 0.01; done; cat /etc/marker"
+    job = await start(("sh", "-c", script), launch={"container": root.parent}, container=BUNDLE)
+    if await job.at_move():
+        await job.restore(await job.save())
+        job.go_on()
+    result = await job.finish()
+    assert (result.outcome, result.stdout, job.saves) == (SUCCESS, "image\n", 1)
