@@ -97,7 +97,7 @@ static struct pages vdso_around(uint8_t *site) {
     struct pages vdso = {(uint8_t *)((long)site & -PAGE), (uint8_t *)((long)site & -PAGE)};
     if (!is_kernels(vdso.start)) return (struct pages){NULL, NULL};
     /* After a move between kernels it starts with the engine's mark. */
-    while (!is_same(vdso.start, "\177ELF", 4) && !is_same(vdso.start, "criu", 4)) vdso.start -= PAGE;
+    while (!is_same(vdso.start, "\177ELF", 4) && !is_same(vdso.start, "CRIU", 4)) vdso.start -= PAGE;
     while (is_kernels(vdso.end)) vdso.end += PAGE;
     return vdso;
 }
