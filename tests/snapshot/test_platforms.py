@@ -1,8 +1,13 @@
 """Which hosts may resume a snapshot, and what the kernel keeps for a process that the next must have too."""
 
+import asyncio
+from functools import cache
+
 import msgspec
 import pytest
 
+from tidepool.host.runtime import own_files
+from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot import platform
 from tidepool.model.cpu_features import WORDS
 from tidepool.model.platforms import Cpu, Platform
@@ -59,3 +64,34 @@ gate, seen = threading.Event(), []
 move(); gate.set(); follow(); other.join(); print(seen)
 """
     assert await moved(source) == "[True, True]\n"
+
+
+@pytest.mark.parametrize("clock", ["monotonic", "process_time"])
+async def test_clocks_work_when_each_restore_finds_another_vdso(start, monkeypatch, clock):
+    """CRIU's fault 127 has it act as under another kernel."""
+    read, hooks = own_files.read, b'"TIDEPOOL_HOOKS": "1"'
+    monkeypatch.setattr(
+        own_files, "read", lambda *name: read(*name).replace(hooks, hooks + b', "CRIU_FAULT": "127"')
+    )
+    monkeypatch.setattr(own_files, "_compiled", cache(own_files._compiled.__wrapped__))
+    job = await start(
+        python=f"""import ctypes, itertools
+move(); last = 0
+while not os.access("stop", os.F_OK):
+    before, last = last, min(itertools.islice(iter(time.{clock}, None), 10000))
+    assert before <= last
+vdso = next(line for line in open("/proc/self/maps") if "[vdso]" in line)
+print(ctypes.string_at(int(vdso.split("-")[0], 16), 4))"""
+    )
+    await job.at_move()
+    job.go_on()
+    while job.saves < 15:
+        await asyncio.sleep(0.02)
+        try:
+            assert (saved := await job.save()), await job.sandbox.next_event()
+            await job.restore(saved)
+        except Declined as reason:
+            job.declines.append(str(reason))
+            assert len(job.declines) < 30, set(job.declines)
+    (job.work / "stop").touch()
+    assert (await job.finish()).stdout == "b'CRIU'\n"

@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 
 #define STUB 64
+#define HEADER 64 /* of a vDSO */
 #define MOST_MOVED 24
 #define REACH 0x70000000L
 
@@ -106,9 +107,10 @@ static struct pages vdso_around(uint8_t *site) {
 static uint8_t *in_copy(struct pages vdso, uint8_t *at) {
     uint8_t *copy = STATE->vdso_copy;
     long size = vdso.end - vdso.start;
-    if (!copy || !is_same(copy, vdso.start, 64) || !is_same(copy + (at - vdso.start), at, vdso.end - at)) {
+    if (!copy || *(long *)copy != size || !is_same(copy + HEADER, vdso.start + HEADER, size - HEADER)) {
         if (!(copy = allocate(size))) return at;
-        SYS(mprotect, memcpy(copy, vdso.start, size), size, PROT_READ | PROT_EXEC);
+        *(long *)memcpy(copy, vdso.start, size) = size; /* or the engine would take it for a vDSO */
+        SYS(mprotect, copy, size, PROT_READ | PROT_EXEC);
     }
     return (STATE->vdso_copy = copy) + (at - vdso.start);
 }
