@@ -88,8 +88,7 @@ print(ctypes.string_at(int(vdso.split("-")[0], 16), 4))"""
     while job.saves < 15:
         await asyncio.sleep(0.02)
         try:
-            assert (saved := await job.save()), await job.sandbox.next_event()
-            await job.restore(saved)
+            await job.restore(await job.save())
         except Declined as reason:
             job.declines.append(str(reason))
             assert len(job.declines) < 30, set(job.declines)

@@ -239,3 +239,21 @@ async def test_a_disk_that_fills_at_any_stage_of_a_dump_leaves_the_job_unharmed(
     await job.restore(await job.save())
     job.go_on()
     assert (await job.finish()).stdout == "done\n"
+
+
+async def test_a_decline_is_reported_while_process_1_holds_the_command(start):
+    """Code in writable memory is never rewritten, so each of its calls of `times` waits for process 1."""
+    job = await start(
+        python="""import ctypes, mmap
+move(); (code := mmap.mmap(-1, 8, prot=7)).write(bytes.fromhex("b8640000000f05c3"))
+times = ctypes.CFUNCTYPE(None, ctypes.c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+ctypes.CDLL(None).semget(0, 1, 0o1600); open("waiting", "w")
+while True: times(0)"""
+    )
+    await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    await job.at_move()
+    for _ in range(40):
+        with pytest.raises(Declined):
+            await job.save()

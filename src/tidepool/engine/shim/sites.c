@@ -39,8 +39,9 @@ static int is_near(const uint8_t *a, const uint8_t *b) { return a - b < REACH &&
 static uint8_t *page_near(uint8_t *site) {
     const long access = PROT_READ | PROT_WRITE | PROT_EXEC;
     /* Where the kernel would put it is near libraries. Otherwise below the program, out of the heap's way. */
-    for (long distance = 0; distance < REACH && distance < (long)site; distance = distance ? 2 * distance : 1 << 20) {
-        long page = SYS(mmap, distance ? ((long)site - distance) & -PAGE : 0, PAGE, access, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    long below = (long)site < 2 << 20 ? 2 << 20 : (long)site; /* a restore may put the vDSO at the very bottom */
+    for (long distance = 0; distance < REACH && distance < below; distance = distance ? 2 * distance : 1 << 20) {
+        long page = SYS(mmap, distance ? (below - distance) & -PAGE : 0, PAGE, access, MAP_PRIVATE | MAP_ANONYMOUS, -1);
         if (page < 0) break;
         if (is_near((uint8_t *)page, site)) return (uint8_t *)page;
         SYS(munmap, page, PAGE);

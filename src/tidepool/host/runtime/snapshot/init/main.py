@@ -128,7 +128,7 @@ def main(
 
 def _has_ended(command: int) -> bool:
     try:
-        return bool(os.waitid(os.P_PID, command, os.WEXITED | os.WNOHANG | os.WNOWAIT))
+        return bool(os.waitid(os.P_PID, command, os.WEXITED | os.WNOHANG | os.WNOWAIT | init.THIS_THREADS))
     except ChildProcessError:  # it is still the reaper's
         return False
 
