@@ -58,6 +58,7 @@ process 1. The machine's load was about 40.
 
 - The engine steps a thread out of the vDSO, and knew an old vDSO as an ELF image with no file. So is the shim. Stepping over its `pushf` saved the trap flag, and the `popf` later killed the process: 10 deaths in 82 restores of a shell loop, and a wrong `$(...)` with exit code 0. The shim's copy now has no ELF header. The test that showed it had been marked as an expected failure, with another cause.
 - CPU clocks are read by a `syscall` inside the vDSO, which was not rewritten. A loop on `process_time` was nearly always waiting there, and was saved once in 40 s. That place is now rewritten too, and returns into a copy, since the next kernel's vDSO may differ.
+- After a decline, process 1 asked `waitid` whether the command had ended. That also reports a thread that its listener is tracing, so the job could run on and never be saved again. It now asks only about its own thread's children.
 
 ## Left open
 

@@ -42,7 +42,8 @@ Under another vDSO, CRIU turns the old one's entries into jumps to the new. It m
 back, 44 times in 72 (*prototype*). Now a thread is stepped out first. A snapshot is declined if a signal handler would return there.
 
 That was thought done, until the drill ran again: a loop on the clock crashed at its 10th move, and one with signals at its 2nd. CRIU writes a mark over the
-new vDSO's ELF header, by which we knew a vDSO, so only the *first* move was safe. No test on one kernel can see this, so run the drill after any change to `vdso.h` or the shim.
+new vDSO's ELF header, by which we knew a vDSO, so only the *first* move was safe. The shim knew it in the same way, and died at the first reading of a CPU clock.
+No test on one kernel took that path. One now does, through CRIU's own injection of faults.
 
 Under emulation a step takes longer than the clock's tick allows, and a reading never ends. With a limit of 100,000 steps, 34 moves took 12 minutes. The limit is now 2,000.
 
@@ -50,5 +51,14 @@ Under emulation a step takes longer than the clock's tick allows, and a reading 
 
 `python -m drills.platforms` moves jobs between emulated hosts with Linux 6.1 and 6.12, or with five CPUs, as an ordinary user under Yama.
 One CPU was Haswell without FMA. OpenBLAS died on that before any snapshot, so it is now Ivy Bridge.
+
+Its last runs shared a machine with a load of 130, and were stopped after 15 minutes at most:
+
+| Case | Result |
+|---|---|
+| CPUs, `clocks` and `signals` | Right on every move that the rule allows |
+| CPUs, OpenBLAS, `mixed` and Java | Right on the 3, 2 and 1 moves that were reached |
+| Kernels, `clocks` and `signals` | No crash in at least 18 moves of the 50, and no verdict |
+| Kernels, `mixed` | Wrong at its first move, from the shim's fault above. After the fix, no crash in at least 7 moves, and no verdict. |
 
 No second real CPU was tried, and QEMU does not emulate AVX-512.
