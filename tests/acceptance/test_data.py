@@ -71,7 +71,8 @@ def test_check_gives_a_job_its_data_and_a_flag_replaces_that_of_the_same_name(ti
         "[ -e n ] || echo 0 > n; while n=$(cat n); [ $n -lt 9 ]; do cat /data/table.txt || exit\n"
         "echo $((n + 1)) > n; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
     )
-    assert "resumes properly: 9 lines" in tidepool("check", job_file, "--checkpoint=files").stdout
+    job_file.write_text(f'checkpoint = "files"\n{job_file.read_text()}')
+    assert "resumes properly: 9 lines" in tidepool("check", job_file).stdout
 
 
 @pytest.mark.parametrize("option", ["--data", "--input"])
