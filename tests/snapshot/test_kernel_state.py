@@ -262,6 +262,13 @@ receiver.bind("/tmp/r"); sender.connect("/tmp/r"); os.unlink("/tmp/s"); os.unlin
 move(); server.close(); move(); sender.send(b"b")
 assert (accepted.recv(9), receiver.recv(9), os.listdir("/tmp")) == (b"a", b"b", [])
 """,
+    "a sleep that was stopped and continued": """
+child = subprocess.Popen(["sleep", "500"]); time.sleep(0.3); child.send_signal(signal.SIGSTOP)
+os.waitpid(child.pid, os.WUNTRACED); child.send_signal(signal.SIGCONT)
+while ") S" not in open(f"/proc/{child.pid}/stat").read(): pass
+move(); time.sleep(0.1); child.terminate()
+assert child.wait() == -15
+""",
     "a pidfd": """
 child = subprocess.Popen(["sleep", "500"]); handle = os.pidfd_open(child.pid)
 move(); signal.pidfd_send_signal(handle, 15)
@@ -289,6 +296,9 @@ DECLINED = [
     ("u = socket.socket(1, 2); u.bind('/tmp/u'); u.sendto(b'x', '/tmp/u')", "datagrams", "assert u.recvfrom(9)[1]"),
     ("s = socket.create_server(('', 0)); c = socket.create_connection(s.getsockname())", "accepted", "a = s.accept()"),
     ("c, s = socket.socket(1), socket.socket(1); s.bind('/tmp/s'); s.listen(); c.connect('/tmp/s')", "accepted", "a = s.accept()"),
+    ("start, end = (int(each, 16) for line in open('/proc/self/maps') if 'vdso' in line for each in line.split()[0].split('-'))\n"
+     "if not (c := os.fork()): libc.munmap(ctypes.c_long(start), end - start); signal.pause()\n"
+     "while 'vdso' in open(f'/proc/{c}/maps').read(): pass", "vDSO", "os.kill(c, 9); os.wait()"),
     ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent; b.close(); time.sleep(0.3)"),
     ("a, b = connected(); a.shutdown(1); b.send(b'x'); b.close()", "has ended", "assert a.recv(9) == b'x'; a.close()"),
     ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),

@@ -70,7 +70,8 @@ static long resumed_call(int thread, long first_argument)
 	char function[128] = {};
 
 	read_proc(thread, "wchan", function, sizeof(function) - 1, 0);
-	if (strstr(function, "nanosleep") || strstr(function, "nsleep"))
+	/* Newer kernels hide every frame of a sleep, and of no other wait. */
+	if (strstr(function, "nanosleep") || strstr(function, "nsleep") || !strcmp(function, "do_syscall_64"))
 		return first_argument < PAGE_SIZE || strstr(function, "cpu") ? SYS_clock_nanosleep : SYS_nanosleep;
 	return strstr(function, "futex") ? SYS_futex : strstr(function, "poll") ? SYS_poll : 0;
 }

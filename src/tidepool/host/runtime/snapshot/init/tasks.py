@@ -56,6 +56,9 @@ def _check_program(process: Process) -> None:
         raise lasting(f"{process.name} would not send SIGCHLD at its end")
     if not process.mappings[-1].end >> 32:
         raise lasting(f"{os.readlink(program)} is a 32-bit program")
+    paths = {each.path for each in process.mappings}
+    if "[vvar]" in paths and "[vdso]" not in paths:
+        raise lasting(f"{process.name} has unmapped its vDSO, as Valgrind does")
     if len(process.threads) > 1 and _THREADS_CLOCK in read(f"/proc/{process.pid}/timers"):
         raise lasting(f"A thread of {process.name} has a timer on its own CPU time")
 
