@@ -41,3 +41,17 @@ def test_no_checkpoint_counts_after_a_job_has_read_damaged_data(up, tmp_path):
     world.tell_to_finish(job, host)
     assert world.status(job, lambda view: view.is_over or view.saved_checkpoint).is_over
     assert world.run("logs", job).stdout == "right"
+
+
+def test_nor_does_a_snapshot_whose_memory_has_that_data(up, tmp_path):
+    (tmp_path / "table").write_text("right")
+    world = up()
+    script = "while seen=$(cat /data/table); [ $seen = right ]; do echo $seen; sleep 0.1; done; "
+    script += "while echo $seen; do sleep 0.1; done"
+    job = world.submit("--data", tmp_path / "table", "--checkpoint-every=1s", "--", "sh", "-c", script)
+    before = world.saved(job)
+    next(world.node(before.host).glob("data/work/inputs/*/files/data")).write_text("wrong")
+    world.restored(job, before)
+    world.next_save(job)
+    world.next_save(job)
+    assert set(world.run("logs", job).stdout.splitlines()) == {"right"}

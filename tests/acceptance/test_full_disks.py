@@ -12,6 +12,7 @@ SMALL, ROOMY = "lab1-host1", "lab2-host1"
 LABS = ['labels = ["runner", "small"]\nslots = 2', 'labels = ["runner"]', "", ""]
 COUNT = "echo $(head -c 60000000 /dev/zero >{0}/big 2>/dev/null; wc -c <{0}/big; rm {0}/big)"
 WAIT = "touch /tmp/waiting; until [ -e /tmp/go ] || [ $TIDEPOOL_EPOCH -gt 1 ]; do sleep 0.01; done; "
+BOTH_KINDS = pytest.mark.parametrize("kind", ["snapshot", "files"])
 
 
 @pytest.fixture
@@ -37,9 +38,9 @@ def leave_free(disk, size):
     )
 
 
-def waiting_job(world, disk, script, *flags):
-    job = world.submit("--checkpoint=files", "--label", "runner", *flags, "--", "sh", "-c", WAIT + script)
-    [waiting] = world.until(lambda: list(disk.glob("work/*/scratch/tmp/waiting")))
+def waiting_job(world, disk, script, *flags, kind):
+    job = world.submit(f"--checkpoint={kind}", "--label", "runner", *flags, "--", "sh", "-c", WAIT + script)
+    [waiting] = world.until(lambda: list(disk.glob("work/*/*/tmp/waiting")))
     return job, waiting.with_name("go")
 
 
@@ -60,19 +61,21 @@ def test_a_job_is_not_placed_where_its_disk_is_not_free(small_disk, flags):
 
 
 @pytest.mark.parametrize("folder", [".", "/tmp", "/dev/shm"])
-def test_a_job_that_may_have_met_a_full_disk_runs_again_elsewhere(small_disk, folder):
+@BOTH_KINDS
+def test_a_job_that_may_have_met_a_full_disk_runs_again_elsewhere(small_disk, folder, kind):
     world, disk = small_disk("size=400m")
-    job, go = waiting_job(world, disk, COUNT.format(folder))
+    job, go = waiting_job(world, disk, COUNT.format(folder), kind=kind)
     leave_free(disk, 40 * MIB)
     with suppress(FileNotFoundError):
         go.touch()
     assert output_elsewhere(world, job) == "60000000\n"
 
 
-def test_a_disk_that_the_owner_fills_for_a_moment_is_noticed(small_disk):
+@BOTH_KINDS
+def test_a_disk_that_the_owner_fills_for_a_moment_is_noticed(small_disk, kind):
     world, disk = small_disk("size=400m")
     job, go = waiting_job(
-        world, disk, f"n=$({COUNT.format('.')}); rm /tmp/go; sleep 1; echo $n", "--disk", "100MB"
+        world, disk, f"n=$({COUNT.format('.')}); rm /tmp/go; sleep 1; echo $n", "--disk", "100MB", kind=kind
     )
     leave_free(disk, 0)
     with suppress(FileNotFoundError):
@@ -82,26 +85,29 @@ def test_a_disk_that_the_owner_fills_for_a_moment_is_noticed(small_disk):
     assert output_elsewhere(world, job) == "60000000\n"
 
 
-def test_a_refused_fallocate_leaves_no_trace_and_still_does_not_count(small_disk):
+@BOTH_KINDS
+def test_a_refused_fallocate_leaves_no_trace_and_still_does_not_count(small_disk, kind):
     world, disk = small_disk("size=400m")
-    job, go = waiting_job(world, disk, "fallocate -l 150MiB big; wc -c <big", "--disk", "200MB")
+    job, go = waiting_job(world, disk, "fallocate -l 150MiB big; wc -c <big", "--disk", "200MB", kind=kind)
     leave_free(disk, 100 * MIB)
     with suppress(FileNotFoundError):
         go.touch()
     assert output_elsewhere(world, job) == f"{150 * MIB}\n"
 
 
-def test_nor_does_that_of_a_job_whose_disk_is_overcommitted(small_disk):
+@BOTH_KINDS
+def test_nor_does_that_of_a_job_whose_disk_is_overcommitted(small_disk, kind):
     world, disk = small_disk("size=200m")
-    job, go = waiting_job(world, disk, "fallocate -l 250MiB big; wc -c <big; rm big")
+    job, go = waiting_job(world, disk, "fallocate -l 250MiB big; wc -c <big; rm big", kind=kind)
     go.touch()
     assert output_elsewhere(world, job) == f"{250 * MIB}\n"
 
 
-def test_a_job_that_ran_out_of_inodes_runs_again_elsewhere(small_disk):
+@BOTH_KINDS
+def test_a_job_that_ran_out_of_inodes_runs_again_elsewhere(small_disk, kind):
     world, disk = small_disk("size=400m,nr_inodes=10000")
     script = "mkdir d; (cd d; seq 12000 | xargs touch 2>/dev/null); ls d | wc -l; rm -r d"
-    job, go = waiting_job(world, disk, script)
+    job, go = waiting_job(world, disk, script, kind=kind)
     go.touch()
     assert output_elsewhere(world, job) == "12000\n"
 
