@@ -20,6 +20,9 @@ KILLED = pytest.mark.parametrize(
         ("sleep 500 & exit 3", 3),
         ("echo line > >(exec sleep 500)", 1),
         ("echo line > >(read line; exec sleep 500 >packed)", 1),
+        ("mkfifo f; sleep 500 3<f & echo line >f; rm f", 1),
+        ("mkfifo /tmp/f; (read line <&3; exec sleep 500 >packed) 3</tmp/f & echo line >/tmp/f", 1),
+        ("mkfifo tokens; exec 3<>tokens; echo >&3; sleep 500 >log &", 0),
     ],
 )
 
@@ -52,3 +55,18 @@ async def test_success_codes_hold_for_a_job_with_leftovers(start, monkeypatch, c
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
     outcome = await (await start(f"sleep 500 & exit {code}", success_codes=(10,))).finish()
     assert (outcome.judged_by((10,)).is_success, outcome.shown_code) == (is_success, code)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2550: it looks like a helper")
+async def test_a_job_does_not_succeed_without_a_slow_filter_that_has_read_everything(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
+    script = 'echo 5050 > >(read n; touch read; sleep 500; echo "$n"); until [ -e read ]; do sleep 0.01; done'
+    assert not (await (await start(["bash", "-c", script])).finish()).is_success
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2553: it looks like a filter")
+@pytest.mark.parametrize("script", ['seq 100 | python3 -c "$0"', 'echo "$0" | python3 - >log'])
+async def test_a_helper_that_only_inherited_a_pipe_does_not_fail_the_job(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
+    job = await start(["sh", "-c", script, "import subprocess; subprocess.Popen(['sleep', '500'])"])
+    assert (await job.finish()).is_success

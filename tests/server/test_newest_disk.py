@@ -27,6 +27,8 @@ from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.cli import backup as commands
 from tidepool.client import Client
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.host_messages import Holding
+from tidepool.model.site_messages import Heard, Tell, ToCampus
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import UserRequest
 from tidepool.net.tls import Credentials, client_context
@@ -263,3 +265,13 @@ def test_a_believed_ledger_has_no_file_deleted_that_a_given_up_broker_numbered()
     )
     verdicts = AskVerdicts(namespaces).put_to(pool.core).verdicts
     assert [each.gone for each in verdicts] == [True, False, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2552: hosts are told that it was removed")
+def test_nor_are_the_copies_of_such_a_job_deleted():
+    pool = Pool()
+    founded_from(pool)
+    pool.connect("north", "south")
+    batches = pool.say("north", Heard("north-b1", Holding("2", "run", 1)))
+    parcels = (each.items for batch in batches for _, each in batch.messages if isinstance(each, ToCampus))
+    assert [item for items in parcels for item in items if isinstance(item, Tell)] == []

@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from tidepool import process_tree
-from tidepool.model.job_paths import WORK
+from tidepool.model.job_paths import SCRATCH, WORK
 
 GRACE_SECONDS = 30.0
 LONGEST_GAP_SECONDS = 0.1
@@ -39,14 +39,27 @@ class Leftovers:
 
 
 def _is_unfinished_filter(pid: int) -> bool:
-    """Its stdin is a pipe, and it has yet to read all of that, or to close a file that it writes in /work."""
+    """It is fed by a pipe, and has yet to read all of that, or to close a file that it writes in /work."""
     folder = f"/proc/{process_tree.living_thread(pid)}/fd"
     with suppress(OSError):
-        if stat.S_ISFIFO(os.stat(f"{folder}/0").st_mode):
-            with open(os.open(f"{folder}/0", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
-                has_unread = any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)))
-            return has_unread or any(_writes_a_result(f"{folder}/{number}") for number in os.listdir(folder))
+        links = [f"{folder}/{number}" for number in os.listdir(folder)]
+        if inputs := list(filter(_is_piped_input, links)):
+            return any(map(_writes_a_result, links)) or any(map(_has_unread, inputs))
     return False
+
+
+def _is_piped_input(link: str) -> bool:
+    """Its stdin, or a FIFO of the job's that it only reads. Other pipes are mostly a program's own."""
+    with suppress(OSError):
+        is_named = os.readlink(link).startswith((WORK, *SCRATCH))
+        is_input = link.endswith("/0") or (is_named and not os.lstat(link).st_mode & stat.S_IWUSR)
+        return is_input and stat.S_ISFIFO(os.stat(link).st_mode)
+    return False
+
+
+def _has_unread(link: str) -> bool:
+    with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
+        return any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)))
 
 
 def _writes_a_result(link: str) -> bool:
