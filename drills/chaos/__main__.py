@@ -23,6 +23,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--crowd", is_flag=True, help="Instead, add queues, large and growing jobs, and cuts of pairs.")
 @click.option("--networks", is_flag=True, help="Also add NATs, firewalls, slow hosts and dying relays.")
 @click.option("--workflows", is_flag=True, help="Jobs also wait for others, which are rerun and removed.")
+@click.option("--snapshots", is_flag=True, help="Jobs are saved as snapshots, and not as files.")
 def main(
     seeds: str,
     jobs: int,
@@ -34,6 +35,7 @@ def main(
     crowd: bool,
     networks: bool,
     workflows: bool,
+    snapshots: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -50,6 +52,7 @@ def main(
         crowd=crowd,
         networks=networks,
         workflows=workflows,
+        snapshots=snapshots,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

@@ -52,6 +52,7 @@ def run_seed(
     crowd: bool = False,
     networks: bool = False,
     workflows: bool = False,
+    snapshots: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -76,6 +77,7 @@ def run_seed(
             users = (Workflows if workflows else Users)(
                 world, Random(random.random()), brings_software=mix is Upkeep
             )
+            users.uses_snapshots = snapshots
             _run(
                 world,
                 random,

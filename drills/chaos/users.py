@@ -28,6 +28,7 @@ AMPLE_QUOTA = 1 << 40
 class Users:
     def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
         self.new_spec: Callable[[Random, World], JobSpec] = random_spec
+        self.uses_snapshots = False
         self.names: Sequence[str] = USERS  # of those who submit
         self.owners: dict[JobId, str] = {}  # of every acknowledged job that nobody has asked to remove
         self.specs: dict[JobId, JobSpec] = {}
@@ -97,6 +98,8 @@ class Users:
     async def _submit(self) -> None:
         world, random = self._world, self._random
         user, spec = random.choice(self.names), self.new_spec(random, world)
+        if self.uses_snapshots:
+            spec = replace(spec, checkpoint=None)
         if self._brings_software and random.random() < 0.5:
             spec = replace(spec, software=Bundle(digest_of(f"software {random.randrange(2)}"), 2 * MIB))
         self._keys += 1
