@@ -1,0 +1,15 @@
+# 2550: a slow filter is killed, and its job succeeds
+
+State: open in part.
+
+**Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
+Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.
+
+**Cause.** Leftovers get 30 s. One counts as an unfinished filter only if it has unread input, or a file of `/work` open for writing. This one had neither.
+
+**Fixed.** Only stdin was looked at. So a filter that had opened a FIFO by name was killed in the middle of its input, and its job succeeded too. A FIFO of the job's that a leftover only reads now counts as its input.
+
+**Open.** A filter that has read everything has the same descriptors as a monitor that inherited a drained pipe. Failing both would widen [2553](2553-helper-with-a-piped-stdin-fails-its-job.md).
+A longer grace would only move the limit, and every job with a helper would wait it out.
+
+**Tests.** `tests/runtime/test_leftovers.py`, with an expected failure.

@@ -1,0 +1,12 @@
+# 2553: a helper with a piped stdin fails a sound job
+
+State: open.
+
+**Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. A program left a `sleep` running, and its job failed after 30 s, with that process named.
+That happened under `seq 100 | python3 ...`, under `python3 - <<END >log`, and with `stdin=PIPE` behind `>log`. 0.4.0 had a test that a job like the first succeeds.
+
+**Cause.** The helper inherits its parent's pipe and log, and so has the descriptors of a filter that has yet to finish.
+
+**Weighed.** Letting such jobs succeed would widen [2550](2550-slow-filter-is-killed.md), which is worse. Watching whether the process ever reads is the guess that [was deleted](../deleting-the-guesses.md).
+
+**Test.** An expected failure in `tests/runtime/test_leftovers.py`.
