@@ -94,7 +94,8 @@ class Drill:
         verdict = f"{'WRONG' if fate.problems else 'identical'} after {fate.restores} restores"
         lines = [f"{case.name}: {verdict}, in {time.monotonic() - began:.0f} s", *fate.problems[:12]]
         print(
-            "\n    ".join(lines + sorted({re.sub(r"\d{3,}", "N", note) for note in fate.notes})), flush=True
+            "\n    ".join(lines + sorted({re.sub(r"\b\d[\da-f]{2,}", "N", note) for note in fate.notes})),
+            flush=True,
         )
         return fate
 

@@ -32,7 +32,16 @@ def bare_command(case: Case, software: Path | None, work: Path) -> tuple[list[st
         shutil.copy(path, work)
     mounts = ["--bind", work, "/work", *(("--ro-bind", software, "/software") if software else ())]
     env = {"PATH": "/software/bin:/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8"}
-    command = [*_BARE.split(), *map(str, mounts), "bash", "-c", _TIMED, case.script]
+    command = [
+        *_BARE.split(),
+        *map(str, mounts),
+        "env",
+        "--default-signal",
+        "bash",
+        "-c",
+        _TIMED,
+        case.script,
+    ]
     return command, env | dict.fromkeys(_THREAD_COUNTS, str(case.settings.cores))
 
 

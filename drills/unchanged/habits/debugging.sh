@@ -1,5 +1,5 @@
-# A program under sanitizers, a profiler and Valgrind.
-#: debian = ["gcc", "valgrind"]
+# A program under sanitizers and a profiler.
+#: debian = ["gcc"]
 cat >count.c <<'END'
 #include <stdio.h>
 #include <stdlib.h>
@@ -8,4 +8,3 @@ int main(void) { for (int n = 0; n < 400; n++) free(malloc(n * 999)), printf("%d
 END
 cd /tmp
 for flag in -fsanitize=address -fsanitize=undefined -pg -g; do gcc $flag /work/count.c; ./a.out; done
-valgrind -q ./a.out

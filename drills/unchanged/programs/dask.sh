@@ -1,5 +1,6 @@
 #: conda = ["python=3.12", "distributed", "numpy"]
 #: cores = 2
+#: mask = ['.*is taking a surprisingly long time.*\n.*\n']  # by the wall clock
 cat >sums.py <<'END'
 import dask.array
 from distributed import Client
