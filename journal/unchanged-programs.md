@@ -1,0 +1,68 @@
+# Do unchanged programs carry on exactly?
+
+The engine's tests hold what its design foresaw. To find the rest, `drills.unchanged` runs other people's programs on real local pools.
+All runs were on one 32-core virtual machine that other work kept at a load of 35 to 230, so jobs, which run at idle priority, were often starved. Every host had the same kernel, CPU and packages.
+
+## Method
+
+- A case is a bash script. It runs once outside, in bare bubblewrap with the same paths and count of threads, and once as a job. Only `cores`, `software` and `checkpoint_every = 0.5 s` are set.
+- After a new snapshot is saved, the job's agent is killed, and is kept away until another host has the job, or for 5 s. A restore counts if the history shows an instance from a snapshot that none began from before. A job fails if it has too few, goes back, or is saved as files.
+- stdout, stderr and every file of `/work` are compared byte for byte. Each script's header has all that is left out: `mask` for text, and `ignore` for files.
+
+| Left out | Of |
+|---|---|
+| Times, speeds, memory used, and ids drawn from the clock | BWA, Bowtie 2, minimap2, BLAST, HMMER, RAxML, MrBayes, IQ-TREE, MiniSat, Z3, JAGS, LAMMPS, POV-Ray, Stockfish |
+| Progress that is printed on a timer; all of stderr | Stockfish; FastTree, POV-Ray, ffmpeg, GROMACS |
+| Files with times in them | IQ-TREE's two restart files. GROMACS's log, checkpoint and settings, and its `.tpr`, which differed in three runs outside. Its trajectory, energies and last frame are compared, under `-reprod`. |
+| Two messages that the pool does cause | Java's `Picked up JAVA_TOOL_OPTIONS`, and Dask's warning that a step took long by the wall clock |
+
+**Wrong guesses.** Killing after every save put all ten losses into a starved job's first seconds, so they are now spaced by its CPU time. One shared pool copied PyTorch and Julia to sixteen hosts, so each case has four of its own. The XML report of CPython's runner lost whole modules when one test failed, outside too, so verdicts come from `unittest`.
+
+## What failed at first
+
+| Found by | Fault | Now |
+|---|---|---|
+| MAFFT, javac, MrBayes, three of `habits/`, and by its look 7 of the first 24 composed jobs | After a restore, a process died of SIGTRAP: 10 times in 82 restores of a loop of `sleep`, and never under dumps alone. In `$(...)` it was silent. The shim had been single-stepped as if it were the vDSO. | Fixed |
+| `test_multiprocessing_fork` | A Unix connection that was not yet accepted was saved, and restored nowhere if its client came first. The job was held. | Declined for that moment |
+| Valgrind | The same end, from a descriptor near the hard limit | Fixed |
+| Valgrind again | The same end, from an unmapped vDSO | Declined |
+| `habits/limits.sh` | A restore silently undid `setarch -R` and `taskset`. | Fixed |
+| `habits/python-habits.sh` | A loop on a CPU clock was declined almost throughout. | Fixed |
+| Composed seed 1281 | A `sleep` that had been stopped and continued declined every snapshot until it ended. | Fixed |
+| `test_tarfile`, `test_shutil` | `/etc/passwd` had no root. | Fixed |
+| Seeds 1035 and 1056 | While a leftover helper had its 30 s, `status` said that the job would not stay stopped. | Not seen in a later try |
+| `habits/terminal.sh`, `odd-names.sh` | Declined throughout | [Open](bugs/2514-ordinary-jobs-declined.md) |
+| Seed 1278 | `mpirun` saw the SIGCONT of `local resume`. | [Open](bugs/2522-local-resume-is-seen.md) |
+
+Three of these are one kind, and the worst: CRIU saves what it cannot restore, and that is learnt only once the host has gone. So 28 more odd states were probed, of sessions, limits, sockets, permissions and deleted files. 24 came back, and 4 were declined. That does not show that none is left.
+
+**Not explained.** Ruby once went 150 s unsaved with no reason in `status`, at a load of 190, and not in the next two runs. PyTorch, with 1.1 GB of software, took 55 to 95 s from one start to the next, and its hosts logged that the software "was not fetched ahead". One of its transfers was refused as "larger than its order allows", and the job went on.
+
+## Programs
+
+| Run | Identical after ten restores | The others |
+|---|---|---|
+| First, Debian's only | 20 of 30 | Three died of SIGTRAP, and Ruby went unsaved. Six were the scripts' faults: four printed times that were not yet masked, one failed outside, and one was too long. |
+| After that fix, in two parts | 35 of 36 | Dask printed its warning, with the right sums. MrBayes and CaDiCaL were run twice: one had another id to mask, and the other ended after eight restores and was lengthened. |
+
+Of the 18 scripts in `habits/`, 15 passed with three restores each. The others were the two that are open, and Valgrind, which has since left its script.
+
+## Test suites
+
+All were saved every 0.5 s. Those with over ten restores lost their host after every one to three saves, to their end.
+
+| Suite | Verdicts | Restores | Differences |
+|---|--:|--:|---|
+| CPython: files | 4,232 | 168 | None, beside those masked: the sandbox refuses extended attributes and `F_NOTIFY`, one test is skipped at the lowest priority, and one depends on `/etc/passwd`. |
+| Processes | 471 | 49 | None. One is masked, as root skips it outside. |
+| Signals; threads | 758; 1,185 | 41; 24 | None |
+| Part of asyncio; the language | 624; 6,833 | 10; 10 | None |
+| Sockets | 1,095 | 81 | `test_control_and_wait` got an edge-triggered event twice, as the guarantees allow. Two `test_timeout` waited 2.6 and 4.0 s for 1 s, at a load of 190. Starvation is the likely cause, but was not isolated. |
+| `multiprocessing` | 375 | 78 | Two failed only outside, where the drill had passed on an ignored SIGINT. It now resets that. |
+| Perl: operators | 47,419 | 10 | Two in `alarm.t`, which gives up after 6 s by the wall clock on an alarm of 3 s. An alarm does not count the time without a host. |
+
+## Composed jobs
+
+Half now never save by themselves, and any may use what the manual once forbade: `>log`, buffered and counting filters, `sort`, `gzip`, `$(...)`, `/tmp`, lock and pid files, `make -O`, `xargs` and `mpirun`. The run outside obeys exit 85 too, so no part is withheld from such jobs.
+
+Seeds 1000 to 1299 had 612 kills and pauses, and 323 restores. 297 passed. Seed 1278 is above. Seeds 1151 and 1269 succeeded, but were saved only once, which fails them before their answers are compared. They ran at a load of over 100, and the cause was not isolated.
