@@ -1,12 +1,15 @@
 """Runs CRIU as a child of process 1. It shares the job's namespaces, and so dumps none of them."""
 
 import _socket
+import ctypes
 import os
+from itertools import tee
+from operator import methodcaller
 
 from tidepool.host.runtime.init.supervision import signal
 from tidepool.host.runtime.snapshot import layout
 from tidepool.host.runtime.snapshot.init.job import Job, read
-from tidepool.host.runtime.snapshot.init.privileges import hide
+from tidepool.host.runtime.snapshot.init.privileges import checked, hide
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -25,6 +28,18 @@ class Failed(Exception):
 
 class Crashed(Exception):
     """CRIU may have left its own code or registers in the job."""
+
+
+def _fork() -> int:
+    """From Python 3.12, `os.fork` opens a file while it keeps the lock that the filter's listener needs.
+
+    These are its other steps. Iterators join them, since bytecode in between could give that lock away.
+    """
+    python = ctypes.PyDLL(None, use_errno=True)
+    pids, copies = tee(iter(python.fork, None))
+    repairs = map((python.PyOS_AfterFork_Child, python.PyOS_AfterFork_Parent).__getitem__, map(bool, copies))
+    steps = iter(python.PyOS_BeforeFork, None), pids, map(methodcaller("__call__"), repairs)
+    return checked(next(zip(*steps))[1])  # noqa: B905
 
 
 class Criu:
@@ -68,7 +83,7 @@ class Criu:
         """`posix_spawn` would keep Python's lock while its child waits for the filter's listener."""
 
         def fork() -> int:
-            if pid := os.fork():
+            if pid := _fork():
                 return pid
             try:
                 for copy, descriptor in enumerate((channel, log.fileno(), log.fileno())):
