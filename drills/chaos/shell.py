@@ -69,9 +69,9 @@ class Shell(ABC):
             each == base or (each.epoch == key[1].epoch and each.number > base.number) for each in has
         )
 
-    def hold(self, key: Key, state: State) -> events.Copy:
+    def hold(self, key: Key, state: State, until_saved: bool = False) -> events.Copy:
         self.in_memory[key] = state
-        return events.Copy(key[1], 0, 0, in_memory=True)
+        return events.Copy(key[1], 0, 0, in_memory=True, until_saved=until_saved)
 
     def has_room_for(self, job: str, size: int, counts: Callable[[Key], bool] = lambda key: True) -> bool:
         """As the store judges it. Each copy of a job after its first shares most of its blocks."""

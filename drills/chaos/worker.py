@@ -172,7 +172,7 @@ class Worker:
             PAUSE_SECONDS,
             order.ran_seconds,
             order.end,
-            base=order.base if agent.streams else None,
+            base=(order.draft or order.base) if agent.streams else None,
             platform=agent.core.offer.platform if self._order.spec.snapshots and not order.end else None,
         )
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
@@ -182,7 +182,11 @@ class Worker:
         agent, key = self._agent, (self.run.job, proposal.checkpoint)
         if proposal.base:
             agent.bases[key] = proposal.base
-        copy = agent.hold(key, state) if agent.streams else await agent.keep(key, state)
+        copy = (
+            agent.hold(key, state, until_saved=bool(proposal.base))
+            if agent.streams
+            else await agent.keep(key, state)
+        )
         names = self._names
         self._agent.tell(events.Captured(*names, proposal, copy) if copy else events.CaptureFailed(*names))
 

@@ -40,9 +40,9 @@ def tracker_of(store, directory):
     return trackers[directory]
 
 
-def lend(store, directory, number, base=None, limits=UNLIMITED):
+def lend(store, directory, number, base=None, limits=UNLIMITED, draft=None):
     """As a runner does."""
-    snapshot, sealed = tracker_of(store, directory).capture(base, limits).seal(1, number)
+    snapshot, sealed = tracker_of(store, directory).capture(base, limits, draft).seal(1, number)
     store.lend(JOB, snapshot)
     return sealed
 

@@ -525,3 +525,44 @@ def test_long_paths_cost_the_agent_no_memory_for_each_file_below_them(runner, wo
     peak = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak < 2000 * 1500
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_drafts_that_only_a_peer_keeps_are_exact_though_peers_die(runner, holder, work, tmp_path, seed):
+    rng = random.Random(seed)
+    job, peer, draft = Job(rng, work), None, None
+    push(runner, holder, saved := lend(runner, work, 1, None, Limits(0)).checkpoint)
+    runner.drop(JOB, saved)
+    for number in range(2, 10):
+        if not peer or rng.random() < 0.3:
+            push(holder, peer := new_store(tmp_path / f"peer{number}"), saved)
+            peer.set_memory_limit(2**40)
+            draft = None
+        job.step()
+        draft = lend(runner, work, number, saved, Limits(rng.choice([0, MIB, 2**40])), draft).checkpoint
+        push(runner, peer, draft, in_memory=True)
+        if rng.random() < 0.8:
+            runner.drop(JOB, draft)
+        assert describe(restored(peer, draft, tmp_path)) == describe(work)
+        if rng.random() < 0.2:
+            push(peer, holder, saved := draft)
+
+
+def test_a_runner_holds_one_step_after_a_draft_and_all_since_the_save_once_that_is_lost(
+    runner, holder, work, tmp_path, base
+):
+    draft = None
+    for number in (2, 3, 4):
+        write_at(work / "state", number * BLOCK, noise(PAGE, number))
+        sealed = lend(runner, work, number, base, Limits(SIZE), draft)
+        assert (sealed.base, sealed.changed) == (draft or base, (number - 1) * PAGE)
+        assert [len(each.holding.used) for each in tracker_of(runner, work).snapshots] == [1]
+        assert sealed.step_size < 2 * PAGE and sealed.delta_size >= sealed.changed
+        if draft:
+            assert TransferFault.NO_BASE in attempt(runner, holder, sealed.checkpoint)
+        runner.drop(JOB, draft := sealed.checkpoint)
+        gc.collect()
+    sealed = lend(runner, work, 5, base, Limits(SIZE))
+    assert [len(each.holding.used) for each in tracker_of(runner, work).snapshots] == [3]
+    push(runner, holder, sealed.checkpoint)
+    assert describe(restored(holder, sealed.checkpoint, tmp_path)) == describe(work)

@@ -160,3 +160,31 @@ async def test_a_capture_that_waits_to_be_sealed_is_counted_and_gives_its_memory
     keep(holder := new_store(tmp_path / "holder"), JOB, snapshot)
     found = [path.read_bytes() for path in restored(holder, sealed.checkpoint, tmp_path).iterdir()]
     assert found == [noise(STATE)]
+
+
+async def test_a_runners_cache_gives_way_to_a_draft(host):
+    await host.budget.make_room(tracker := host.tracker("work"), STATE, STATE)
+    tracker.prepare(STATE, STATE)
+    assert tracker.held.memory_bytes == STATE
+    await host.budget.make_room_for_draft(STATE)
+    assert tracker.held.memory_bytes == 0
+
+
+async def test_a_capture_waits_while_another_that_is_not_yet_sent_takes_its_memory(host):
+    checkpoint, other = await host.capture(one := host.tracker("one")), host.tracker("other")
+    assert host.budget.is_worth_waiting(other, STATE)
+    assert not host.budget.is_worth_waiting(one, 100 * STATE)
+    host.store.drop(JOB, checkpoint)
+    assert not host.budget.is_worth_waiting(other, STATE)
+
+
+async def test_captures_take_turns_unless_their_patience_ends(host):
+    admission, trackers = host.budget.admission, [host.tracker(name) for name in "abc"]
+    turns = [host.spawn(admission.enter(each, 60, lambda: False)) for each in trackers]
+    for count in (1, 2, 3):
+        await until(lambda count=count: sum(turn.done() for turn in turns) >= count)
+        await asyncio.sleep(0.01)
+        assert sum(turn.done() for turn in turns) == count
+        for each in trackers:
+            admission.leave(each)
+    await asyncio.wait_for(admission.enter(trackers[0], 0.01, lambda: True), 20)

@@ -15,6 +15,7 @@ from weakref import WeakKeyDictionary
 
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
+from tidepool.host.admission import Admission
 from tidepool.host.core.events import MemoryUnused
 from tidepool.host.runtime import host_memory
 from tidepool.host.runtime.interface import Launch
@@ -26,6 +27,7 @@ LOOK_SECONDS = (0.1, 30.0)  # least and most
 UNNOTICED_BYTES = 32 * 2**20  # by which the machine's use may grow before the jobs are measured again
 SLOWEST_MEASURE_SECONDS = 0.05  # of CPU. A job with more files or processes than that lends nothing.
 EXPECTED_SECONDS = 5.0  # within which memory that has been asked for is taken
+USUAL_EXPANSION = 4  # of real programs' pages, from the wire to memory
 
 
 @dataclass
@@ -61,6 +63,7 @@ class MemoryBudget:
     def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, trim: Callable[[], None]) -> None:
         """`trim` has the store get under its limits."""
         self._store, self._spawn, self._tell, self._trim = store, spawn, tell, trim
+        self.admission = Admission()
         self._spare = 0  # with what may be borrowed
         self._most_overflow: float = inf
         self._granted: WeakKeyDictionary[Tracker, int] = WeakKeyDictionary()  # and perhaps not yet taken
@@ -102,6 +105,23 @@ class MemoryBudget:
         finally:
             self._granted[tracker] = 0
             self._alert(0)
+
+    def is_worth_waiting(self, tracker: Tracker, needed: int) -> bool:
+        """Whether a capture lacks memory, while others take some that they give back once they are sent."""
+        self._granted.setdefault(tracker, 0)
+        if (lacking := needed - self._left_for(tracker)) <= 0:
+            return False
+        others = [each for each in self._granted if each is not tracker and _beyond_least(each)]
+        cached = sum(_beyond_least(each) for each in others if not _is_in_use(each))
+        return cached < lacking and any(map(_is_in_use, others))
+
+    async def make_room_for_draft(self, wire_bytes: int) -> None:
+        """Memory that only makes a runner's next capture cheaper gives way to another host's unsaved work."""
+        await self.expect(size := USUAL_EXPANSION * wire_bytes)
+        for tracker in self._largest_first():
+            if self._taken() + size > self._spare and _beyond_least(tracker) and not self._granted[tracker]:
+                await in_thread(tracker.shrink)
+        self.divide(self._spare)
 
     async def make_room(self, tracker: Tracker, needed: int, wanted: int) -> None:
         """For a capture that would otherwise overflow, other runners' caches and then drafts give way."""
@@ -210,6 +230,10 @@ class MemoryBudget:
 
     def _taken(self) -> int:
         return self._held() + self._store.memory_used()
+
+
+def _is_in_use(tracker: Tracker) -> bool:
+    return bool(tracker.snapshots) or tracker.held.is_filling
 
 
 def _beyond_least(tracker: Tracker) -> int:

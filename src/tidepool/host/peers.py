@@ -119,7 +119,8 @@ class HostPeers:
     ) -> TransferFault | None:
         order, store = session.order, self._adapter.store
         await self._adapter.open_for(order.job)
-        await self._adapter.memory.expect(order.size if order.in_memory and not session.sending else 0)
+        if order.in_memory and not session.sending:
+            await self._adapter.memory.make_room_for_draft(order.size)
         bounds = Bounds(order.size, order.limit) if order.limit else transfer.UNBOUNDED
         bounds = bounds._replace(in_memory=order.in_memory, is_crowded=self._adapter.is_crowded)
         try:

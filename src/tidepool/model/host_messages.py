@@ -269,6 +269,8 @@ class Due(Message, frozen=True):
     interval: float  # the job's current interval, which tells whether an early safe point is worth taking
     whole: bool = False  # the capture is to hold everything, since no holder in reach has a base for it
     most_output: int = 0  # if set, so much waiting output brings it forward
+    # A peer has this draft, so the runner may free its pages, and hold only what changes after it.
+    builds_on: Checkpoint | None = None
 
 
 class Transfer(Message, frozen=True):

@@ -208,7 +208,7 @@ class Proposal(Struct, frozen=True):
     output: Output
     receipts: tuple[SegmentReceipt, ...]  # in order, from the committed heads to `output`
     size: int  # on the wire, for a first copy
-    delta_size: int  # on the wire, for a holder of the checkpoint before it
+    delta_size: int  # on the wire, for a holder of the saved checkpoint
     pause_seconds: float
     ran_seconds: float  # of this instance, at the safe point
     end: Outcome | None = None  # set if the job has ended and only its results remain to be uploaded
@@ -221,6 +221,7 @@ class Proposal(Struct, frozen=True):
     must_be_saved: bool = False  # its runner waits for that, so a draft will not do
     platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files
     use: ResourceUse | None = None
+    step_size: int = 0  # on the wire, for a host that has the capture before it. Hosts of 0.4.0 do not say.
 
 
 class Ending(Struct, frozen=True):

@@ -92,10 +92,12 @@ class Readers:
         hold: int,
         expected: int | None,
         early: HeadStart | None,
+        dirty: Array | None = None,
     ):
         """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later.
 
         With None, all the work is done at once by the caller, which takes the least memory and CPU.
+        `dirty` has a mask for each former row, of the pages that count as changed whatever they hold.
         """
         self._held, self._key, self._formers, self._expected = held, key, formers, expected
         known = (address(formers.prints), address(formers.spans)) if formers else (None, None)
@@ -106,7 +108,9 @@ class Readers:
         self._pass = native.Pass(address(key.bytes), *known, ctypes.addressof(held.pool), hold)
         if early:
             self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
-        self._early = early  # which must outlast the threads
+        if dirty is not None:
+            self._pass.dirty = address(dirty)
+        self._early, self._dirty = early, dirty  # which must outlast the threads
         self._own = threading.local()
         number = partial(_give_number, self._own, count(1))
         self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture", number)

@@ -254,6 +254,7 @@ typedef struct {
     int64_t hold;
     const Print *early_prints; /* if not null, of a head start's copies, laid out as `formers` */
     const uint32_t (*early_slots)[PAGES];
+    const uint16_t *dirty; /* if not null, for each former row, the pages that count as changed anyway */
 } Pass;
 
 typedef struct {
@@ -310,7 +311,8 @@ static int take_in(const Pass *pass, Task *task, const char *block, size_t pages
     Span former = row->former < 0 ? (Span){0} : pass->former_spans[row->former];
     fingerprint(pass->key, block, pages, prints);
     memset(task->slots[task->done], 0, sizeof *task->slots);
-    row->present = row->changed = row->scratch = 0;
+    row->present = row->scratch = 0;
+    row->changed = pass->dirty && row->former >= 0 ? pass->dirty[row->former] : 0;
     for (size_t page = 0; page < pages || page < former.count; page++) {
         const Print *now = page < pages ? prints + page : &none;
         const Print *then = page < former.count ? pass->formers + former.first + page : &none;

@@ -48,7 +48,7 @@ class Pass(Structure):
             ("pool", c_void_p),
             ("hold", c_int64),
         ),
-        *(("early_prints", c_void_p), ("early_slots", c_void_p)),
+        *(("early_prints", c_void_p), ("early_slots", c_void_p), ("dirty", c_void_p)),
     )
 
 

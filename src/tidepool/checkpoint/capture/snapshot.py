@@ -1,4 +1,4 @@
-"""A checkpoint as its runner has it: a manifest, and the pages that have changed since the saved one."""
+"""A checkpoint as its runner has it: a manifest, and the pages that have changed since its base."""
 
 from __future__ import annotations
 
@@ -56,6 +56,7 @@ class Snapshot:
     def __init__(
         self, imprint: Imprint, holding: Holding, ancestors: list[Ancestor], held: HeldPages, key: native.Key
     ) -> None:
+        """Every page that has changed since any of `ancestors` is held."""
         self.manifest = imprint.manifest
         self.is_whole = len(holding.used) * PAGE == self.manifest.page_bytes
         self.held, self.key, self.imprint, self.holding = held, key, imprint, holding
@@ -75,9 +76,9 @@ class Snapshot:
             raise NoBase
         return self._whole(rows)
 
-    def changed_bytes(self, base: Checkpoint | None) -> int:
-        offer = self.delta([base] if base else [])
-        return offer[0].disk_bytes if offer else self.manifest.page_bytes
+    def changed_bytes(self, base: Ancestor | None) -> int:
+        """Those pages need not be held."""
+        return self._page_bytes(base, self._batches(base)) if base else self.manifest.page_bytes
 
     def delta_size(self, checkpoint: Checkpoint | None) -> int | None:
         """On the wire. A large one is estimated from a sample of its frames."""
@@ -141,11 +142,13 @@ class Snapshot:
         rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
         return list(batches(rows, self._sent(base, rows).sum(axis=1), PLAIN_FRAME_PAGES, MAX_FRAME_ROWS))
 
+    def _page_bytes(self, base: Ancestor, work: list[Array]) -> int:
+        return int(self._sent(base, np.concatenate(work)).sum()) * PAGE if work else 0
+
     def _offer(self, base: Ancestor, work: list[Array]) -> Offer:
         if (name := base.manifest.checkpoint) not in self._offers:
-            pages = int(self._sent(base, np.concatenate(work)).sum()) if work else 0
             self._offers[name] = replace(
-                codec.offer_of(self.manifest, base.manifest), disk_bytes=pages * PAGE
+                codec.offer_of(self.manifest, base.manifest), disk_bytes=self._page_bytes(base, work)
             )
         return self._offers[name]
 

@@ -58,6 +58,7 @@ class Sealed:
     delta_size: int  # on the wire, for a holder of the saved checkpoint
     changed: int  # bytes of pages since the saved checkpoint
     is_small: bool  # it costs little to keep once it has been saved
+    step_size: int  # on the wire, for a holder of the capture before it
 
 
 @dataclass
@@ -65,8 +66,9 @@ class _Latest:
     imprint: Imprint
     formers: Formers
     ancestors: list[Ancestor]  # of it, the oldest first
-    holding: ref[Holding]  # it goes when the snapshot does, which is once it has been saved
+    holding: ref[Holding]  # it goes when the snapshot does, once that is saved or a peer's draft
     kept: Holding | None  # unless it is kept whole, for XOR
+    since: int  # the holding has every page that has changed since the checkpoint of this number
 
 
 class Tracker:
@@ -130,8 +132,10 @@ class Tracker:
                 self.head_start = early = HeadStart(latest.imprint, self.held, self.key)
                 early.run(self.directory, limits.disk // 2, lambda: self._is_due or self.held.is_closing)
 
-    def capture(self, saved: Checkpoint | None, limits: Limits = UNLIMITED) -> Capture:
-        """The part inside the pause. It holds what has changed since `saved`, or else everything.
+    def capture(
+        self, saved: Checkpoint | None, limits: Limits = UNLIMITED, draft: Checkpoint | None = None
+    ) -> Capture:
+        """The part inside the pause. It holds what has changed since `draft`, or `saved`, or else everything.
 
         FIFOs are kept, empty; sockets and devices are left out. Raises `NoRoom` or `TooLarge`.
         """
@@ -140,11 +144,13 @@ class Tracker:
         self._is_due = True
         with self._preparing:
             self._is_due = False
-            return Capture(self, saved, None, limits)
+            return Capture(self, saved, None, limits, draft)
 
-    def advance(self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool) -> None:
+    def advance(
+        self, imprint: Imprint, ancestors: list[Ancestor], holding: Holding, is_kept: bool, since: int = 0
+    ) -> None:
         kept = holding if is_kept else None
-        self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept)
+        self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept, since)
 
     def is_crowded(self, memory: int) -> bool:
         """Whether the next capture will fit only if the last is given up, and it then holds everything."""
@@ -189,12 +195,23 @@ class Tracker:
 class Capture(ExitStack):
     """Seal it, or close it. A step that fails closes it."""
 
-    def __init__(self, tracker: Tracker, saved: Checkpoint | None, hold: int | None, limits: Limits) -> None:
+    def __init__(
+        self,
+        tracker: Tracker,
+        saved: Checkpoint | None,
+        hold: int | None,
+        limits: Limits,
+        draft: Checkpoint | None = None,
+    ) -> None:
         super().__init__()
         self._tracker, self._saved, self._limits = tracker, saved, limits
         self._lock, self._watch = threading.RLock(), tracker.watch
         self._latest = latest = tracker.latest
-        self._inherited = latest.holding() if latest else None
+        is_on_draft = saved and latest and latest.imprint.manifest.checkpoint == draft
+        self._base = base = draft if is_on_draft else saved
+        self._inherited = (
+            latest.holding() if latest and latest.since <= (base.number if base else 0) else None
+        )
         early, tracker.head_start = tracker.head_start, None
         self._early = early if early and latest and early.base is latest.imprint else None
         self._can_follow, had_all = self._plan()
@@ -214,7 +231,9 @@ class Capture(ExitStack):
             self.enter_context(tracker.held.filling(limits))
             formers = latest.imprint if latest else None
             expected = tracker.outlook.changed_pages if limits.spares_pause else None
-            self._readers = Readers(tracker.held, tracker.key, formers, hold, expected, self._early)
+            given_up = _find(latest.ancestors, base) if latest and not self._inherited else None
+            dirty = given_up.dirty if given_up and hold == native.HOLD_CHANGED else None
+            self._readers = Readers(tracker.held, tracker.key, formers, hold, expected, self._early, dirty)
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
@@ -256,29 +275,35 @@ class Capture(ExitStack):
             imprint = Imprint(manifest, self.prints, blocks.rows)
             ancestors = self._ancestors(blocks)
             is_kept = self._has_all and tracker.outlook.wants_whole(manifest.page_bytes, self._limits.memory)
-            wanted = blocks.rows["present"] & (
-                ancestors[0].dirty if self._can_follow and not is_kept else 0xFFFF
-            )
+            origin = _find(ancestors, self._base) if self._can_follow and not is_kept else None
+            wanted = blocks.rows["present"] & (origin.dirty if origin else 0xFFFF)
             holding = Holding(tracker.held, self._slots_of(blocks, wanted))
             if self._latest:
                 pending = len(self._inherited.used) if self._inherited and not self._latest.kept else 0
                 beside = 2 * len(holding.used) if is_kept else pending
                 tracker.outlook.staged_pages = staged = min(_GROWTH * staged, manifest.page_bytes // PAGE)
                 tracker.outlook.keep_memory(staged + beside, self._limits.memory)
-            snapshot = Snapshot(imprint, holding, ancestors, tracker.held, tracker.key)
+            base = None if len(holding.used) * PAGE == manifest.page_bytes else self._base
+            since = base.number if base else 0
+            served = [each for each in ancestors if each.manifest.checkpoint.number >= since]
+            snapshot = Snapshot(imprint, holding, served, tracker.held, tracker.key)
             size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)
-            delta_size, changed = snapshot.delta_size(self._saved), snapshot.changed_bytes(self._saved)
+            changed = snapshot.changed_bytes(_find(ancestors, self._saved))
+            stepped = snapshot.changed_bytes(ancestors[-1]) if len(ancestors) > 1 else changed
+            # Only one of the two deltas is sampled, and the other is estimated.
+            if delta_size := snapshot.delta_size(self._saved):
+                step_size = delta_size * max(stepped, 1) // max(changed, 1)
+            else:
+                step_size = snapshot.delta_size(base) or size
+                delta_size = min(step_size + int(max(changed - stepped, 0) * tracker.outlook.packing), size)
             self._watch.check()
-            tracker.advance(imprint, ancestors, holding, is_kept)
+            tracker.advance(imprint, ancestors, holding, is_kept, since)
             if self._early and self._early.share_used_by(holding) < _WORTH_A_HEAD_START:
                 tracker.head_starts_barred = _CAPTURES_WITHOUT
             tracker.snapshots.add(snapshot)
             self.close()
-        base, is_small = (
-            None if snapshot.is_whole else self._saved,
-            manifest.page_bytes <= outlook.SMALL_BYTES,
-        )
-        return snapshot, Sealed(manifest.checkpoint, base, size, delta_size or size, changed, is_small)
+        is_small = manifest.page_bytes <= outlook.SMALL_BYTES
+        return snapshot, Sealed(manifest.checkpoint, base, size, delta_size, changed, is_small, step_size)
 
     def close(self) -> None:
         """Harmless during or after `seal`, and when repeated."""
@@ -301,14 +326,11 @@ class Capture(ExitStack):
         return blocks.take(order[np.argsort(keys, kind="stable")])
 
     def _plan(self) -> tuple[bool, bool]:
-        """Whether what has changed since the saved checkpoint is known and held, and whether all is held."""
+        """Whether what has changed since its base is known, and whether all is held."""
         if not (latest := self._latest):
             return False, False
         manifest, inherited = latest.imprint.manifest, self._inherited
-        can_follow = self._saved == manifest.checkpoint or (
-            inherited is not None
-            and any(each.manifest.checkpoint == self._saved for each in latest.ancestors)
-        )
+        can_follow = self._base == manifest.checkpoint or _find(latest.ancestors, self._base) is not None
         had_all = inherited is not None and len(inherited.used) * PAGE == manifest.page_bytes
         return can_follow, had_all
 
@@ -360,6 +382,10 @@ class Capture(ExitStack):
             with self._tracker.held.working(), self._watch.explaining():
                 yield
             on_failure.pop_all()
+
+
+def _find(ancestors: list[Ancestor], checkpoint: Checkpoint | None) -> Ancestor | None:
+    return next((each for each in ancestors if each.manifest.checkpoint == checkpoint), None)
 
 
 def _manifest(

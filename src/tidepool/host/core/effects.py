@@ -34,6 +34,8 @@ class Start(InstanceEffect, frozen=True):
 class SetDue(InstanceEffect, frozen=True):
     """Tell the job that a checkpoint is wanted. The next `Capture` takes that back."""
 
+    patience: float = 0.0  # the seconds for which it may first wait for the host's other captures
+
 
 class Continue(InstanceEffect, frozen=True):
     """Answer the safe point, or start the command again after its exit 85."""
@@ -58,6 +60,7 @@ class Capture(InstanceEffect, frozen=True):
     committed: Output
     ran_seconds: float
     end: Outcome | None = None
+    draft: Checkpoint | None = None  # that a peer has; then only what has changed since need be held
 
 
 class UploadEnd(InstanceEffect, frozen=True):

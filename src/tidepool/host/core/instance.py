@@ -26,6 +26,7 @@ from tidepool.model.ids import Ticket
 from tidepool.model.job import (
     FINAL_STATES,
     Cause,
+    Checkpoint,
     Ending,
     JobRecord,
     JobState,
@@ -54,6 +55,7 @@ LAST_SAVE_SECONDS = (
     1.0,
     30.0,
 )  # the least and the most ahead of a time limit, for a job that answers at once
+URGENT_TURN_SECONDS, LONGEST_TURN_SECONDS = 2.0, 120.0  # that a snapshot waits for the host's others
 
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
@@ -152,6 +154,17 @@ class Instance:
         if self.has_slot:
             return self.memory_room or self.needs.memory
         return max(self.memory_room - self.needs.memory, 0) if self.has_directory else 0
+
+    @property
+    def _peers_draft(self) -> Checkpoint | None:
+        named = self._due.builds_on if self._due else None
+        return named if self.draft and self.draft.checkpoint == named else None
+
+    def needs_draft(self, record: JobRecord) -> bool:
+        """Whether its pages may still be sent. One that rests on an earlier draft has no base left."""
+        base = self.draft.base if self.draft else None
+        is_baseless = base and record.checkpoint and base.number > record.checkpoint.number
+        return not (self._peers_draft or is_baseless)
 
     def report(self, now: float) -> InstanceReport:
         ending = self._ending if self.phase is Phase.ENDED else None
@@ -330,7 +343,15 @@ class Instance:
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
                 self._shown_at, self._capture_after, self._thinned_until = now, -inf, -inf
-                self._effects.append(SetDue(self.job, self.ticket))
+                self._effects.append(SetDue(self.job, self.ticket, self._patience(now)))
+
+    def _patience(self, now: float) -> float:
+        """A job that saves itself chooses its own moment, so only snapshots can take turns."""
+        if not self.spec.snapshots:
+            return 0.0
+        is_urgent = self._move is not None or (self._due is not None and not self._due.after)
+        most = URGENT_TURN_SECONDS if is_urgent else LONGEST_TURN_SECONDS
+        return max(min(self._interval / 2, most, self._last_call_at - now), 0.0)
 
     def _may_move(self, now: float) -> bool:
         """A save may have waited out an outage, or for a link. Then the job is captured again."""
@@ -394,6 +415,7 @@ class Instance:
         is_whole = self._due is not None and self._due.whole and self._due.number >= self._number
         self._has_tried_to_move = self._move is not None
         base = None if is_whole or self._lost_its_end else record.checkpoint
+        is_last = self._outcome is not None or self._move is not None
         self._effects.append(
             Capture(
                 self.job,
@@ -404,6 +426,7 @@ class Instance:
                 record.output,
                 self._ran(now),
                 self._outcome,
+                self._peers_draft if base and not is_last else None,
             )
         )
 

@@ -75,12 +75,20 @@ class Share:
         self.copies.cancel(transfer_id)
         self._effects.append(TransferFailed(self.job, transfer_id, fault))
 
+    def _free_draft(self, instance: Instance, record: JobRecord) -> None:
+        """A runner's own capture is no vouch, so rule 5 does not pin it."""
+        copy = self.copies.kept.get(instance.draft.checkpoint) if instance.draft else None
+        if copy and copy.until_saved and not (instance.needs_draft(record) or self.copies.transfers):
+            self.copies.drop(copy.checkpoint)
+            self.must_report = True
+
     def advance(self, now: float) -> None:
         record, state = self.record, None
         if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:
             self.save = CommittedSave(record.saved, record.output, record.needs, record.time_limit)
         if instance := self.instance:
             assert self.record is not None
+            self._free_draft(instance, self.record)
             instance.advance(self.record, now)
             state = (instance.ticket, instance.phase, instance.epoch, instance.proposal, instance.trouble)
         if state != self._reported_instance:

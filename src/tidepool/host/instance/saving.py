@@ -23,11 +23,13 @@ RECLAIMED_BYTES = 64 * 2**20  # more held memory than this does not outlast its 
 _PASSING_FAULTS = (NoRoom, NoCopy, BadCopy, MemoryError)  # they cost one save, and the job goes on
 
 
-async def get_ready(place: Workplace, tracker: Tracker) -> None:
-    """Does what it can of a capture while the job still runs."""
+async def get_ready(place: Workplace, tracker: Tracker, patience: float) -> None:
+    """Waits for its turn, and does what it can of a capture, while the job still runs."""
     budget = place.services.adapter.memory
     state = place.use.directory + (place.use.memory if place.order.spec.snapshots else 0)
     needed, wanted = tracker.needs(state)
+    if place.order.spec.snapshots:
+        await budget.admission.enter(tracker, patience, lambda: budget.is_worth_waiting(tracker, needed))
     if wanted or needed:
         await budget.make_room(tracker, needed, wanted)
         with budget.granting(tracker) as memory:
@@ -42,6 +44,7 @@ def _limits(place: Workplace, memory: int) -> Limits:
 
 async def end_tracking(place: Workplace, tracker: Tracker) -> None:
     """A small capture can still be saved afterwards. A large one is given up, for the owner's sake."""
+    place.services.adapter.memory.admission.leave(tracker)
     if await in_thread(tracker.close, RECLAIMED_BYTES):
         _withdraw(place, tracker)
 
@@ -53,12 +56,18 @@ def _withdraw(place: Workplace, tracker: Tracker) -> None:
             adapter.store.take_back(place.job, checkpoint)
 
 
-def capture_of(tracker: Tracker, base: Checkpoint | None, limits: Limits, frozen: OutputPositions) -> Capture:
+def capture_of(
+    tracker: Tracker,
+    base: Checkpoint | None,
+    limits: Limits,
+    frozen: OutputPositions,
+    draft: Checkpoint | None = None,
+) -> Capture:
     """It blocks. A snapshot that passes a limit is only `Declined`, as its job never asked to be saved."""
     if not isinstance(frozen, Frozen):
-        return tracker.capture(base, limits)
+        return tracker.capture(base, limits, draft)
     try:
-        capture = tracker.capture(base, limits)
+        capture = tracker.capture(base, limits, draft)
         try:
             capture.carry({**frozen.carried, attributes.NAME: capture.attributes()})
         except OSError as error:  # which need be no fault of the host
@@ -85,6 +94,12 @@ class SaveAttempt(ExitStack):
         self._platform: Platform | None = ANYWHERE if place.order.spec.snapshots else None
 
     async def take_frozen(self, sandbox: Sandbox, point: SafePoint) -> None:
+        try:
+            await self._take_frozen(sandbox, point)
+        finally:
+            self._adapter.memory.admission.leave(self._tracker)
+
+    async def _take_frozen(self, sandbox: Sandbox, point: SafePoint) -> None:
         for _ in range(FREEZE_ATTEMPTS):
             try:
                 positions = await sandbox.freeze()
@@ -116,7 +131,7 @@ class SaveAttempt(ExitStack):
         place = self._place
 
         def capture(limits: Limits) -> Capture:
-            taken = capture_of(self._tracker, self._order.base, limits, positions)
+            taken = capture_of(self._tracker, self._order.base, limits, positions, self._order.draft)
             self.callback(taken.close)
             return taken
 
@@ -187,6 +202,7 @@ class SaveAttempt(ExitStack):
             stored=snapshot.manifest.page_bytes + len(snapshot.manifest.encoded),
             platform=self._platform,
             use=self._use,
+            step_size=sealed.step_size,
         )
         facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
         log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)

@@ -84,7 +84,7 @@ class Worker:
             case effects.SetDue():
                 self._due = True
                 if self._sandbox:
-                    self._begin(self._show_due)
+                    self._begin(lambda: self._show_due(effect.patience))
             case effects.Continue():
                 self._unwanted_seconds = effect.unwanted_seconds
                 self._may_go_on.set()
@@ -310,9 +310,9 @@ class Worker:
         self._meter.falls_due()
         sandbox.set_due(True)
 
-    async def _show_due(self) -> None:
+    async def _show_due(self, patience: float) -> None:
         if tracker := self._tracker:
-            await get_ready(self.place, tracker)
+            await get_ready(self.place, tracker, patience)
         if self._sandbox and self._due:
             self._ask(self._sandbox)
 
