@@ -1,6 +1,6 @@
 # 2550: a slow filter is killed, and its job succeeds
 
-State: open in part.
+State: fixed.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
 Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.
@@ -9,7 +9,9 @@ Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes
 
 **Fixed.** Only stdin was looked at. So a filter that had opened a FIFO by name was killed in the middle of its input, and its job succeeded too. A FIFO of the job's that a leftover only reads now counts as its input.
 
-**Open.** A filter that has read everything has the same descriptors as a monitor that inherited a drained pipe. Failing both would widen [2553](2553-helper-with-a-piped-stdin-fails-its-job.md).
-A longer grace would only move the limit, and every job with a helper would wait it out.
+**The rest.** A filter that has read everything has the same descriptors as a monitor that inherited a drained pipe. The pool cannot tell them apart, so it takes both for filters while anything reads their stdout.
+Such a process gets 10 minutes, which can only help, since the job fails otherwise. That widens [2553](2553-helper-with-a-piped-stdin-fails-its-job.md), a false failure that names its cause.
 
-**Tests.** `tests/runtime/test_leftovers.py`, with an expected failure.
+**Weighed, and not built.** A pipe's access time would say whether it was read since the process began, but only to a clock tick, and a restore loses it. The counts in `/proc/PID/io` include the loader's reads.
+
+**Tests.** `tests/runtime/test_leftovers.py`.

@@ -17,14 +17,28 @@ KILLED = pytest.mark.parametrize(
         ("sleep 500 >log &", 0),
         ("yes >/dev/null &", 0),
         (BUSY, 0),
+        ("python3 -c \"import subprocess; subprocess.Popen(['sleep', '500'], stdin=-1, stdout=-1)\"", 0),
         ("sleep 500 & exit 3", 3),
         ("echo line > >(exec sleep 500)", 1),
         ("echo line > >(read line; exec sleep 500 >packed)", 1),
+        ("echo line > >(read line; exec sleep 500)", 1),
         ("mkfifo f; sleep 500 3<f & echo line >f; rm f", 1),
         ("mkfifo /tmp/f; (read line <&3; exec sleep 500 >packed) 3</tmp/f & echo line >/tmp/f", 1),
         ("mkfifo tokens; exec 3<>tokens; echo >&3; sleep 500 >log &", 0),
     ],
 )
+
+
+@pytest.fixture(autouse=True)
+def no_longer_for_filters(monkeypatch):
+    monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
+
+
+async def test_a_filter_gets_longer_than_a_helper(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
+    monkeypatch.setattr(leftovers, "FILTER_SECONDS", 400.0)
+    job = await start(["bash", "-c", 'sleep 500 & echo 5050 > >(read n; sleep 1; echo "$n")'])
+    assert ((await job.finish()).is_success, job.stdout) == (True, "5050\n")
 
 
 @pytest.mark.parametrize(
@@ -57,7 +71,6 @@ async def test_success_codes_hold_for_a_job_with_leftovers(start, monkeypatch, c
     assert (outcome.judged_by((10,)).is_success, outcome.shown_code) == (is_success, code)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2550: it looks like a helper")
 async def test_a_job_does_not_succeed_without_a_slow_filter_that_has_read_everything(start, monkeypatch):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
     script = 'echo 5050 > >(read n; touch read; sleep 500; echo "$n"); until [ -e read ]; do sleep 0.01; done'

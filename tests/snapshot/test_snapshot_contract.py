@@ -124,6 +124,7 @@ async def test_it_is_then_killed_and_named_and_fails_the_job_only_if_it_had_its_
     start, monkeypatch, script, code
 ):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
+    monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
     outcome = (await (await start(script)).finish()).outcome
     assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, code)
     assert outcome.detail.startswith(("killed sleep", "killed yes"))

@@ -8,7 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.client import Client, JobSpec, downloads, vault
+from tidepool.client import JobSpec, downloads, vault
+from tidepool.client.submission import uploading
 from tidepool.files.blobs import PART_BYTES
 from tidepool.files.pack import pack_inputs
 from tidepool.files.results import pack_results
@@ -25,10 +26,8 @@ async def test_no_upload_of_a_submission_is_dropped_while_one_moves(
     monkeypatch.setattr(vault, "time", SimpleNamespace(monotonic=lambda: one.now + time.monotonic()))
 
     def upload(transport):
-        (client := Client.__new__(Client))._transport = transport
-        return client._with_uploads(
-            JobSpec(("true",)), (), None, sources, None, lambda *_: one.pass_time(660)
-        )
+        with uploading(transport, lambda *_: one.pass_time(660)) as uploads:
+            return uploads.for_submission(JobSpec(("true",)), (), None, None, list(sources.values()), None)
 
     spec = await one.as_user(upload)
     assert one.now > 3600 and all(one.core.storage.has_inputs("ada", each) for each in spec.bundles())

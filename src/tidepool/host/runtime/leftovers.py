@@ -1,7 +1,11 @@
-"""Processes that outlive the job's command get one grace period, whatever they are, and are then killed."""
+"""Processes that outlive the job's command get a grace period, and are then killed.
+
+One that may hold some of the job's output gets longer, and the job does not succeed without it.
+"""
 
 import fcntl
 import os
+import select
 import stat
 import termios
 import threading
@@ -14,6 +18,7 @@ from tidepool import process_tree
 from tidepool.model.job_paths import SCRATCH, WORK
 
 GRACE_SECONDS = 30.0
+FILTER_SECONDS = 600.0
 LONGEST_GAP_SECONDS = 0.1
 MOST_NAMED = 5
 
@@ -26,25 +31,30 @@ class Leftovers:
     @staticmethod
     def after_grace(pids: Callable[[], list[int]], stopped: threading.Event) -> "Leftovers":
         """Blocks. The first of `pids` is process 1."""
-        deadline, gap = time.monotonic() + GRACE_SECONDS, 0.001
-        while (left := pids()[1:]) and time.monotonic() < deadline and not stopped.wait(gap):
-            gap = min(1.5 * gap, LONGEST_GAP_SECONDS)
-        if not left:
+        began, gap = time.monotonic(), 0.001
+        filters: list[int] = []
+        while left := pids()[1:]:
+            if (waited := time.monotonic() - began) >= GRACE_SECONDS or stopped.is_set():
+                filters = [pid for pid in left if _is_unfinished_filter(pid)]
+                if not filters or waited >= FILTER_SECONDS or stopped.is_set():
+                    break
+            stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS))
+        else:
             return Leftovers()
-        filters = [pid for pid in left if _is_unfinished_filter(pid)]
         names = {process_tree.read_fields(f"/proc/{pid}/status").get("Name", "?") for pid in filters or left}
         note = f"killed {', '.join(sorted(names)[:MOST_NAMED])}, still "
-        note += f"{'behind a pipe' if filters else 'there'} {GRACE_SECONDS:g} s after the command had ended"
+        note += f"{'behind a pipe' if filters else 'there'} {waited:.0f} s after the command had ended"
         return Leftovers(f"{note}. Have it `wait` for what it starts, or `kill` that", bool(filters))
 
 
 def _is_unfinished_filter(pid: int) -> bool:
-    """It is fed by a pipe, and has yet to read all of that, or to close a file that it writes in /work."""
+    """It is fed by a pipe, and has yet to read all of that, or to close its output or a file in /work."""
     folder = f"/proc/{process_tree.living_thread(pid)}/fd"
     with suppress(OSError):
         links = [f"{folder}/{number}" for number in os.listdir(folder)]
         if inputs := list(filter(_is_piped_input, links)):
-            return any(map(_writes_a_result, links)) or any(map(_has_unread, inputs))
+            writes = any(map(_writes_a_result, links))
+            return writes or any(map(_has_unread, inputs)) or _has_reader(f"{folder}/1")
     return False
 
 
@@ -60,6 +70,14 @@ def _is_piped_input(link: str) -> bool:
 def _has_unread(link: str) -> bool:
     with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
         return any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)))
+
+
+def _has_reader(link: str) -> bool:
+    if not stat.S_ISFIFO(os.stat(link).st_mode):
+        return False
+    with open(os.open(link, os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        (errors := select.poll()).register(pipe, 0)
+        return not errors.poll(0)
 
 
 def _writes_a_result(link: str) -> bool:
