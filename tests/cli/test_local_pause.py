@@ -1,11 +1,8 @@
 import subprocess
 
-import pytest
-
 from tidepool.local import processes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2522: it is woken by SIGCONT")
 def test_a_program_does_not_notice_a_pause_of_its_host():
     script = "trap 'echo continued' CONT; echo ready; read; true"
     with subprocess.Popen(["bash", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:

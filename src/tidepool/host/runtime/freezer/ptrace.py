@@ -5,7 +5,7 @@ import signal
 
 from tidepool.host.runtime.freezer.calls import IS_X86_64
 
-DETACH, SYSCALL, SEIZE, INTERRUPT = 17, 24, 0x4206, 0x4207
+CONTINUE, DETACH, SYSCALL, SEIZE, INTERRUPT = 7, 17, 24, 0x4206, 0x4207
 MARK_CALL_STOPS = 1
 CALL_STOP = signal.SIGTRAP | 0x80  # as that option marks them
 OWN_TRACEES = 0x40000000 | 0x20000000  # __WALL and __WNOTHREAD, for `waitpid`
