@@ -88,6 +88,40 @@ async def test_a_program_that_was_removed_goes_on(start, packages):
     assert await output_of(job) == "on"
 
 
+@pytest.mark.parametrize("steps", ["save update restore", "update save restore"])
+@pytest.mark.parametrize("update", ["rm -r 1.0", "mv 1.0 1.1; ln -s 1.1 1.0", "chmod 2775 1.0"])
+async def test_an_update_of_a_folder_in_use_strands_nothing(start, packages, steps, update):
+    (packages / "1.0").mkdir()
+    (packages / "1.0").chmod(0o755)
+    program = f"os.open('{packages}/1.0', os.O_NOFOLLOW); os.chdir('{packages}/1.0'); move(); print('on')"
+    job = await start(python=program)
+    assert await job.at_move()
+    for step in steps.split():
+        if step == "update":
+            subprocess.run(update, shell=True, cwd=packages, check=True)
+        elif step == "save":
+            saved = await job.save()
+        else:
+            await job.restore(saved)
+    await job.restore(await job.save())
+    job.go_on()
+    assert await output_of(job) == "on"
+
+
+async def test_a_program_that_was_replaced_still_finds_its_files_from_its_own_path(start, packages):
+    (packages / "bin").mkdir()
+    (packages / "bin").chmod(0o755)
+    script = ": >waiting; while [ -e waiting ]; do :; done; cat $(dirname $(readlink /proc/$$/exe))/../later"
+    job = await start([shutil.copy("/bin/dash", packages / "bin"), "-c", script])
+    await job.at_move()
+    saved = await job.save()
+    (packages / "bin/dash").unlink()
+    await job.restore(saved)
+    await job.restore(await job.save())
+    job.go_on()
+    assert await output_of(job) == "aaa"
+
+
 async def test_only_files_that_differ_are_copied(start, packages):
     job = await start(python=USER.format(packages))
     await job.at_move()

@@ -1,4 +1,4 @@
-/* A regular file on a read-only mount is the host's. See host/runtime/snapshot/host_files.py. */
+/* A regular file or a folder on a read-only mount is the host's. See host/runtime/snapshot/host_files.py. */
 #include <sys/statvfs.h>
 #include "memfd.h"
 #include "pagemap-cache.h"
@@ -6,6 +6,8 @@
 
 #define HOST_FILES_USED "host-files.used"		 /* in the image: a dump writes it for the agent */
 #define HOST_FILES_PLAN "/run/tidepool/host/plan"	 /* the agent writes it for a restore */
+#define GONE_FOLDER	"/run/tidepool/host/gone"	 /* empty, in place of one that an update removed */
+#define HOSTS_FOLDER	(S_IFDIR | 1 << 20)		 /* as a mode in the image */
 #define DELETED		" (deleted)"
 #define SYSFS_TYPE	0x62656572
 #define MOST_REBUILT	(2UL << 30)
@@ -113,19 +115,31 @@ int rebuild_host_file(const char *name, dev_t dev, ino_t ino, int map_files, str
 	return (*fd = dup(file->fd)) < 0 ? -1 : 0;
 }
 
-/* Returns 1 if the file is not the host's. */
-static int dump_host_file(int lfd, u32 id, char *path, const struct fd_parms *p)
+static int write_host_file(u32 id, char *path, const struct fd_parms *p)
 {
 	RegFileEntry file_entry = REG_FILE_ENTRY__INIT;
 	FileEntry entry = FILE_ENTRY__INIT;
+
+	file_entry.id = entry.id = id, entry.type = FD_TYPES__REG, entry.reg = &file_entry;
+	file_entry.name = path, file_entry.flags = p->flags, file_entry.pos = p->pos;
+	file_entry.has_mode = S_ISDIR(p->stat.st_mode), file_entry.mode = HOSTS_FOLDER;
+	file_entry.fown = (void *)&p->fown;
+	return pb_write_one(img_from_set(glob_imgset, CR_FD_FILES), &entry, PB_FILE);
+}
+
+/* Returns 1 if the file is not the host's. */
+static int dump_host_file(int lfd, u32 id, char *path, const struct fd_parms *p)
+{
 	struct host_file *file = NULL;
 	static int list = -1;
 	struct statfs fs;
 
-	if (!S_ISREG(p->stat.st_mode))
+	if (!S_ISREG(p->stat.st_mode) && !S_ISDIR(p->stat.st_mode))
 		return 1;
 	if (fstatfs(lfd, &fs))
 		return -1;
+	if (S_ISDIR(p->stat.st_mode))
+		return is_hosts(&fs) ? (cut_deleted(path), write_host_file(id, path, p)) : 1;
 	if (is_hosts(&fs)) {
 		if ((file = host_file_of(p->stat.st_dev, p->stat.st_ino, true, true)) && file->fd < 0)
 			file->fd = open_proc(PROC_SELF, "fd/%d", lfd);
@@ -141,10 +155,7 @@ static int dump_host_file(int lfd, u32 id, char *path, const struct fd_parms *p)
 		pr_err("The host's file %s cannot be carried\n", path);
 		return -1;
 	}
-	file_entry.id = entry.id = id, entry.type = FD_TYPES__REG, entry.reg = &file_entry;
-	file_entry.name = path, file_entry.flags = p->flags, file_entry.pos = p->pos;
-	file_entry.fown = (void *)&p->fown;
-	return pb_write_one(img_from_set(glob_imgset, CR_FD_FILES), &entry, PB_FILE);
+	return write_host_file(id, path, p);
 }
 
 static int read_host_files_plan(void)
@@ -182,6 +193,13 @@ static int redirect_host_file(RegFileEntry *entry)
 		return -1;
 	if ((file = planned_host_file(entry->id)))
 		entry->name = file->path;
+	if (entry->has_mode && entry->mode == HOSTS_FOLDER) { /* here it may have another mode, or be a link */
+		char *real = realpath(entry->name, NULL);
+		struct stat st;
+
+		entry->name = real && !stat(real, &st) && S_ISDIR(st.st_mode) ? real : GONE_FOLDER;
+		entry->has_mode = false;
+	}
 	return 0;
 }
 

@@ -27,6 +27,8 @@ COPIES = "/run/tidepool/host"  # where the sandbox shows the folder of copies, r
 LOCALES = "/usr/lib/locale"
 ALL_LOCALES_BYTES = 32 << 20  # of a host with more, only those of the job's own languages travel
 _USED, _RECORD, _PLAN = "host-files.used", "host-files", "plan"
+_GONE = "gone"  # stands for each folder in use that this host lacks
+_MOST_PROGRAMS = 16  # whose copies get neighbours, which takes thousands of links each
 
 
 class Entry(Struct, frozen=True):
@@ -84,7 +86,7 @@ class HostFiles:
 
     def gather(self, image: Path, init: int) -> None:
         """While CRIU holds the job. The descriptors come from it, so the sandbox could read them."""
-        used = self._take(image_files.read(image / _USED), _criu_under(init))
+        used = self._take(image_files.read(image / _USED), criu_under(init))
         if self._locales is None:
             self._locales = dict(self._open_locales(self.locales() or Path(LOCALES)))
         files = {
@@ -134,7 +136,12 @@ class HostFiles:
             elif not self._is_here(entry):  # again, now that CRIU will notice any later change
                 raise ValueError(f"the host's file {place} changed during the restore")
             plan.append(b"%d %d %d %s\0" % (number, found.st_ino, found.st_ctime_ns, bytes(place)))
-        copier.make_folders(self._copies)
+        copier.make_folders(self._copies / _GONE)
+        programs = [
+            entry for entry, place in places.items() if place != _path(entry) and _is_a_program(entry)
+        ]
+        for entry in () if self._has_container else programs[:_MOST_PROGRAMS]:
+            _link_neighbours(places[entry], _path(entry))
         (self._copies / _PLAN).write_bytes(b"".join(plan))
         (self._copies / _PLAN).chmod(0o644)
 
@@ -180,15 +187,11 @@ class HostFiles:
             return {path: _digest(_Open.of(stack.enter_context(_closing(each)))) for path, each in opened}
 
     def _is_here(self, entry: Entry) -> bool:
-        """The path comes from another host, so it may lead only to what every job can read anyway."""
         path = _path(entry)
-        if self._has_container:
-            return False
-        if not any(map(path.is_relative_to, SOFTWARE)) or (self.locales() and path.is_relative_to(LOCALES)):
+        if self._has_container or (self.locales() and path.is_relative_to(LOCALES)):
             return False
         with suppress(OSError):
-            is_public = all(each.stat().st_mode & stat.S_IROTH for each in (path, *path.parents))
-            if is_public and path.is_file() and os.path.realpath(path) == str(path):
+            if _is_public(path) and path.is_file():
                 with _closing(os.open(path, os.O_RDONLY)) as descriptor:
                     return _digest(_Open.of(descriptor)) == entry.digest
         return False
@@ -222,7 +225,28 @@ class _Copier:
                 each.chmod(0o755)
 
 
-def _criu_under(init: int) -> int:
+def _is_public(path: Path) -> bool:
+    """The path comes from another host, so it may lead only to what every job can read anyway."""
+    return (
+        any(map(path.is_relative_to, SOFTWARE))
+        and all(each.stat().st_mode & stat.S_IROTH for each in (path, *path.parents))
+        and os.path.realpath(path) == str(path)
+    )
+
+
+def _is_a_program(entry: Entry) -> bool:
+    return bool(entry.mode & stat.S_IXUSR) and ".so" not in _path(entry).suffixes
+
+
+def _link_neighbours(copy: Path, original: Path) -> None:
+    """A program may seek its files from /proc/self/exe. Copy first, so that nothing goes through a link."""
+    for ours, hosts in zip(copy.parents, original.parents, strict=False):
+        with suppress(OSError):
+            for name in set(os.listdir(hosts)) - set(os.listdir(ours)) if _is_public(hosts) else ():
+                os.symlink(hosts / name, ours / name)
+
+
+def criu_under(init: int) -> int:
     for child in process_tree.children(init):
         if Path(f"/proc/{child}/cmdline").read_bytes().startswith(b"criu\0"):
             return child

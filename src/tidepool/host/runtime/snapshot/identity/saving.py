@@ -93,6 +93,7 @@ class Saver:
             if (
                 self._shim.key(0, path) not in keys
                 and os.path.isdir(path)
+                and not os.path.islink(path)  # as an update may have made it
                 and os.access(path, os.R_OK | os.X_OK)
             ):
                 keys.add(self._put(path, walking.listing(self._shim, path, names_all=False)[0]))
