@@ -1,10 +1,13 @@
 """One instance of a job whose checkpoints are snapshots. Any moment is a safe point."""
 
 import asyncio
+import signal
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from tidepool import process_tree
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.engine.source import NoEngine
 from tidepool.host.runtime import bubblewrap, machine
@@ -12,7 +15,7 @@ from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint
 from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.snapshot import layout, plan
 from tidepool.host.runtime.snapshot.calls import Calls
-from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles
+from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles, criu_under
 from tidepool.host.runtime.snapshot.memory import JobMemory
 from tidepool.host.runtime.snapshot.run import SnapshotRun
 from tidepool.host.runtime.software_links import lay_links
@@ -22,6 +25,8 @@ from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.platforms import ANYWHERE, Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
+HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
+_WAS_ENDING = "Zombies with threads"  # process 1 declines those itself, unless they have since ended
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
 _CUT = Outcome(Cause.LOST, detail="a snapshot cut short a system call that could not be finished")
 
@@ -108,6 +113,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
             kind, text = "failed", str(error)
         else:
             kind, text = await self._hold()
+            if kind == "failed" and text.startswith(_WAS_ENDING):
+                kind, text = await self._hold()
         output = await asyncio.to_thread(channels.drain)
         self._check_host()
         if self._verdict or not (kind and output):
@@ -162,6 +169,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     async def _ask(self, request: str) -> tuple[str, str]:
         """A job that CRIU has been killed in may have its code or registers, so that is the job's end."""
+        urging = asyncio.create_task(self._urge_engine_to_back_out())
         try:
             async with asyncio.timeout(ANSWER_SECONDS):
                 return await self._run.ask(request) if self._run else ("", "")
@@ -171,6 +179,15 @@ class SnapshotSandbox(Life[SnapshotRun]):
         except asyncio.CancelledError:
             self._end(Outcome(Cause.LOST, detail="stopped by the host"))
             raise
+        finally:
+            urging.cancel()
+
+    async def _urge_engine_to_back_out(self) -> None:
+        await asyncio.sleep(HUNG_SECONDS)
+        while init := self._init():
+            with suppress(OSError):
+                process_tree.send_signal(criu_under(init), signal.SIGURG)
+            await asyncio.sleep(1)
 
     def _check_host(self) -> None:
         """Or we might save half-done work."""

@@ -23,7 +23,7 @@ _OPTIONS = (
 
 
 class Failed(Exception):
-    """CRIU gave up in good order. The text is its first complaint."""
+    """CRIU gave up in good order, or died while it did not have the job. The text is its first complaint."""
 
 
 class Crashed(Exception):
@@ -72,12 +72,12 @@ class Criu:
             pass
         finally:
             ours.close()
-        if (code := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])) < 0:
-            raise Crashed(f"signal {-code}")
+        code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        end = f"signal {-code}" if code < 0 else f"exit code {code}"
         if has_job:
-            raise Crashed(f"exit code {code}")
+            raise Crashed(end)
         if error or code:
-            raise error or Failed(self._complaint() or f"exit code {code}")
+            raise error or Failed((code > 0 and self._complaint()) or f"the engine ended with {end}")
 
     def _start(self, words: "list[str]", passed: "list[int]", channel: int) -> int:
         """`posix_spawn` would keep Python's lock while its child waits for the filter's listener."""
