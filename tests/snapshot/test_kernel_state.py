@@ -269,6 +269,34 @@ while ") S" not in open(f"/proc/{child.pid}/stat").read(): pass
 move(); time.sleep(0.1); child.terminate()
 assert child.wait() == -15
 """,
+    "text in terminals, and an end of file": """
+import termios, tty
+(master, slave), (raw_master, raw_slave) = os.openpty(), os.openpty(); tty.setraw(raw_slave); usual = termios.tcgetattr(slave)
+os.write(slave, b"line\\n"); os.write(master, b"\\4"); os.write(raw_master, bytes(range(256)) * 15)
+move(); move(); os.write(slave, b"next\\n"); os.write(master, b"x\\r")
+assert termios.tcgetattr(slave) == usual and (os.read(slave, 9), os.read(slave, 9)) == (b"", b"x\\n")
+assert open(master, "rb").read(15) == b"line\\r\\nnext\\r\\nx\\r\\n" and os.read(raw_slave, 9999) == bytes(range(256)) * 15
+""",
+    "each thread's timer slack, and the NUMA policy": """
+policy = lambda: libc.syscall(239, ctypes.byref(mode := ctypes.c_int()), None, 0, None, 0) or mode.value
+libc.prctl(29, 1234, 0, 0, 0); libc.syscall(238, 3, ctypes.byref(ctypes.c_long(1)), 2); before, go, got = policy(), threading.Event(), []
+(other := threading.Thread(target=lambda: go.wait() and got.append(libc.prctl(30, 0, 0, 0, 0)))).start()
+libc.prctl(29, 777, 0, 0, 0); move(); move(); go.set(); other.join()
+assert (got, libc.prctl(30, 0, 0, 0, 0), policy()) == ([1234], 777, before)
+""",
+    "a program and mapped files with newlines in their paths": """
+import shutil
+child, names = subprocess.Popen([shutil.copy("/bin/cat", "./c\\nat")], stdin=-1), ("a\\nb", "a\\\\012b", "gone\\n")
+views = [open(name, "w").write(name) and bare_map(file := os.open(name, 2), len(name), 1) for name in names]
+os.close(file); os.unlink(names[2]); move(); move(); child.communicate(); views[0][0] = b"x"
+assert [each.raw.decode() for each in views] == [open(names[0]).read(), *names[1:]] and not child.returncode
+""",
+    "sockets that were bound by relative paths from another folder": """
+os.mkdir("d"); server, receiver = socket.socket(1), socket.socket(1, 2); server.bind("s"); server.listen(); receiver.bind("./d/r")
+(client := socket.socket(1)).connect("s"); accepted = server.accept()[0]; (sender := socket.socket(1, 2)).connect("d/r")
+os.chdir("/tmp"); move(); move(); socket.socket(1).connect("/work/s"); client.send(b"a"); sender.send(b"b")
+assert (server.getsockname(), accepted.recv(9), receiver.recv(9), os.listdir()) == ("s", b"a", b"b", [])
+""",
     "a pidfd": """
 child = subprocess.Popen(["sleep", "500"]); handle = os.pidfd_open(child.pid)
 move(); signal.pidfd_send_signal(handle, 15)
@@ -304,7 +332,8 @@ DECLINED = [
     ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 256); os.mkdir('/tmp/d')", "events", "os.read(i, 99)"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),
-    ("m, s = os.openpty(); os.write(s, b'x\\n')", "unread text", "assert os.read(m, 9) == b'x\\r\\n'"),
+    ("m, s = os.openpty(); os.write(s, b'x\\n' * 2000)", "unread text", "assert open(m, 'rb', closefd=False).read(6000) == b'x\\r\\n' * 2000"),
+    ("m, s = os.openpty(); os.write(m, b'a\\nb\\n')", "unread text", "assert os.read(s, 9) == b'a\\n' and os.read(s, 9)"),
     ("os.mkfifo('f'); r = os.open('f', 2); os.write(os.open('f', 1), b'x'); os.close(r)", "no reader", "r = os.open('f', 0)"),
     ("os.mkfifo('f'); os.open('f', os.O_NONBLOCK); open('f', 'w').close(); r = os.open('f', os.O_NONBLOCK)", "only some", "assert not select.select([r], [], [], 0)[0]; open('f', 'w')"),
     ("m, s = os.openpty(); os.write(m, b'ab'); os.read(m, 1); os.read(m, 1)", "unread text", "os.write(m, b'\\n'); assert open(s).readline() == 'ab\\n'; os.close(m)"),

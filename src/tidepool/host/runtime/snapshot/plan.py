@@ -13,8 +13,8 @@ from tidepool.host.runtime.snapshot import layout
 INIT = "tidepool.host.runtime.snapshot.init.main"
 # Process 1 gives up the last three before the job starts.
 _CAPABILITIES = (
-    *("DAC_OVERRIDE", "DAC_READ_SEARCH", "NET_ADMIN", "NET_RAW", "SYS_PTRACE", "CHECKPOINT_RESTORE"),
-    *("SYS_ADMIN", "SYS_TIME", "SYS_RESOURCE"),
+    *("DAC_OVERRIDE", "DAC_READ_SEARCH", "NET_ADMIN", "NET_RAW", "SYS_NICE", "SYS_PTRACE"),
+    *("CHECKPOINT_RESTORE", "SYS_ADMIN", "SYS_TIME", "SYS_RESOURCE"),
 )
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _LINKS = {"fd": "/proc/self/fd", "ptmx": "pts/ptmx"} | {

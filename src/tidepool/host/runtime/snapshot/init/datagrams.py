@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     Queue = list[tuple[str, str]]  # each message's sender, and its content in hexadecimal
     Named = dict[str, _socket.socket]
 
-_SO_PEEK_OFF = 42
+SO_PEEK_OFF = 42
 
 
 def name_of(address: "str | bytes | None") -> str:
@@ -26,8 +26,8 @@ def name_of(address: "str | bytes | None") -> str:
 
 def peek(each: _socket.socket) -> "Iterator[tuple[bytes, bool, str]]":
     """Each message's start, whether it carries more than bytes, and its sender. An empty one ends it."""
-    offset = each.getsockopt(_socket.SOL_SOCKET, _SO_PEEK_OFF)
-    each.setsockopt(_socket.SOL_SOCKET, _SO_PEEK_OFF, 0)
+    offset = each.getsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF)
+    each.setsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF, 0)
     try:
         content = b"x"
         while content:
@@ -36,7 +36,7 @@ def peek(each: _socket.socket) -> "Iterator[tuple[bytes, bool, str]]":
     except BlockingIOError:
         pass
     finally:
-        each.setsockopt(_socket.SOL_SOCKET, _SO_PEEK_OFF, offset)
+        each.setsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF, offset)
 
 
 def is_open_to_all(each: _socket.socket) -> bool:

@@ -1,6 +1,5 @@
 """Lists the kinds of descriptor and mapping that tests show to come back exactly. Any other declines."""
 
-import fcntl
 import os
 import select
 import stat
@@ -8,6 +7,7 @@ import stat
 from tidepool.host.runtime.snapshot.init.borrowing import Borrowed, unread
 from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
+from tidepool.host.runtime.snapshot.init.terminals import is_terminal
 
 _ANONYMOUS = {
     f"anon_inode:{name}"
@@ -15,9 +15,6 @@ _ANONYMOUS = {
 }
 _KERNELS_MAPPINGS = {"", "[heap]", "[stack]", "[vdso]", "[vvar]", "[vvar_vclock]", "[vsyscall]"}
 _MEMORY_DEVICES = {os.makedev(1, minor) for minor in (3, 5, 7, 8, 9)}  # null, zero, full, random and urandom
-_PTMX_MAJOR = 5
-_TERMINAL_MAJORS = {_PTMX_MAJOR, *range(136, 144)}
-_TCGETS, _TCSETS, _LOCAL_MODES, _BY_LINES = 0x5401, 0x5402, 12, 2
 
 
 class Holdings(Part):
@@ -46,35 +43,16 @@ def _check_descriptor(process: Process, each: Descriptor) -> None:
     mode, device = each.status.st_mode, each.status.st_rdev
     if not each.target.startswith("/"):
         is_known = each.target in _ANONYMOUS or each.target.startswith(("pipe:", "socket:"))
-    elif stat.S_ISCHR(mode) and os.major(device) in _TERMINAL_MAJORS:
+    elif is_terminal(each):
         is_known = True
-        _check_terminal(process, each)
+        if _has_hung_up(each):
+            raise passing(f"{process.name} has a terminal whose other end is closed")
     else:
         is_known = (
             device in _MEMORY_DEVICES if stat.S_ISCHR(mode) else not each.target.startswith("/secretmem")
         )
     if not is_known:
         raise lasting(f"{process.name} has {each.target} open")
-
-
-def _check_terminal(process: Process, each: Descriptor) -> None:
-    """CRIU would read its text and write it back, through the terminal's translations."""
-    if _has_hung_up(each):
-        raise passing(f"{process.name} has a terminal whose other end is closed")
-    if _unread(each) or (os.major(each.status.st_rdev) != _PTMX_MAJOR and _has_part_of_a_line(each)):
-        raise passing(f"{process.name} has a terminal with unread text")
-
-
-def _has_part_of_a_line(terminal: Descriptor) -> bool:
-    """The kernel counts that only while the terminal does not read by lines."""
-    with Borrowed(terminal) as number:
-        raw = bytearray(usual := fcntl.ioctl(number, _TCGETS, bytes(36)))
-        raw[_LOCAL_MODES] &= ~_BY_LINES
-        fcntl.ioctl(number, _TCSETS, raw)
-        try:
-            return bool(unread(number))
-        finally:
-            fcntl.ioctl(number, _TCSETS, usual)
 
 
 def _has_hung_up(descriptor: Descriptor) -> bool:

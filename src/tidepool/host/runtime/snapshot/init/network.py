@@ -5,7 +5,7 @@ import fcntl
 import os
 import select
 
-from tidepool.host.runtime.snapshot.init import datagrams
+from tidepool.host.runtime.snapshot.init import datagrams, socket_options
 from tidepool.host.runtime.snapshot.init.borrowing import borrow_socket, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
@@ -25,13 +25,6 @@ _ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 
 _TCP_REPAIR, _SIOCUNIXFILE = 19, 0x89E0
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
-_FORGOTTEN = {  # by CRIU. Each is 0 at first.
-    _socket.SOL_SOCKET: (29, 35, 60),  # two kinds of time stamp, ZEROCOPY
-    _socket.IPPROTO_IP: (11, 12, 13),  # RECVERR, RECVTTL, RECVTOS
-    _socket.IPPROTO_IPV6: (25, 51, 66),  # the same
-    _TCP: (9, 18, 25),  # DEFER_ACCEPT, USER_TIMEOUT, NOTSENT_LOWAT
-    _UDP: (103, 104),  # SEGMENT, GRO
-}
 _GROUPS_OF_ALL = {"010000E0", *(f"ff0{scope}{1:028x}" for scope in (1, 2))}
 
 
@@ -44,12 +37,11 @@ class Network(Part):
         self._is_connected = False
         self._queues: dict[str, datagrams.Queue] = {}
         self._have_empty: set[int] = set()  # the sockets in whose queues an empty message has been seen
-        self._options: list[list[list[int]]] = []
+        self._options: list[list[tuple[int, int, str]]] = []
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
         self._folders, self._queues, sockets = set(), {}, _sockets(job)
-        self._options = [_options(each) for _, each in sockets]
         self._is_connected = any(_state(each) not in (0, _CLOSED, _LISTENING) for _, each in sockets)
         if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
             self._loopback.hold()
@@ -67,6 +59,7 @@ class Network(Part):
                 os.close(file)
                 if bound[0] == "/" and not path.endswith(DELETED) and os.path.realpath(bound) != path:
                     raise lasting(f"{name} has a socket that was moved from {bound}")
+        self._options = [socket_options.changed(each) for _, each in sockets]
 
     def _can_keep_messages(
         self, each: _socket.socket, events: int, sockets: "list[tuple[str, _socket.socket]]"
@@ -121,9 +114,7 @@ class Network(Part):
             datagrams.fill(senders[name], queue, senders)
         for (name, each), options in zip(sockets, record["options"], strict=True):
             _check_kind(name, each)
-            for level, option, value in options:
-                if option in _FORGOTTEN[level]:
-                    each.setsockopt(level, option, value)
+            socket_options.put_back(each, options)
             if _state(each) == _ESTABLISHED:  # leaving repair asks for the peer's window, which was dropped
                 reuses = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR)
                 each.setsockopt(_TCP, _TCP_REPAIR, 1)
@@ -162,26 +153,23 @@ def _check_queue(name: str, each: _socket.socket) -> int:
     is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
     if state == _SYN_SENT or (is_listening and events & select.POLLIN):
         raise passing(f"{name} has a connection that is not yet accepted")
+    if state and _peeks_from_an_offset(each):  # from which CRIU would copy its queue
+        raise lasting(f"{name} has set SO_PEEK_OFF on a TCP socket")
     if state == _CLOSED and events & select.POLLRDHUP:  # it would come back as never connected
         raise passing(f"{name} has yet to close a connection that has ended")
     return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
 
 
+def _peeks_from_an_offset(each: _socket.socket) -> bool:
+    try:
+        return each.getsockopt(_socket.SOL_SOCKET, datagrams.SO_PEEK_OFF) >= 0
+    except OSError:  # before Linux 6.9
+        return False
+
+
 def _senders(sockets: "list[tuple[str, _socket.socket]]") -> "dict[str, _socket.socket]":
     own = (each for _, each in sockets if (each.family, each.type) == (_socket.AF_UNIX, _socket.SOCK_DGRAM))
     return {name: each for each in own if (name := datagrams.name_of(each.getsockname()))}
-
-
-def _options(each: _socket.socket) -> "list[list[int]]":
-    found = []
-    for level, options in _FORGOTTEN.items():
-        for option in options:
-            try:
-                if value := each.getsockopt(level, option):
-                    found.append([level, option, value])
-            except OSError:  # it is of another kind of socket
-                break
-    return found
 
 
 def _check_passed_files(job: Job) -> None:

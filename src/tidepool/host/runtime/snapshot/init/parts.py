@@ -6,9 +6,20 @@ from tidepool.host.runtime.snapshot.init.ipc import Ipc
 from tidepool.host.runtime.snapshot.init.nameless import Nameless
 from tidepool.host.runtime.snapshot.init.network import Network
 from tidepool.host.runtime.snapshot.init.part import Part
-from tidepool.host.runtime.snapshot.init.tasks import Tasks
+from tidepool.host.runtime.snapshot.init.tasks import Tasks, TimerSlack
+from tidepool.host.runtime.snapshot.init.terminals import Terminals
 from tidepool.host.runtime.snapshot.init.watches import Watches
 
 
 def all_parts(oom_score: int, nice: int) -> "list[Part]":
-    return [Tasks(), Confinement(oom_score, nice), Holdings(), Ipc(), Network(), Nameless(), Watches()]
+    return [
+        Tasks(),
+        TimerSlack(),
+        Confinement(oom_score, nice),
+        Holdings(),
+        Terminals(),
+        Ipc(),
+        Network(),
+        Nameless(),
+        Watches(),
+    ]

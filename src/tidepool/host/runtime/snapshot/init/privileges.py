@@ -8,10 +8,12 @@ import time
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.job import write
 
-DAC_OVERRIDE, DAC_READ_SEARCH, NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE = 1, 2, 12, 13, 19, 40
-# The first two are for files that the job opened, and then locked against itself.
+DAC_OVERRIDE, DAC_READ_SEARCH = 1, 2  # for files that the job opened, and then locked against itself
+SYS_NICE = 23  # for its timer slack. In a namespace, it raises no priority.
+NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE = 12, 13, 19, 40
 FOR_ENGINE = sum(
-    1 << each for each in (DAC_OVERRIDE, DAC_READ_SEARCH, NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE)
+    1 << each
+    for each in (DAC_OVERRIDE, DAC_READ_SEARCH, SYS_NICE, NET_ADMIN, NET_RAW, SYS_PTRACE, CHECKPOINT_RESTORE)
 )
 CLOCKS = (time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME)
 _NEW_TIME, _DETACH, _NO_SETUID_OR_EXEC = 0x80, 2, 10

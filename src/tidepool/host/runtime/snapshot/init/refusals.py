@@ -14,6 +14,7 @@ from tidepool.host.runtime.init.seccomp import (
     ARGUMENTS,
     IF_ABOVE,
     IF_EQUAL,
+    IGNORE,
     LOAD,
     NATIVE,
     NUMBER,
@@ -22,6 +23,7 @@ from tidepool.host.runtime.init.seccomp import (
     step,
 )
 from tidepool.host.runtime.snapshot.init.privileges import checked
+from tidepool.host.runtime.snapshot.init.socket_options import HINTS, KEPT, OTHERS
 
 _MISSING = {
     "modify_ldt": 154,
@@ -39,7 +41,8 @@ _MISSING = {
 _LAST_CALL = 468
 _SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's file system may not take
 _MADVISE, _LAST_ADVICE = 28, 25
-_FCNTL = 72
+_SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
+_FCNTL, _SETSOCKOPT = 72, 54
 _PRCTL, _SET_TSC, _LAST_OPTION = 157, 26, 58
 _LATER_OPTIONS = {"TIMER_CREATE_RESTORE_IDS": 77, "GET_AUXV": 0x41555856, "SET_VMA": 0x53564D41}
 _ARCH_PRCTL, _SET_CPUID, _REQUEST_MORE_REGISTERS, _MAP_VDSO = 158, 0x1012, 0x1023, 0x2003
@@ -56,6 +59,19 @@ def _options(argument: int, refused: "list[int]", last: int, later: "tuple[int, 
     return step(LOAD, ARGUMENTS + 8 * argument) + b"".join(cases) + _if(last, _INVALID, IF_ABOVE) + ALLOW
 
 
+def _if_any(values: "tuple[int, ...]", verdict: bytes) -> bytes:
+    tests = [step(IF_EQUAL, value, later, not later) for later, value in enumerate(values)]
+    return b"".join(reversed(tests)) + verdict * bool(values)
+
+
+def _socket_options() -> bytes:
+    code = step(LOAD, ARGUMENTS + 8)
+    for level, kept in KEPT.items():
+        known = _if_any(kept + OTHERS.get(level, ()), ALLOW) + _if_any(HINTS.get(level, ()), IGNORE)
+        code += _if(level, step(LOAD, ARGUMENTS + 16) + known + refusal(errno.ENOPROTOOPT))
+    return code + ALLOW
+
+
 def install() -> None:
     """For this process, which must have one thread, and all that it starts."""
     rules = {
@@ -65,9 +81,12 @@ def install() -> None:
         _ARCH_PRCTL: _options(0, [_SET_CPUID, _REQUEST_MORE_REGISTERS], _MAP_VDSO),
         **dict.fromkeys(_MISSING.values(), refusal(errno.ENOSYS)),
         **dict.fromkeys(_SET_ATTRIBUTE, refusal(errno.EOPNOTSUPP)),
+        **dict.fromkeys(_SET_MEMORY_POLICY, IGNORE),
+        _SETSOCKOPT: _socket_options(),
     }
     native = step(LOAD, NUMBER) + b"".join(_if(*rule) for rule in rules.items())
     native += _if(_LAST_CALL, refusal(errno.ENOSYS), IF_ABOVE) + ALLOW
-    steps = ctypes.create_string_buffer(code := step(LOAD, ARCHITECTURE) + _if(NATIVE, native) + ALLOW)
+    code = step(LOAD, ARCHITECTURE) + step(IF_EQUAL, NATIVE, 1) + ALLOW + native
+    steps = ctypes.create_string_buffer(code)
     program = struct.pack("HP", len(code) // 8, ctypes.addressof(steps))
     checked(libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, program))

@@ -3,7 +3,7 @@
 import os
 
 from tidepool.host.runtime.init.seccomp import libc
-from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read
+from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
@@ -45,6 +45,22 @@ class Tasks(Part):
         for thread in (thread for each in job.processes for thread in each.threads):
             if places := record.get(str(thread)):
                 os.sched_setaffinity(thread, {usual[at % len(usual)] for at in places})
+
+
+class TimerSlack(Part):
+    """Its record has the nanoseconds of each thread that has chosen its own."""
+
+    name = "slack"
+
+    def save(self, job: Job) -> "dict[int, int]":
+        threads = [1, *(thread for each in job.processes for thread in each.threads)]
+        slacks = {thread: int(read(f"/proc/{thread}/timerslack_ns")) for thread in threads}
+        return {thread: slack for thread, slack in slacks.items() if slack != slacks[1]}
+
+    def restore(self, job: Job, record: "dict[str, int]") -> None:
+        for thread in (thread for each in job.processes for thread in each.threads):
+            if slack := record.get(str(thread)):
+                write(f"/proc/{thread}/timerslack_ns", int(slack))
 
 
 def _check_program(process: Process) -> None:
