@@ -48,6 +48,7 @@ proof failed. Its test waited for ever on a task that had died, and so looked sl
 | `timers`, `eventfd`, `wipe_on_fork`, `personality` | An alarm during a dump is lost, a timerfd fires early, a count is cut to 32 bits, a child draws its parent's random numbers, and `setarch -R` wears off. |
 | `orphans` | An orphan of another session is missing from the second snapshot. |
 | `sockets` | Queues over 400 KB and Unix sockets with deleted files cannot be restored, and new kernels refuse two options. |
+| `terminals`, `newlines` | Unread text is translated twice, and a mapped path with a newline is not found. |
 | `fifos` | A reader that has had no writer yet sees the end of its data. |
 | `unnamed_files` | A file from `O_TMPFILE` can no longer be given its name. |
 | `btrfs` | Mapped files are refused where the device's minor number is over 255. |
@@ -60,7 +61,15 @@ the call under ptrace. No code of ours runs in a job that was never restored, an
 The kernel does not say how much of a `poll`'s timeout is left. So the first snapshot starts it again, and later ones keep that deadline. Without this
 second step, a wait longer than the interval between saves would never end.
 
+## A dump that hangs
+
+Killing CRIU is never safe once it has seized the job. So after 270 s the agent sends it a signal, whose handler fails the call that it is blocked in, if
+that opens, reads or writes. CRIU backs out as from a broken disk, and says that it has let go. A wait for the job is not failed, because the job may be
+running CRIU's code. That hang, and one that the kernel cannot interrupt, still cost the instance. The test puts a FIFO in the place of each of four files.
+
 ## Left open
 
-A dump that hangs costs the instance, because the job may by then hold CRIU's code. The build leaves out 32-bit programs. Only a restore shows for certain
-that an image can be restored, and none is tried before it is needed.
+The build leaves out 32-bit programs.
+
+Only a restore shows for certain that an image can be restored, and none of a user's job is tried before it is needed, but by `tidepool check`. It would take
+the job's memory and files a second time, since CRIU changes the files, and the host has not lent that room.

@@ -15,7 +15,10 @@ work, since a restore never falls back to an older checkpoint.
 Failing a call is not always gentler than declining. With no inotify, `tail` warns and Java's watcher breaks, so watches are kept.
 
 Descriptors, mappings and sockets are checked against lists of known kinds. The refused calls were at first a list of known bad ones, which a newer kernel
-would have outgrown. Now every call and option past a known last one fails. Options of sockets are still a list of what CRIU is known to forget.
+would have outgrown. Now every call and option past a known last one fails. Options of sockets were the last list of known bad ones.
+Now an option that is not known to come back is refused, and a test sets every number up to 120 on nine kinds of socket and reads it after a restore.
+Comparing each socket with a new one, and declining, would have missed options that cannot be read, such as `TCP_MD5SIG`.
+NUMA policies and a few hints for TCP are ignored. They mean nothing on the next host, and refusing them would fail `numactl --interleave`.
 
 ## Probing
 
@@ -37,7 +40,8 @@ again. Those that failed:
 | Half a line on a terminal; a terminal that had hung up; a UDP socket on its way through a Unix one; a multicast group; a thread's CPU timer; a child with no exit signal | Changed in silence | Declined |
 | `F_NOTIFY`, `PR_SET_MDWE` | Lost. The second also kept the shim out of later programs. | Refused |
 | A lease | The copying of the job's files waited for it | Refused |
-| Edges of `epoll`, a stop that was already reported, timer slack, a Unix peer's pid | Changed | Stated |
+| Edges of `epoll`, a stop that was already reported, a Unix peer's pid | Changed | Stated |
+| Timer slack | Reset | Kept |
 
 That about a quarter failed says that more remain. The lists of kinds were right. The faults were all in the *states* of a known kind.
 

@@ -64,3 +64,7 @@ process 1. The machine's load was about 40.
 
 The host's `/usr` is too large to walk at each snapshot, so only its files and folders that are in use keep their identity. A thread has only one tracer, so
 a program under the job's own debugger sees the real host.
+
+The listener ignores calls that a signal has called off, which in a job's first run it must take for [hidden exits](hidden-exits.md). That looked like a hole, but
+the shim has such a call restarted: 50 exits of 50 were seen under a timer of 50 µs. It is one only where the shim wraps no handler: in a debugged or 32-bit
+program, or past a process's 128th different handler. Counting call-offs there would fail sound jobs, since most are of `stat` and `open`.

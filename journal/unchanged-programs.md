@@ -31,8 +31,8 @@ All runs were on one 32-core virtual machine that other work kept at a load of 3
 | Composed seed 1281 | A `sleep` that had been stopped and continued declined every snapshot until it ended. | Fixed |
 | `test_tarfile`, `test_shutil` | `/etc/passwd` had no root. | Fixed |
 | Seeds 1035 and 1056 | While a leftover helper had its 30 s, `status` said that the job would not stay stopped. | Not seen in a later try |
-| `habits/terminal.sh`, `odd-names.sh` | Declined throughout | [Open](bugs/2514-ordinary-jobs-declined.md) |
-| Seed 1278 | `mpirun` saw the SIGCONT of `local resume`. | [Open](bugs/2522-local-resume-is-seen.md) |
+| `habits/terminal.sh`, `odd-names.sh` | Declined throughout | [Partly fixed](bugs/2514-ordinary-jobs-declined.md) |
+| Seed 1278 | `mpirun` saw the SIGCONT of `local resume`. | [Fixed](bugs/2522-local-resume-is-seen.md) |
 
 Three of these are one kind, and the worst: CRIU saves what it cannot restore, and that is learnt only once the host has gone. So 28 more odd states were probed, of sessions, limits, sockets, permissions and deleted files. 24 came back, and 4 were declined. That does not show that none is left.
 

@@ -8,6 +8,20 @@ State: partly fixed.
 
 **Fix.** Java is told to start programs by `fork`, without that helper. Libraries that a job already has are kept.
 
-**Still open.** Any other program that fails when its package is replaced under it, as it would on a machine of its own. A job's own `software` is never updated. Carrying every file of each package in use would cure it, and has not been built.
+Looking for its kind found three ways in which an update hurt a job more than on a machine of its own:
+
+| The update | What happened | Now |
+|---|---|---|
+| Removes a folder that is open or is a working directory, makes it a link, or changes its mode | The snapshot restored on no updated host. | The job gets the new host's folder, or an empty one. |
+| Replaces a program that finds its files from `/proc/self/exe` | That led to a carried copy with nothing beside it. | The copy's folders get links to the host's other files. |
+| Makes a link of a folder that the job once listed | Every later snapshot failed. | Its listing is dropped. |
+
+**Still open.** A program that opens a file of its own package *after* an update, and cannot use the new one. It would fail on a machine of its own too. A job's `software` and `container` are never updated.
+
+| Cure | Why not |
+|---|---|
+| Carry the whole of each source package in use | Without manuals and translations, that is 1,207 files and 55 MB for a shell and Python, 1,598 and 66 MB for R, and 834 and 298 MB for Java. Every job would pay it at its first save. A program that the job starts later would then be new, and meet old libraries. |
+| Carry them only once an update comes | The runner may be gone by then, and no other host keeps the old files. |
+| Start the job again from its inputs | A job never goes back before its last save, and its output is already committed. |
 
 **Test.** An expected failure in `tests/snapshot/test_host_files.py`, and Java's in `tests/snapshot/test_snapshot_programs.py`.
