@@ -5,10 +5,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from tidepool.client import contents
-from tidepool.client.containers import packed_container
-from tidepool.client.containers.cache import Cached
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
@@ -18,6 +17,9 @@ from tidepool.files.stillness import require_unchanged, watch_writers
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.spec import Bundle
+
+if TYPE_CHECKING:
+    from tidepool.client.containers.cache import Cached
 
 WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
 QUICK_BYTES_A_SECOND = 2 << 20
@@ -57,12 +59,14 @@ def upload_software(transport: Transport, folder: Path, progress: Progress = ign
 
 
 def upload_container(transport: Transport, name: Path | str, architecture: str, progress: Progress) -> Bundle:
+    from tidepool.client.containers import packed_container
+
     with packed_container(name, architecture) as packed:
         return upload(transport, packed, progress, is_software=True)
 
 
 def upload(
-    transport: Transport, packed: Packed | Cached, progress: Progress, *, is_software: bool = False
+    transport: Transport, packed: "Packed | Cached", progress: Progress, *, is_software: bool = False
 ) -> Bundle:
     path = f"/vault/inputs/{packed.bundle.digest}"
     manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts
