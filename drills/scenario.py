@@ -16,7 +16,7 @@ from msgspec import Meta, Struct, field, structs
 
 from drills.computing.programs import PROGRAMS, Program
 from tidepool.config.fields import Count, Duration, Name, Rate, Size
-from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
+from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry, TimeOfDay
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.model.errors import Code, TidepoolError
 
@@ -258,6 +258,8 @@ class Scenario(Struct, frozen=True):
     brokers: Literal[1, 3] = 1
     caps: bool = True  # whether the fleet's link rates are enforced
     lab_link: Rate | None = None  # replaces every lab's link
+    daily_writes: Size | None = None  # replaces every campus's
+    restarts: TimeOfDay | None = None  # likewise, in a simulation
     checkpoint: Literal["files", "snapshot"] | None = None  # replaces every class's
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
     server_share: Share = 1.0  # of a baseline's server, in a pool that is scaled down
@@ -331,7 +333,12 @@ def read_scenario(path: Path) -> Scenario:
     for name, index in scenario.deal_labs([1] * len(hosts.machines)).items() if hosts.machines else ():
         by_lab[name] |= {"slots": hosts.machines[index].cores, "memory": hosts.machines[index].memory}
     campuses = (
-        structs.replace(each, labs=tuple(structs.replace(lab, **by_lab[lab.name]) for lab in each.labs))
+        structs.replace(
+            each,
+            daily_writes=scenario.daily_writes or each.daily_writes,
+            restarts=each.restarts if scenario.restarts is None else scenario.restarts,
+            labs=tuple(structs.replace(lab, **by_lab[lab.name]) for lab in each.labs),
+        )
         for each in scenario.campuses
     )
     scenario = structs.replace(scenario, campuses=tuple(campuses))

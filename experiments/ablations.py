@@ -42,7 +42,7 @@ RULES = {
     "waiting on trial": ("longest_trial_seconds=0.0",),
 }
 # Saves are rare and cross idle links, so that the whole pool runs three times as fast.
-QUICK = ("save_cost_seconds=1.5", "daily_save_bytes=1e13", "least_draft_gain=1.0")
+QUICK = ("save_cost_seconds=1.5", "least_draft_gain=1.0")
 
 
 class Case(NamedTuple):

@@ -222,6 +222,7 @@ class Desktop:
         run.memory = effect.memory_room or order.record.needs.memory
         run.is_in_memory = bool(effect.memory_room) or order.spec.snapshots
         self.runs[run.ticket] = around.runs[run.ticket] = run
+        self.later(0.0, self._evict_drafts)
         inputs = order.spec.inputs
         if saved and not run.is_in_memory:
             self.hardware.wear(account.task.state, "directories")
@@ -235,6 +236,22 @@ class Desktop:
             self._unpack(run, inputs)
         else:
             self._fetch_inputs(run, order, inputs)
+
+    def _evict_drafts(self) -> None:
+        """A new instance lends none of its memory until it has been measured."""
+        own = {run.job for run in self.runs.values()}
+        drafts = {
+            job: each.memory for job, each in self.store.shelves.items() if each.memory and job not in own
+        }
+        assert self.core
+        excess = sum(max(sizes.values()) for sizes in drafts.values()) - self.core.draft_bytes
+        for job, sizes in drafts.items():
+            if excess > 0 and sizes:
+                excess -= max(sizes.values())
+                self._around.accounts.refusals["evicted"] += 1
+                for checkpoint in list(sizes):
+                    self.store.drop(job, checkpoint)
+                    self.handle(events.CopyDamaged(job, checkpoint))
 
     def _cache_bytes(self) -> int:
         """The lent memory that jobs do not really use."""

@@ -16,7 +16,7 @@ from drills.simulator.costs import GB, Costs
 from drills.simulator.slices import changed
 from drills.simulator.sweep import VARIANTS, scenario_of
 from tidepool.model.host_messages import SILENCE_SECONDS
-from tidepool.policy.tuning import PAYLOAD_SHARE, Tuning
+from tidepool.policy.tuning import PAYLOAD_SHARE
 
 Floats = NDArray[np.float64]
 INTERVALS = np.geomspace(10, 6 * 3600, 90)
@@ -46,7 +46,7 @@ def floors(scenario: Scenario, costs: Costs) -> tuple[float, float, float]:
     links = (
         sum(lab.link * c.share * PAYLOAD_SHARE for c in scenario.campuses for lab in c.labs) / jobs - first
     )
-    disks = Tuning().daily_write_bytes / DAY * hosts / jobs - first
+    disks = scenario.campuses[0].daily_writes / DAY * hosts / jobs - first
     found = np.array(
         [
             sum(share * each[:, (np.array([1, link, disk]) @ each).argmin()] for share, each in plans)

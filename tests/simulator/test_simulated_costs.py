@@ -42,6 +42,10 @@ def with_jobs(scenario, **changes):
     return replace(scenario, jobs=(replace(scenario.jobs[0], **changes),))
 
 
+def with_writes(scenario, daily):
+    return replace(scenario, campuses=tuple(replace(c, daily_writes=int(daily)) for c in scenario.campuses))
+
+
 def with_memory(scenario, memory):
     labs = (tuple(replace(lab, memory=memory) for lab in campus.labs) for campus in scenario.campuses)
     return replace(
@@ -187,7 +191,7 @@ def test_jobs_leave_a_core_to_spare_while_they_can():
 
 
 def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
-    pool = new_pool(with_jobs(CALM, change_time=3000.0), 1, Tuning(daily_save_bytes=1e9), Costs())
+    pool = new_pool(with_writes(with_jobs(CALM, change_time=3000.0), 1e9), 1, Tuning(), Costs())
     jobs = pool._servers.campuses["north"].state.jobs
     while not (
         drafting := [j for j in jobs.values() if j.save.phase.name == "DRAFTING" and j.pace.drafts_to]
@@ -195,7 +199,7 @@ def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
         assert pool.clock.now < 1200
         pool.run(pool.clock.now + 0.05)
     job = drafting[0]
-    holder, saves = pool.desktops[job.pace.drafts_to.name], job.record.checkpoint.number
+    holder, refused = pool.desktops[job.pace.drafts_to.name], job.record.next_number
     holder.handle(events.DiskMeasured(0, 0))
     for checkpoint in list(holder.store.shelves[job.id].copies):
         holder.store.drop(job.id, checkpoint)
@@ -203,4 +207,4 @@ def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
     for carriage in [each for each in holder.carriages.values() if each.order.job == job.id]:
         pool.transfers.end(carriage, TransferFault.NO_BASE)
     pool.run(pool.clock.now + 120)
-    assert pool.accounts.refusals["full"] < 20 and job.record.checkpoint.number > saves
+    assert pool.accounts.refusals["full"] < 20 and pool.protected(job.id).number >= refused

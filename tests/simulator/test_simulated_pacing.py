@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from drills.scenario import MB, Churn, Hosts
 from drills.simulator.costs import Costs
 from drills.simulator.slices import new_pool
-from tests.simulator.test_simulated_costs import CALM, with_jobs
+from tests.simulator.test_simulated_costs import CALM, with_jobs, with_writes
 from tidepool.policy.tuning import Tuning
 
 HOT = with_jobs(CALM, length=(9e4,), working_set=150 * MB, change_time=5.0)
@@ -20,8 +20,8 @@ def with_links(scenario, rate):
     return replace(scenario, campuses=(replace(campus, labs=labs),))
 
 
-def run(scenario, seconds, tuning=None):
-    pool = new_pool(scenario, 1, tuning or Tuning(), Costs())
+def run(scenario, seconds):
+    pool = new_pool(scenario, 1, Tuning(), Costs())
     pool.run(seconds)
     return pool, list(pool._servers.campuses["north"].state.jobs.values())
 
@@ -42,15 +42,14 @@ def test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner():
 
 
 def test_drafts_go_to_a_holder_with_no_job_when_only_disks_bind():
-    pool, jobs = run(with_links(NORTH, 600 * MB), 3600, Tuning(daily_save_bytes=20e9))
+    pool, jobs = run(with_writes(with_links(NORTH, 600 * MB), 20e9), 3600)
     assert all(job.pace.drafts_to in job.save.holders for job in jobs)
     assert not any(pool.desktops[job.pace.drafts_to.name].runs for job in jobs)
 
 
 def test_a_host_that_has_written_its_budget_for_other_reasons_is_given_less():
     def written_by_holder(before):
-        tuning = Tuning(daily_save_bytes=20e9, daily_write_bytes=30e9)
-        pool, jobs = run(with_links(NORTH, 600 * MB), 1700, tuning)
+        pool, jobs = run(with_writes(with_links(NORTH, 600 * MB), 19e9), 1700)
         hardware = pool.desktops[jobs[0].save.holders[0].name].hardware
         hardware.written += before
         pool.run(2 * 3600)

@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct, field
 
@@ -25,10 +25,13 @@ def _time_of_day(text: str) -> int:
     return hours * 3600 + minutes * 60 + seconds
 
 
+TimeOfDay: TypeAlias = Annotated[int, parsed_by(_time_of_day)]
+
+
 class LabEntry(Struct, frozen=True):
     name: Name
     link: Rate = _LAB.link
-    closes: Annotated[int, parsed_by(_time_of_day)] | None = None
+    closes: TimeOfDay | None = None
     power: Name | None = None
     unsafe_hosts: bool = False
     # The rest describe the hosts of a local pool. Real hosts say these things for themselves.
@@ -50,6 +53,8 @@ class CampusEntry(Struct, frozen=True):
     timezone: Annotated[str, parsed_by(checked_timezone)] = _CAMPUS.timezone
     labs: tuple[LabEntry, ...] = field(default=(), name="lab")
     relay_link: Rate | None = None
+    daily_writes: Size = _CAMPUS.daily_writes
+    restarts: TimeOfDay | None = None
     unsafe_hosts: bool = False
 
     @property
@@ -66,6 +71,8 @@ class CampusEntry(Struct, frozen=True):
             labs,
             unsafe_hosts=self.unsafe_hosts,
             relay_link=self.relay_link,
+            daily_writes=self.daily_writes,
+            restarts_at=self.restarts,
         )
 
 

@@ -37,6 +37,8 @@ class CampusPlan(Struct, frozen=True):
     drained: tuple[LabName | HostName, ...] = ()  # take nothing new, and give up their jobs and copies
     unsafe_hosts: bool = False  # as in `LabPlan`, for every lab
     relay_link: int | None = None  # the most that its relay may carry
+    daily_writes: int = 80 << 30  # to its hosts' disks, on average
+    restarts_at: int | None = None  # all its hosts do; as `LabPlan.closes_at`
 
     def drains(self, host: "HostInfo") -> bool:
         return host.lab in self.drained or host.name in self.drained

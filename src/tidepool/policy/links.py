@@ -1,6 +1,7 @@
 """The links of a pool, one direction each, and how much of each is spoken for."""
 
 from collections.abc import Iterable
+from math import sqrt
 from typing import Protocol
 
 from tidepool.model.fleet import CampusPlan, LabPlan
@@ -14,9 +15,12 @@ from tidepool.policy.tuning import (
     VAULTS_SHARE,
 )
 
+USUAL_BACKLOG_SECONDS = 100.0
+MOST_SLOWING = 3.0
+
 
 class Link:
-    __slots__ = ("budget", "granted", "name", "owed_bytes", "savers", "weight")
+    __slots__ = ("budget", "copies", "granted", "name", "owed_bytes", "savers", "weight")
 
     def __init__(self, name: str, budget: float) -> None:
         self.name = name
@@ -24,6 +28,7 @@ class Link:
         self.granted = 0  # bytes a second, to transfers under way
         self.owed_bytes = 0  # of transfers waiting or under way
         self.weight = 0.0  # of the jobs whose saves cross it; see cadence.py
+        self.copies: Link | None = None  # its weight is the bytes a second that whole copies take of this
         self.savers = 0  # how many those are
 
     @property
@@ -33,6 +38,16 @@ class Link:
     @property
     def pressure(self) -> float:
         return self.weight / self.budget
+
+    def pressure_at(self, fill: float) -> float:
+        """If saves and whole copies are to take that share of it. A queue shows that they take more."""
+        planned = fill * self.budget
+        left = max(planned - (self.copies.weight if self.copies else 0.0), planned / 2)
+        return (
+            self.weight
+            / left
+            * min(max(1.0, sqrt(self.backlog_seconds / USUAL_BACKLOG_SECONDS)), MOST_SLOWING)
+        )
 
     @property
     def backlog_seconds(self) -> float:

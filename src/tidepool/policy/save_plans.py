@@ -30,6 +30,7 @@ class Planner:
     rate: float  # of the thinnest link on that way
     longest: float  # interval, unless a budget demands more
     asked: float  # by its owner, which only links outrank
+    oldest: float = inf  # that a save may get, unless its links could not carry even a draft so often
 
     def saves_only(self) -> Plan:
         each_byte = self.sending + self.keeping
@@ -45,9 +46,9 @@ class Planner:
         saving, crossing = self.keeping - taking, self._price(self.link_pressure) / 2
         return self._with_drafts(taking, pressure, saving, crossing, exposure)
 
-    def drafts_to_neighbour(self, taking: float, exposure: float) -> Plan:
+    def drafts_to_neighbour(self, taking: float, exposure: float, pressure: float = 0.0) -> Plan:
         saving, crossing = self.sending + self.keeping, self._price(self.link_pressure)
-        return self._with_drafts(taking, 0.0, saving, crossing, exposure)
+        return self._with_drafts(taking, pressure, saving, crossing, exposure)
 
     def _with_drafts(
         self, taking: float, pressure: float, saving: float, crossing: float, exposure: float
@@ -68,9 +69,10 @@ class Planner:
         delta = self.delta
         best = min(delta.best_interval(each, each_byte, self.hazard * exposure), self.longest)
         sparing = delta.affordable_interval(self.disk_pressure, exposure)
-        return max(
+        wanted = max(
             min(max(best, sparing), self.asked), delta.affordable_interval(self.link_pressure, exposure)
         )
+        return max(min(wanted, self.oldest), delta.affordable_interval(self.link_pressure))
 
     def _price(self, pressure: float) -> float:
         """Of a byte."""

@@ -18,11 +18,18 @@ log = logging.getLogger(__name__)
 
 
 def closes_in(plans: Plans, campus: CampusName, lab: LabName, wall: float) -> float:
-    closes_at = plans.lab(lab).closes_at
-    if closes_at is None or (zone := _zone(plans.campus(campus).timezone)) is None:
+    return _seconds_until(plans.lab(lab).closes_at, plans.campus(campus).timezone, wall)
+
+
+def restarts_in(plans: Plans, campus: CampusName, wall: float) -> float:
+    return _seconds_until(plans.campus(campus).restarts_at, plans.campus(campus).timezone, wall)
+
+
+def _seconds_until(time_of_day: int | None, timezone: str, wall: float) -> float:
+    if time_of_day is None or (zone := _zone(timezone)) is None:
         return inf
     clock = datetime.fromtimestamp(wall, zone)
-    return (closes_at - clock.hour * 3600 - clock.minute * 60 - clock.second) % DAY
+    return (time_of_day - clock.hour * 3600 - clock.minute * 60 - clock.second) % DAY
 
 
 @cache

@@ -14,24 +14,28 @@ MESSAGES_SHARES = (0.03, 0.2)  # what the shares above leave for them; the most 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Pacing
-    link_fill: float = 0.7  # of a link's budget that saves are planned to use; the rest is for repair
+    link_fill: float = 0.85  # of a link's budget, for saves, drafts and the usual repairs
     save_cost_seconds: float = 0.01  # what a save is taken to cost beyond what its host measures
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
     cpu_seconds_a_save: float = 0.1  # on each host that it passes
-    send_seconds_a_gigabyte: float = 3.3  # to hash a delta and send it
-    take_seconds_a_gigabyte: float = 5.5  # to receive it
-    keep_seconds_a_gigabyte: float = 5.0  # to check it, write it and pass it on
+    send_seconds_a_gigabyte: float = 2.7  # to hash a delta and send it
+    take_seconds_a_gigabyte: float = 1.1  # to receive it
+    keep_seconds_a_gigabyte: float = 1.7  # to check it, write it and pass it on
     wear_seconds_a_gigabyte: float = 0.2  # of a job's time, that it is worth to spare an owner's disk
-    daily_write_bytes: float = 310e9  # to each host's disk, for any reason. Repairs can pass it by a little.
-    daily_save_bytes: float = 230e9  # of changes. Its log's upkeep adds a quarter, and first copies more.
-    write_margin: float = 0.2  # of the day's bytes; over that last part its saves are slowed to that share
+    # Past that price of a write, in jobs' seconds, no whole copy is made that a save does not need.
+    dear_seconds_a_gigabyte: float = 3.0
+    usual_life_seconds: float = 16 * 3600.0  # of a job
+    early_save_share: float = 0.5  # of its interval, after which a save takes the place of a repair
+    oldest_save_seconds: float = (
+        5.5 * 3600
+    )  # whatever disks and drafts say, so that one is done within six hours
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more
     least_draft_gain: float = 0.0001  # of a job's time, which drafts must be expected to save
     new_peer_loss: float = 0.0002  # of its time, for the first copy that a neighbour needs
-    far_exposure: float = 0.25  # the share of runners' losses that take a draft in another lab too
-    near_exposure: float = 0.4  # and one in their own
+    far_exposure: float = 0.05  # the share of runners' losses that take a draft in another lab too
+    near_exposure: float = 0.22  # and one in their own
     # A job with drafts is saved no sooner than this many of the intervals that it would have without them.
     # It gains nothing, so it is off. The fault simulation sets it to get more drafts. See journal/pacing.md.
     earliest_save: float = 0.0
@@ -80,6 +84,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     restore_chance: float = 0.5  # that a placement ends in a restore, and not with the job's end
     power_off_loss_seconds: float = 200.0  # a lab that has just lost a host, and so may have lost power
     full_lab_loss_seconds: float = 100.0  # a lab with no other slot free, and in proportion
+    full_memory_seconds_a_gigabyte: float = 120.0  # that the job asks for, in a lab with no other memory free
+    last_room_loss_seconds: float = 60.0  # a host on which the campus's largest jobs would no longer fit
+    eviction_loss_seconds: float = 100.0  # a host that would drop other jobs' drafts
     remote_loss_seconds: float = 400.0  # another campus
     closing_loss_seconds: float = 800.0  # a lab that is about to close
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
@@ -94,6 +101,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
     spare_from_seconds: float = 5.0  # a job whose whole copy takes longer keeps an old one in a third lab
     wear_weight: float = 0.1  # of the time by which a shared disk delays saves, as drafts make up the rest
+    worn_seconds_a_gigabyte: float = 400.0  # of a copy, on a host that will write all that it may
     draws: int = 12  # hosts of a lab that are compared
     noise: float = 0.15
 

@@ -45,7 +45,7 @@ from tidepool.model.site_messages import (
     Witness,
 )
 from tidepool.policy import links
-from tidepool.policy.timetable import closes_in
+from tidepool.policy.timetable import closes_in, restarts_in
 from tidepool.policy.tuning import Tuning
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
@@ -392,6 +392,7 @@ class CampusCore:
         now, wall = state.clock.now, state.clock.now + state.clock.wall_offset
         for lab in state.fleet.labs.values():
             lab.closes = now + closes_in(state.fleet.plans, lab.campus, lab.name, wall)
+        state.fleet.restarts = now + restarts_in(state.fleet.plans, state.fleet.campus, wall)
         if state.clock.now >= self._resync_at:
             self._resync_at = state.clock.now + RESYNC_SECONDS
             for job_id, hosts in state.present.items():

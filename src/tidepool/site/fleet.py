@@ -16,6 +16,7 @@ from tidepool.model.spec import Resources
 from tidepool.policy.links import Duplex, Link, Plans
 from tidepool.policy.platform_census import PlatformCensus
 from tidepool.policy.timetable import DAY
+from tidepool.policy.write_budget import WriteBudget
 
 NO_ROOM = Room(0, Resources(0, 0, 0))
 SAVES_SHARE_OF_WRITES = 0.5  # of what an owner allows; the rest is for the jobs' own
@@ -67,10 +68,13 @@ class Lab:
         self.uplink = uplink
         self.hosts: list[Host] = []
         self.disks = Link(name, 0.0)  # the sum of its hosts' `disk`, for its weight alone
+        self.copies = Link(name, 0.0)  # and of their `copies`
+        link.outward.copies = link.inward.copies = self.copies
         self.free: dict[Host, None] = {}  # ready, with a slot that nothing has booked
         self.in_touch = 0
         self.slots = 0  # of its ready hosts
         self.free_slots = 0
+        self.memory = self.free_memory = 0
         self.closes = inf  # on the controller's clock
         self.power: str | None = None
 
@@ -99,9 +103,11 @@ class Host:
         self.streams = False  # see `Hello.streams`. Only this campus's own hosts say so.
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
+        self.copies = Link(name, 0.0)  # its weight is the bytes a second of whole copies that it can expect
         self.writes_left = inf
         self.unused_memory = 0  # of what its jobs were promised
-        self.held = 0  # the memory that captures and drafts are expected to take. Pacing sets it.
+        self.held = 0  # the memory that drafts are expected to take. Pacing sets it.
+        self.captures: dict[JobId, int] = {}  # and what each of its own jobs' takes, until it has been sent
         self.damaged, self.damage, self.written, self.errors = 0, "", 0, 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
@@ -117,7 +123,7 @@ class Host:
         self.holder_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
         self.counted_platform: Platform | None = None  # under which `Fleet.platforms` has it
-        self.counted = (0, 0)  # the slots and free slots that its lab's totals include
+        self.counted = (0, 0, 0, 0)  # its part of its lab's slots, free slots, memory and free memory
 
     @property
     def is_known_gone(self) -> bool:
@@ -239,6 +245,8 @@ class Fleet:
         self._uplinks: dict[CampusName, Duplex] = {}
         self.uplink = self.uplink_of(campus)
         self.has_broker = False
+        self.restarts = inf  # when all this campus's hosts next do, on the controller's clock
+        self.writes = WriteBudget(plans.campus(campus).daily_writes)
         self.platforms = PlatformCensus()  # of the hosts that are neither drained nor revoked
         self.slots_freed_at: deque[float] = deque(maxlen=20)  # on this campus
         self._broker_link = Link(campus, self.server_budget(campus))
@@ -275,6 +283,7 @@ class Fleet:
     def replan(self, plans: Plans) -> list[Host]:
         """Returns the hosts that have been drained, or no longer are."""
         self.plans = plans
+        self.writes.daily = plans.campus(self.campus).daily_writes
         self._broker_link.budget = self.server_budget(self.campus)
         for campus, uplink in self._uplinks.items():
             uplink.set_budget(plans.uplink_budget(campus))
@@ -295,7 +304,11 @@ class Fleet:
         free = host.unbooked.slots if ready else 0
         lab.slots += slots - host.counted[0]
         lab.free_slots += free - host.counted[1]
-        host.counted = (slots, free)
+        memory = host.offer.total.memory if ready and host.offer else 0
+        free_memory = host.unbooked.free.memory if ready else 0
+        lab.memory += memory - host.counted[2]
+        lab.free_memory += free_memory - host.counted[3]
+        host.counted = (slots, free, memory, free_memory)
         self._count_platform(host)
         if free:
             lab.free[host] = None

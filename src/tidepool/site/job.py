@@ -12,7 +12,7 @@ from zlib import crc32
 from msgspec.structs import replace
 
 from tidepool.model.fleet import bound_platform, disk_to_start, disk_with_copy
-from tidepool.model.host_messages import InstanceReport
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, InstanceReport
 from tidepool.model.ids import CampusName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.platforms import Platform
@@ -138,9 +138,10 @@ class SaveState:
         self.rescued_since: float | None = None  # when the runner went, if it has
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
         self.replica: Host | None = None  # on another campus; no save waits for it
-        self.neighbour: Host | None = None  # in the runner's lab, for drafts
+        self.neighbour: Host | None = None  # takes drafts and is no holder; in the runner's lab, or another
         self.no_drafts_until = -inf  # since no peer had the memory for one
         self.draft_pause = 0.0
+        self.refused_draft: Host | None = None  # the last that had no memory for one
         self.shelved: Checkpoint | None = None  # a capture for which there were no holders
         self.shelved_until = -inf
 
@@ -205,8 +206,10 @@ class Pace:
         self.draft_interval = 0.0  # 0 unless its saves are rare enough for drafts to pay
         self.earliest_save = 0.0  # seconds after the last, while it has drafts
         self.drafts_to: Host | None = None  # a holder; or else they go to a neighbour
+        self.is_neighbour_far = False  # in another lab than the runner
         self.exposure = 1.0  # the share of its losses after which it would go back to its last save
         self.planned: tuple[Host, int, bool] | None = None  # the runner and capture that all those are for
+        self.planned_at = -inf
         self.slowed_by: Link | None = None  # the link that keeps `interval` above what is wanted
         self.pressure = 0.0  # of that link, when this was planned
         self.ordered: Order | None = None  # what its runner was last told
@@ -214,7 +217,22 @@ class Pace:
         self.route_from: Host | None = None  # the runner for which that was worked out
         self.weight = 0.0
         self.loads: list[tuple[Link, float]] = []  # its weight on each link, and on its holders' disks
-        self.held: list[tuple[Host, int]] = []  # the memory that its changed pages take
+        self.held: tuple[Host, int] | None = None  # the memory that its draft takes
+
+    @property
+    def expansion(self) -> float:
+        """Bytes of pages for each on the wire."""
+        return max(1.0, self.changed_size / max(1, self.delta_size))
+
+    def fits_in_memory(self, host: Host, size: float) -> bool:
+        """Whether a draft of that size on the wire would, beside any one capture of the host's own."""
+        own = self.held[1] if self.held and self.held[0] is host else 0
+        left = host.spare_memory + own - max(host.captures.values(), default=0)
+        return size * self.expansion <= max(left, SMALL_DRAFTS_BYTES)
+
+    def can_capture(self, runner: Host, size: float) -> bool:
+        """Without overflowing to the disk."""
+        return size * self.expansion <= max(runner.spare_memory, SMALL_DRAFTS_BYTES)
 
 
 class Job:
@@ -276,6 +294,12 @@ class Job:
             return min(self.save.safe_at, started_at + saved.ran_seconds)
         return self.save.safe_at
 
+    @property
+    def unprotected_since(self) -> float:
+        """When the work began that is neither saved nor in a draft."""
+        draft = self.save.draft if self.record.drafted_at else None
+        return draft.at if draft else self.save.safe_at
+
     def room_on(self, host: Host, copy: int = 0) -> Resources:
         """What must be free there for it to start, besides a copy of that size."""
         needs, lent = self.record.needs, host.offer.total.disk if host.offer else 0
@@ -317,6 +341,10 @@ class Job:
             and not (holding.in_memory and record.has_outlived(each))
             for each in (*holding.copies, *holding.in_memory)
         )
+
+    def draft_size_on(self, host: Host) -> int:
+        """A draft shares the pages that have not changed with a copy on that host's disk."""
+        return self.pace.delta.size if host.has_base(self.id) else self.size
 
     def is_prepared_on(self, host: Host) -> bool:
         return self.run.candidate is not None and self.run.candidate.host is host

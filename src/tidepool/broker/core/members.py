@@ -306,6 +306,8 @@ def _check_plan(plan: CampusPlan) -> None:
     limits.check_range("the number of labs on a campus", len(plan.labs), 0, MAX_LABS_PER_CAMPUS)
     limits.check_range("the length of a timezone's name", len(plan.timezone), 1, limits.MAX_NAME_CHARACTERS)
     limits.check_range("share", plan.share, 0.001, 1)
+    limits.check_range("daily_writes, in bytes,", plan.daily_writes, 1, limits.MAX_SIZE_BYTES)
+    limits.check_range("a restart's time, in seconds after midnight,", plan.restarts_at or 0, 0, 86_400)
     relay_link = plan.host_link if plan.relay_link is None else plan.relay_link
     for rate in (plan.uplink, plan.host_link, relay_link, *(lab.link for lab in plan.labs)):
         limits.check_range("a link's rate, in bytes a second,", rate, 1, limits.MAX_SIZE_BYTES)

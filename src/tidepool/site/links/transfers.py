@@ -229,7 +229,7 @@ class Transfers:
             retry_at = state.clock.now + state.random.uniform(0.25, 1) * rest
             self._refusals[job.id] = _Refusal(times, retry_at, leg.flow.since)
         elif fault is TransferFault.FULL and shipment.in_memory:  # its disk may have room all the same
-            tuning = state.tuning
+            tuning, job.save.refused_draft = state.tuning, shipment.target
             job.save.pause_drafts(
                 state.clock.now, tuning.transfer_backoff_seconds, tuning.longest_interval_seconds
             )

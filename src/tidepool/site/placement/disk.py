@@ -1,7 +1,7 @@
 """Whether a host's disk has room for a job's copy, and for a restore from it."""
 
 from collections.abc import Sequence
-from itertools import islice
+from itertools import chain, islice
 
 from tidepool.model.fleet import disk_with_copy, shared_disk
 from tidepool.model.job import Proposal
@@ -51,7 +51,8 @@ def is_cramped_by_copy(job: Job, host: Host, holders: Sequence[Host], state: Cam
 def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) -> int:
     """What a restore from that capture would need, or 0 if some host of the pool could make one."""
     needs, copy = job.record.needs, proposal.stored or proposal.size
-    hosts = (host for host in state.fleet.hosts.values() if not host.is_revoked)
+    likeliest_first = chain([state.runner_of(job)], state.fleet.hosts.values())
+    hosts = (host for host in likeliest_first if host and not host.is_revoked)
     if any(job.could_be_restored_on(host, copy) for host in hosts):
         return 0
     return disk_with_copy(needs.disk, copy, 0)

@@ -1,10 +1,12 @@
 """Chooses hosts for the copies that no save waits for: replicas and drafts."""
 
-from tidepool.site.fleet import Campus, Host
+from tidepool.site.fleet import Campus, Host, Lab
 from tidepool.site.job import Job
-from tidepool.site.placement.places import takes_copy
-from tidepool.site.placement.scoring import draw, is_closing
+from tidepool.site.placement.places import Place, place_of, takes_copy
+from tidepool.site.placement.scoring import draw, is_closing, writes_are_dear
 from tidepool.site.state import CampusState
+
+MEMORY_MARGIN = 1.25  # since hosts report their memory only roughly
 
 
 def host_for_replica(state: CampusState, job: Job, campus: Campus) -> Host | None:
@@ -21,10 +23,47 @@ def host_for_replica(state: CampusState, job: Job, campus: Campus) -> Host | Non
     return None
 
 
+def has_memory_for_drafts(state: CampusState, job: Job, host: Host) -> bool:
+    save, held = job.save, job.pace.held
+    if (
+        host is save.refused_draft
+        and state.clock.now < save.no_drafts_until + state.tuning.longest_backoff_seconds
+    ):
+        return False
+    margin = 1.0 if held and held[0] is host else MEMORY_MARGIN
+    return job.pace.fits_in_memory(host, margin * job.draft_size_on(host))
+
+
+def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
+    """Hosts in other labs with the memory for its drafts: the last one, and the best new one."""
+
+    def will_do(host: Host) -> bool:
+        return (
+            has_memory_for_drafts(state, job, host)
+            and host.lab in labs
+            and not (host.is_limited or host in job.save.holders)
+            and takes_copy(state, job, host, runner)
+        )
+
+    def pressure(lab: Lab) -> float:
+        relay = state.reach.way(runner, lab.hosts[0]).relay
+        return lab.link.inward.pressure_at(1.0) + (relay.link.pressure if relay else 0.0)
+
+    labs = [lab for lab in state.fleet.home_labs if place_of(state, lab, runner) is Place.HOME]
+    last = job.save.neighbour
+    found = [last] if last and will_do(last) else []
+    for lab in sorted(labs, key=pressure):
+        if drawn := draw(state, lab.hosts, will_do):
+            return [*found, max(drawn, key=lambda host: host.spare_memory)]
+    return found
+
+
 def neighbour_for_drafts(state: CampusState, job: Job, runner: Host) -> Host | None:
     """Another host in the runner's lab, for drafts: the same as last time, if it will do."""
 
     def will_do(host: Host) -> bool:
+        if writes_are_dear(state) and not has_memory_for_drafts(state, job, host):
+            return False
         return host.lab is runner.lab and not host.is_limited and takes_copy(state, job, host, runner)
 
     if runner.is_limited or state.clock.now < job.save.no_drafts_until:

@@ -17,10 +17,17 @@ from tidepool.site.placement.places import (
     takes_copy_slowly,
     tiers_of_labs,
 )
-from tidepool.site.placement.scoring import LEAST_SIZE, draw, fetch_seconds, noisy, throttled
+from tidepool.site.placement.scoring import (
+    LEAST_SIZE,
+    draw,
+    fetch_seconds,
+    noisy,
+    throttled,
+)
 from tidepool.site.state import CampusState
 
 RELAY_LOSS_SECONDS = 60.0  # a whole campus shares a relay's link, but two supplies of power matter more
+UNABLE_LOSS_SECONDS = 20.0  # a lab where the job cannot resume, besides the time of a fetch
 
 
 class HolderPlacement:
@@ -115,24 +122,31 @@ class HolderPlacement:
         will_do: Callable[[Host], bool],
     ) -> Host | None:
         def can_resume(host: Host) -> bool:
-            """Whole labs may lack its flavour or platform, and get copies only if none as near has it."""
-            return will_do(host) and job.could_run_on(host)
+            return job.could_run_on(host) and will_do(host)
 
-        returned = [host for host in self._state.present.get(job.id, ()) if host.has_base(job.id)]
+        def loss_in(lab: Lab) -> float:
+            return self._loss_holding_in(job, lab, beside) + self._relayed(job, lab.hosts[0], runner, *beside)
+
+        state = self._state
+        # Whole labs may lack its flavour or platform.
+        tests = (can_resume, will_do) if job.spec.flavour or job.platform else (will_do,)
+        returned = [host for host in state.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in tiers:
-            for test in (can_resume, will_do) if job.spec.flavour or job.platform else (will_do,):
-                if known := [
-                    host for host in returned if host.lab in labs and test(host)
-                ]:  # needs only a delta
+            for test in tests:
+                if known := [host for host in returned if host.lab in labs and test(host)]:  # a delta will do
                     return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
-                for lab in sorted(
-                    labs,
-                    key=lambda lab: (
-                        self._loss_holding_in(job, lab, beside) + self._relayed(lab.hosts[0], runner, *beside)
-                    ),
-                ):
-                    if drawn := draw(self._state, lab.hosts, test):
-                        return min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
+            choices = [
+                (
+                    loss + is_unable * (UNABLE_LOSS_SECONDS + fetch_seconds(state, job, lab.hosts[0])),
+                    lab,
+                    test,
+                )
+                for lab, loss in zip(labs, map(loss_in, labs), strict=True)
+                for is_unable, test in enumerate(tests)
+            ]
+            for _, lab, test in sorted(choices, key=lambda each: each[0]):
+                if drawn := draw(state, lab.hosts, test):
+                    return min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
         return None
 
     def _loss_holding_in(self, job: Job, lab: Lab, beside: Sequence[Host]) -> float:
@@ -142,6 +156,9 @@ class HolderPlacement:
             self._age_behind(job, lab.link.inward) + self._age_behind(job, lab.link.outward) / 2
         )  # one relays
         age += self._worn(job, lab.disks.weight / max(1, lab.in_touch))
+        each_host = lab.copies.weight / max(1, lab.in_touch) * DAY
+        age += self._overused(job, each_host / state.fleet.writes.daily)
+        age += self._overused(job, lab.copies.weight / lab.link.inward.budget / tuning.spare_share)
         may_go_too = state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
         loss = tuning.power_off_loss_seconds * may_go_too
         if lab.campus != state.fleet.campus:
@@ -151,10 +168,14 @@ class HolderPlacement:
         fetch = 0.0 if lab.free else fetch_seconds(state, job, lab.hosts[0])
         return loss + noisy(state, tuning.restore_chance * (age + fetch))
 
+    def _overused(self, job: Job, share: float) -> float:
+        """Of a budget that whole copies take."""
+        return self._state.tuning.worn_seconds_a_gigabyte * job.size / 1e9 * share**3
+
     def _worn(self, job: Job, weight: float) -> float:
         """For the time by which sharing a disk's budget with so much would delay its saves."""
         tuning, size = self._state.tuning, job.pace.changed_size or self._state.tuning.usual_delta
-        return tuning.wear_weight * weight_of(size) * weight * DAY / tuning.daily_save_bytes
+        return tuning.wear_weight * weight_of(size) * weight * DAY / self._state.fleet.writes.daily
 
     def _age_behind(self, job: Job, link: Link) -> float:
         """The interval that the link would afford the job, and the wait for its first copy."""
@@ -171,18 +192,20 @@ class HolderPlacement:
         fetches += not job.has_slot_on(host)
         wait = fetches * fetch_seconds(self._state, job, host)
         worn = self._worn(job, host.disk.weight)
-        worn += tuning.failure_loss_seconds * (host.written > tuning.daily_write_bytes)
+        worn += tuning.failure_loss_seconds * (host.written > self._state.fleet.writes.most_daily)
+        worn += self._overused(job, host.copies.weight * DAY / self._state.fleet.writes.most_daily)
+        worn += self._overused(job, host.written / self._state.fleet.writes.most_daily)
         crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores())
         return (
             tuning.restore_chance * (wait + worn + crowded)
             + throttled(self._state, job, host)
-            + self._relayed(host, runner)
+            + self._relayed(job, host, runner)
         )
 
-    def _relayed(self, host: Host, *peers: Host | None) -> float:
-        return RELAY_LOSS_SECONDS * sum(
-            bool(peer and self._state.reach.way(peer, host).relay) for peer in peers
-        )
+    def _relayed(self, job: Job, host: Host, *peers: Host | None) -> float:
+        relays = (self._state.reach.way(peer, host).relay for peer in peers if peer)
+        chance = self._state.tuning.restore_chance
+        return sum(RELAY_LOSS_SECONDS + chance * self._age_behind(job, each.link) for each in relays if each)
 
     def _needlessly_alike(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> list[Lab]:
         """The labs on the other holders' power, if one on another supply would take the copy."""

@@ -2,19 +2,21 @@
 
 from collections.abc import Callable, Sequence
 from itertools import chain
-from math import inf
+from math import exp, inf
 
 from tidepool.model.fleet import least_room
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
+from tidepool.site.placement.crowding import Crowding
 from tidepool.site.placement.disk import can_fetch, is_cramped_by_copy, room_beside_copy
-from tidepool.site.placement.scoring import draw, fetch_seconds, is_closing, noisy, throttled
+from tidepool.site.placement.scoring import draw, fetch_seconds, is_closing, noisy, throttled, write_seconds
 from tidepool.site.state import CampusState
 
 
 class RunnerPlacement:
     def __init__(self, state: CampusState) -> None:
         self._state = state
+        self._crowding = Crowding(state)
 
     def runner(
         self, job: Job, holders: Sequence[Host], patience: float, barred: Callable[[Host], bool]
@@ -42,22 +44,26 @@ class RunnerPlacement:
                 state.tuning.restore_chance * spoilt
                 + throttled(state, job, host)
                 + self._ill_suited(job, host)
+                + self._crowding.of_host(job, host)
                 + unfit
             )
 
         def loss_on_holder(host: Host) -> float:
-            return self._hazard(job, host.lab, ()) + self._away(host.lab) + loss_on(host)
+            in_lab = self._crowding.of_link(job, host.lab) + self._hazard(job, host.lab, ())
+            return in_lab + self._away(host.lab) + loss_on(host)
 
         best = min((h for h in holders if will_do(h) and h not in failed), key=loss_on_holder, default=None)
-        if best and best.local and not self._ill_suited(job, best):
-            return best  # it needs no fetch, which outweighs whatever its lab's link is like
+        is_strained = best and self._crowding.of_link(job, best.lab) > state.tuning.bearable_save_seconds
+        if best and best.local and not (is_strained or self._ill_suited(job, best)):
+            return best  # it needs no fetch
         least = loss_on_holder(best) if best else inf
         for lab_loss, lab in self._labs_to_run(job, holders, patience, failed):
             if lab_loss >= least:
                 break
             if drawn := draw(state, list(lab.free), will_do):
                 host = min(drawn, key=loss_on)
-                if (loss := lab_loss + throttled(state, job, host) + self._ill_suited(job, host)) < least:
+                loss = lab_loss + throttled(state, job, host) + self._ill_suited(job, host)
+                if (loss := loss + self._crowding.of_host(job, host)) < least:
                     best, least = host, loss
         ready = (host for host in job.run.kept_afar if job.id in host.ready_for and host.takes_more)
         return best or next((h for h in ready if not (barred(h) or state.health.avoids(job, h))), None)
@@ -74,19 +80,23 @@ class RunnerPlacement:
             journey = journey_seconds(self._state, job, holders, lab)
             if lab.campus != fleet.campus and journey >= patience:
                 continue
-            # The lab's jobs share its link, and each one more makes their checkpoints older.
-            age = (lab.slots - lab.free_slots + 1) * tuning.usual_delta / lab.link.outward.budget
             wait = min(journey, tuning.failure_loss_seconds) + lab.link.inward.backlog_seconds * bool(holders)
-            # A lab's free slots are where the jobs whose copies it holds would be restored.
-            crowding = tuning.full_lab_loss_seconds * (1 - lab.free_slots / lab.slots)
-            loss = noisy(self._state, tuning.restore_chance * age + crowding) + wait + self._away(lab)
+            crowding = self._crowding.of_link(job, lab) + self._crowding.of_room(job, lab)
+            loss = noisy(self._state, crowding) + wait + self._away(lab)
+            if any(holder.lab is lab for holder in job.save.holders):  # which would then be replaced
+                loss += min(write_seconds(self._state, job.size), tuning.full_lab_loss_seconds)
             scored.append((loss + self._hazard(job, lab, failed), lab))
         return sorted(scored, key=lambda each: each[0])
 
     def _ill_suited(self, job: Job, host: Host) -> float:
         wanted = self._state.health.labs_to_return_to(job)
         untried = self._state.tuning.failure_loss_seconds * bool(wanted and host.lab not in wanted)
-        return self._cramped(job, host) + self._confined(job, host) + untried
+        return (
+            self._cramped(job, host)
+            + self._confined(job, host)
+            + self._crowding.of_drafts(job, host)
+            + untried
+        )
 
     def _confined(self, job: Job, host: Host) -> float:
         """A snapshot is bound to its host's platform, which may leave it few places to resume."""
@@ -115,6 +125,8 @@ class RunnerPlacement:
         """What broke one host may have broken its lab, and what broke two labs their campus."""
         state, tuning = self._state, self._state.tuning
         loss = tuning.closing_loss_seconds * is_closing(state, lab)
+        outlasts_it = exp(-2 * (lab.closes - state.clock.now) / tuning.usual_life_seconds)
+        loss += tuning.remote_loss_seconds * outlasts_it
         loss += tuning.power_off_loss_seconds * (job.is_restore and state.detector.may_be_off(lab))
         if failed:
             labs_there = {host.lab for host in failed if host.lab.campus == lab.campus}

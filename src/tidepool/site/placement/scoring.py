@@ -15,6 +15,15 @@ def is_closing(state: CampusState, lab: Lab) -> bool:
     return lab.closes - state.clock.now < state.tuning.closing_seconds
 
 
+def write_seconds(state: CampusState, size: float) -> float:
+    """What so many bytes on a disk cost other jobs, whose saves they put off."""
+    return state.tuning.prior_hazard * state.fleet.writes.saves.pressure**2 / 2 * size
+
+
+def writes_are_dear(state: CampusState) -> bool:
+    return write_seconds(state, 1e9) > state.tuning.dear_seconds_a_gigabyte
+
+
 def fetch_seconds(state: CampusState, job: Job, host: Host) -> float:
     return max(job.size, LEAST_SIZE) / state.fleet.plans.campus(host.lab.campus).host_link
 

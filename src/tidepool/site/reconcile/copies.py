@@ -14,6 +14,7 @@ from tidepool.site.placement.disk import (
     disk_shared_with_copy,
     disk_that_no_host_lends,
 )
+from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile.holders import HOLDERS, Holders
 from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.state import CampusState
@@ -65,11 +66,16 @@ class Copies:
             return False
         if not (runner.can_send(job.id, capture.proposal.checkpoint) and _has_base(job, capture, peer)):
             return False
-        # A large first copy goes to its disk, so that later drafts need memory only for their changes.
+        # A large first copy may go to its disk, so that later drafts need memory only for their changes.
         saved = job.record.checkpoint
         is_first = saved is not None and job.size > SMALL_DRAFTS_BYTES and not job.is_followed_by(peer, saved)
-        in_memory = peer.streams and not is_first
-        return self._send(job, capture, [runner], runner, peer, Priority.SAVE, in_memory=in_memory)
+        in_memory = peer.streams and (not is_first or writes_are_dear(self._state))
+        # A large one would otherwise wait behind every small one, however old its job's work.
+        is_overdue = self._state.clock.reached(job.unprotected_since + 2 * job.pace.draft_interval)
+        priority = (
+            Priority.FIRST_SAVE if is_overdue and saved and writes_are_dear(self._state) else Priority.SAVE
+        )
+        return self._send(job, capture, [runner], runner, peer, priority, in_memory=in_memory)
 
     def is_queued(self, job: Job) -> bool:
         """Whether the capture in hand waits for a link, and has yet to set out for any holder."""

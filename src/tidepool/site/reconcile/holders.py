@@ -11,6 +11,7 @@ from tidepool.site.placement.disk import (
 )
 from tidepool.site.placement.holders import HolderPlacement, wants_spare
 from tidepool.site.placement.places import Place, is_in_reach, place_of
+from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile.moves import leave_at
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
@@ -104,7 +105,7 @@ class Holders:
             job.run.candidate or job.run.berth or job.record.trial
         )
         has_time = job.size / kept[0].links[0].inward.budget < job.pace.interval / 2
-        if is_steady and has_time and self._lacks_free_slot(job, kept):
+        if is_steady and has_time and not writes_are_dear(state) and self._lacks_free_slot(job, kept):
             kept[-1] = placement.holder_with_slot(job, runner, kept[:-1]) or kept[-1]
 
     def _shorten_queue(self, job: Job, runner: Host | None, kept: list[Host]) -> None:

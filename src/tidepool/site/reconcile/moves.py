@@ -55,10 +55,12 @@ def move_from_cut_off(job: Job, runner: Host, has_ended: bool, state: CampusStat
 
 
 def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:
-    """A job that cannot leave a closing lab loses only the work after that time."""
-    if not state.clock.reached(leave_at(job, runner, state)):
-        return None
-    at = min(_last_save_at(job, runner, state), _output_piles_up_at(job, runner, state))
+    """A job that cannot leave a closing lab, or whose campus restarts, loses only its work after that."""
+    at, restarts = inf, state.fleet.restarts
+    if runner.local and state.clock.reached(restarts - state.tuning.closing_seconds):
+        at = _save_before(restarts, job, runner, state)
+    if state.clock.reached(leave_at(job, runner, state)):
+        at = min(at, _last_save_at(job, runner, state), _output_piles_up_at(job, runner, state))
     return at if job.save.safe_at < at and state.clock.reached(at) else None
 
 
@@ -93,11 +95,15 @@ def give_up_at(job: Job, runner: Host, move: Move, state: CampusState) -> float:
 
 
 def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
+    return _save_before(runner.lab.closes, job, runner, state)
+
+
+def _save_before(stop: float, job: Job, runner: Host, state: CampusState) -> float:
     """Early enough for all the lab's jobs to get a delta like its own out. So large ones go first."""
     lab, delta = runner.lab, job.pace.delta_size or job.size
     crowd = min((lab.slots - lab.free_slots) * delta / lab.link.outward.budget, state.tuning.evacuate_seconds)
     alone = 3 * delta / runner.links[0].outward.budget + state.tuning.stay_seconds / 2
-    return lab.closes - alone - crowd * (0.3 + 0.7 * job.turn)
+    return stop - alone - crowd * (0.3 + 0.7 * job.turn)
 
 
 def _output_piles_up_at(job: Job, runner: Host, state: CampusState) -> float:

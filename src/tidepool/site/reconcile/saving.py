@@ -17,6 +17,7 @@ from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
 from tidepool.site.placement.extra_copies import neighbour_for_drafts
+from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.copies import Copies
 from tidepool.site.reconcile.holders import HOLDERS
@@ -59,6 +60,7 @@ class Saving:
                 and not self._pacer.may_stay_draft(job, draft)
             )
             or self._state.clock.reached(self._pacer.save_due_at(job))
+            or self._replaces_repair(job, draft, runner)
         ):
             save.begin(draft, SavePhase.REPLICATING)
 
@@ -86,8 +88,10 @@ class Saving:
     def order_next(self, job: Job, epoch: int, runner: Host, *, at_once: bool) -> None:
         """A new neighbour gets everything from the runner, since a holder's copy would cross lab links."""
         save, lacks_base = job.save, self.lacks_base(job)
+        if writes_are_dear(self._state) and self._has_lost_draft(job, runner):
+            self._pacer.draft_lost(job)
         self._pacer.plan(job, runner)
-        if job.pace.draft_interval and not job.pace.drafts_to:
+        if job.pace.draft_interval and not (job.pace.drafts_to or job.pace.is_neighbour_far):
             save.neighbour = neighbour_for_drafts(self._state, job, runner)
             if save.neighbour is None:
                 tuning = self._state.tuning
@@ -152,10 +156,25 @@ class Saving:
     def _begin(self, job: Job, capture: Capture, runner: Host) -> None:
         can_wait = _is_staying(job, capture, runner) and job.save.wanted_since is None
         can_wait = can_wait and not self.lacks_base(job)
+        if writes_are_dear(self._state):
+            self._pacer.plan_from(job, capture, runner)
         is_draft = can_wait and self._pacer.may_stay_draft(job, capture)
         is_for_neighbour = can_wait and _neighbour_goes_first(job)
         job.save.begin(capture, SavePhase.DRAFTING if is_draft or is_for_neighbour else SavePhase.REPLICATING)
         self._pacer.captured(job, capture, is_draft=is_draft)
+
+    def _has_lost_draft(self, job: Job, runner: Host) -> bool:
+        draft = job.record.draft
+        return draft is not None and all(host is runner for host in self._state.sources(job, draft))
+
+    def _replaces_repair(self, job: Job, draft: Capture, runner: Host) -> bool:
+        """A new holder needs a whole copy, which may as well be of newer work."""
+        return (
+            writes_are_dear(self._state)
+            and self._pacer.is_nearly_due(job, draft)
+            and self._copies.needs_repair(job, runner)
+            and not self._copies.is_sending(job)
+        )
 
     def _keep_as_draft(self, job: Job, capture: Capture, runner: Host) -> None:
         save, checkpoint = job.save, capture.proposal.checkpoint
@@ -167,7 +186,10 @@ class Saving:
                 self._state.change(job, Draft(checkpoint, max(0.0, self._state.clock.now - capture.at)))
         elif peer and peer.takes_more and self._copies.send_draft(job, capture, runner, peer):
             return
-        elif save.phase is SavePhase.DRAFTING and _neighbour_goes_first(job):
+        elif save.phase is SavePhase.DRAFTING and (
+            _neighbour_goes_first(job) or writes_are_dear(self._state)
+        ):
+            self._pacer.draft_lost(job)
             self._state.change(job, Draft(checkpoint))  # uses up its number, and the next is for another
         else:
             save.phase = SavePhase.REPLICATING

@@ -9,6 +9,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.placement.holders import HolderPlacement, wants_spare
+from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.state import CampusState
 
 
@@ -23,7 +24,7 @@ class Spares:
         """For a running job with no save under way. One is sent just after a save, to arrive by the next."""
         state, saved, holders = self._state, job.record.saved, job.save.holders
         is_fresh = state.clock.now < job.save.saved_at + state.tuning.retry_seconds
-        if not (saved and is_fresh and wants_spare(job, runner, state.tuning)):
+        if not (saved and is_fresh and wants_spare(job, runner, state.tuning)) or writes_are_dear(state):
             return
         if any(host.local for host in self._transfers.of(job)) or self._placement.spare(job, runner, holders):
             return

@@ -8,15 +8,16 @@ the wear of disks and the budgets of links. The job follows the plan that loses 
 from itertools import pairwise
 from math import inf
 
-from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Due
+from tidepool.model.host_messages import Due
 from tidepool.model.job import SaveCost
 from tidepool.policy.cadence import is_modest, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.reliability import Reliability
 from tidepool.policy.save_plans import Plan, Planner
-from tidepool.policy.timetable import DAY
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, Order, RunPhase
+from tidepool.site.placement.extra_copies import far_neighbours, has_memory_for_drafts
+from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.services.reach import Reach
 from tidepool.site.state import CampusState
 
@@ -39,6 +40,11 @@ class Pacer:
     def runner_changed(self, job: Job) -> None:
         job.pace.draft_interval, job.pace.drafts_to = 0.0, None
 
+    def draft_lost(self, job: Job) -> None:
+        """The next is due at once, since the last save may be hours old."""
+        if job.pace.captured_at > -inf:
+            job.pace.captured_at, job.pace.planned, job.pace.ordered = -inf, None, None
+
     def repeat_order(self, job: Job) -> None:
         """Its runner may have missed the last."""
         job.pace.ordered = None
@@ -56,37 +62,57 @@ class Pacer:
         pace.cost_seconds = min(cost.seconds, ((pace.cost_seconds or cost.seconds) + cost.seconds) / 2)
         pace.holds_delta = proposal.base is not None
         pace.delta.size = proposal.delta_size
-        if not (is_draft and pace.delta_size):
+        if not is_draft or proposal.delta_size > pace.delta_size:
             pace.delta_size, pace.changed_size = proposal.delta_size, proposal.changed or proposal.delta_size
+
+    def plan_from(self, job: Job, capture: Capture, runner: Host) -> None:
+        """Again, if that capture is the first to measure the job, or its peer has since run out of memory."""
+        held = job.pace.held
+        is_crowded_out = held and not has_memory_for_drafts(self._state, job, held[0])
+        if job.record.saved and (is_crowded_out or not job.pace.delta_size):
+            self.captured(job, capture, is_draft=True)
+            job.pace.planned = None
+            self.plan(job, runner)
 
     def route(self, job: Job, runner: Host | None) -> None:
         """Enter what the job will send, write and keep in memory on the links and hosts that bear it."""
-        pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
+        pace, fleet, holders = job.pace, self._state.fleet, job.save.holders
         if pace.drafts_to not in holders:
             pace.drafts_to = None
         hops, route = _hops(job, runner, self._state.reach), _route(job, runner, self._state.reach)
-        disks = [disk for host in holders for disk in (host.disk, host.lab.disks)]
+        disks = [disk for host in holders for disk in (host.disk, host.lab.disks, fleet.writes.saves)]
         if job.record.saved and pace.interval:
             pace.weight = pace.delta.weight(pace.interval, self._pressure(route), pace.exposure)
             on_disks = pace.delta.weight(pace.interval, self._disk_pressure(job), pace.exposure)
-            on_disks *= _expansion(job)
+            on_disks *= pace.expansion
         else:  # a first copy that weighed nothing would make its holders' labs look idle, and draw all others
             pace.weight, on_disks = weight_of(job.size), 0.0
         loads = [(link, pace.weight) for link in route] + [(disk, on_disks) for disk in disks]
         if pace.drafts_to and hops:
             drafts = pace.delta.weight(pace.draft_interval, self._pressure(hops[0]))
             loads = [(link, max(drafts, load) if link in hops[0] else load) for link, load in loads]
+            pace.weight = max(pace.weight, drafts)
+        elif runner and pace.is_neighbour_far and pace.draft_interval and job.save.neighbour:
+            way = self._state.reach.path(runner, job.save.neighbour)
+            loads += [(link, pace.delta.weight(pace.draft_interval, self._pressure(way))) for link in way]
+        if holders:
+            copies = self._whole_copies(job) / len(holders)
+            loads += [
+                (each, copies)
+                for h in holders
+                for each in (h.copies, h.lab.copies, fleet.writes.whole_copies)
+            ]
         if job.run.phase is RunPhase.IDLE:  # it keeps its copies, and saves no more
             loads = []
         for link, load in pace.loads:
             link.weight, link.savers = max(0.0, link.weight - load), link.savers - 1
         for link, load in loads:
             link.weight, link.savers = link.weight + load, link.savers + 1
+        self._book_memory(job, runner)
         pace.route, pace.route_from, pace.loads = route, runner, loads
         for host in holders:
-            left = (1 - host.written / tuning.daily_write_bytes) / tuning.write_margin
-            host.disk.budget = tuning.daily_save_bytes / DAY * min(1.0, max(tuning.write_margin, left))
-        self._book_memory(job, runner)
+            host.disk.budget = fleet.writes.for_saves_on(host.written)
+        fleet.writes.refit(sum(len(lab.hosts) for lab in fleet.home_labs))
 
     def order_next(
         self, job: Job, epoch: int, runner: Host, *, at_once: bool, whole: bool, most_output: int
@@ -108,18 +134,23 @@ class Pacer:
         """Once for each capture, and again when a pause of its drafts begins or ends, or its links ease."""
         pace, tuning, asked = job.pace, self._state.tuning, job.spec.checkpoint_every
         may_draft = self._state.clock.reached(job.save.no_drafts_until) and not runner.is_limited
-        if pace.slowed_by and self._has_eased(job, runner):
+        wants_drafts = (
+            may_draft and not pace.draft_interval and pace.interval > tuning.longest_interval_seconds
+        )
+        if (pace.slowed_by and self._has_eased(job, runner)) or (
+            wants_drafts and self._state.clock.reached(pace.planned_at + tuning.revisit_seconds)
+        ):
             pace.planned = pace.ordered = None
             self.route(job, runner)
         if pace.planned == (planned := (runner, job.record.next_number, may_draft)):
             return
-        pace.planned = planned
+        pace.planned, pace.planned_at = planned, self._state.clock.now
         best, peer, pace.slowed_by = Plan(0.0, min(asked or inf, tuning.first_save_seconds)), None, None
         if (cost := self._measured_cost(job)) is not None:
             planner = self._planner(job, runner, cost)
             best = planner.saves_only()
             pace.earliest_save = tuning.earliest_save * best.interval
-            if may_draft and pace.route and self._has_memory(job, runner, pace.delta.size):
+            if may_draft and pace.route and pace.can_capture(runner, pace.delta.size):
                 drafts, host = self._best_drafts(job, runner, planner)
                 if drafts.draft_interval and best.loss - drafts.loss > tuning.least_draft_gain:
                     best, peer = drafts, host
@@ -127,6 +158,9 @@ class Pacer:
                 pace.slowed_by = max(pace.route, key=lambda link: link.pressure)
                 self._state.clock.again_in(max(asked or inf, tuning.recheck_seconds))
         _, pace.interval, pace.draft_interval, pace.exposure = best
+        pace.is_neighbour_far = peer is not None and peer not in job.save.holders
+        if pace.is_neighbour_far:
+            job.save.neighbour, peer = peer, None
         pace.drafts_to = peer
         self.route(job, runner)
         pace.pressure = self._pressure(pace.route)
@@ -135,6 +169,9 @@ class Pacer:
         """Unless it is the capture that comes nearest to the time of its next save."""
         pace = job.pace
         return pace.draft_interval > 0 and capture.at + pace.draft_interval / 2 < self._save_at(job)
+
+    def is_nearly_due(self, job: Job, draft: Capture) -> bool:
+        return draft.at > job.save.safe_at + self._state.tuning.early_save_share * job.pace.interval
 
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
@@ -156,7 +193,7 @@ class Pacer:
         hazard = self._reliability.hazard(runner.name, self._state.clock.now)
         on_holders = sum(map(self._cpu_share, holders))
         keeping = on_holders * (tuning.take_seconds_a_gigabyte + tuning.keep_seconds_a_gigabyte)
-        keeping += tuning.wear_seconds_a_gigabyte * _expansion(job) * len(holders)
+        keeping += tuning.wear_seconds_a_gigabyte * pace.expansion * len(holders)
         cost += tuning.save_cost_seconds + tuning.cpu_seconds_a_save * (self._cpu_share(runner) + on_holders)
         is_excused = asked < inf and is_modest(pace.delta.rate(asked), pace.route)
         return Planner(
@@ -171,6 +208,7 @@ class Pacer:
             rate=min((link.budget for link in pace.route), default=inf),
             longest=longest,
             asked=asked,
+            oldest=tuning.oldest_save_seconds,
         )
 
     def _best_drafts(self, job: Job, runner: Host, planner: Planner) -> tuple[Plan, Host | None]:
@@ -183,12 +221,19 @@ class Pacer:
                 pressure = self._pressure(self._state.reach.path(runner, host))
                 plan = planner.drafts_to_holder(self._taking(host), pressure, tuning.far_exposure)
                 loss = plan.loss + tuning.new_peer_loss / 2 * (host is not pace.drafts_to)
-                if loss < best.loss and self._has_memory(job, host, pace.delta.size):
+                if loss < best.loss and has_memory_for_drafts(self._state, job, host):
+                    best, peer = plan._replace(loss=loss), host
+        # A holder's copy spares little memory if most of the state changes.
+        if writes_are_dear(self._state) and (peer is None or 2 * pace.delta.size > job.size):
+            for host in far_neighbours(self._state, job, runner):
+                pressure = self._pressure(self._state.reach.path(runner, host))
+                plan = planner.drafts_to_neighbour(self._taking(host), tuning.far_exposure, pressure)
+                if (loss := plan.loss + tuning.new_peer_loss * (host is not neighbour)) < best.loss:
                     best, peer = plan._replace(loss=loss), host
         if neighbour and not (neighbour.lab is runner.lab and job.is_followed_by(neighbour, saved)):
             neighbour = None
         if runner.lab.in_touch > 1 and (
-            neighbour or not pace.holds_delta or self._has_memory(job, runner, job.size)
+            neighbour or not pace.holds_delta or pace.can_capture(runner, job.size)
         ):
             taking = self._taking(neighbour) if neighbour else 0.0
             plan = planner.drafts_to_neighbour(taking, tuning.near_exposure)
@@ -197,10 +242,22 @@ class Pacer:
         return best, peer
 
     def _pressure(self, links: list[Link]) -> float:
-        return max((link.pressure for link in links), default=0.0) / self._state.tuning.link_fill
+        return max((link.pressure_at(self._state.tuning.link_fill) for link in links), default=0.0)
 
     def _disk_pressure(self, job: Job) -> float:
-        return max((host.disk.pressure for host in job.save.holders if host.disk.budget), default=0.0)
+        disks = (self._state.fleet.writes.saves, *(host.disk for host in job.save.holders))
+        return max(disk.pressure for disk in disks if disk.budget)
+
+    def _whole_copies(self, job: Job) -> float:
+        """The bytes a second that it is expected to write however rare its saves are.
+
+        Each holder gets a first copy, and may be lost. A lost runner's draft is saved, and copied once more.
+        """
+        pace, holders = job.pace, len(job.save.holders)
+        hazard = self._reliability.hazard(job.save.holders[0].name, self._state.clock.now)
+        copies = holders / self._state.tuning.usual_life_seconds + (holders + 1) * hazard
+        rescues = holders * hazard * bool(pace.draft_interval)
+        return pace.expansion * (copies * job.size + rescues * pace.delta.size)
 
     def _cpu_share(self, host: Host) -> float:
         return self._state.tuning.cpu_share(host.spare_cores())
@@ -216,20 +273,18 @@ class Pacer:
         return job.pace.cost_seconds
 
     def _book_memory(self, job: Job, runner: Host | None) -> None:
-        """The runner holds what has changed since the last save, and so does the host of its drafts."""
+        """A peer keeps what has changed since the last save. The runner needs it only in passing."""
         pace = job.pace
-        for host, size in pace.held:
-            host.held -= size
-        keepers = (
-            (runner, pace.drafts_to or job.save.neighbour) if job.save.holders and pace.draft_interval else ()
-        )
-        pace.held = [(host, int(pace.delta.size * _expansion(job))) for host in keepers if host]
-        for host, size in pace.held:
-            host.held += size
-
-    def _has_memory(self, job: Job, host: Host, delta: float) -> bool:
-        own = sum(size for holder, size in job.pace.held if holder is host)
-        return delta * _expansion(job) <= max(host.spare_memory + own, SMALL_DRAFTS_BYTES)
+        if pace.held:
+            pace.held[0].held -= pace.held[1]
+        peer = (pace.drafts_to or job.save.neighbour) if pace.draft_interval and job.save.holders else None
+        pace.held = (peer, int(job.draft_size_on(peer) * pace.expansion)) if peer else None
+        if pace.held:
+            pace.held[0].held += pace.held[1]
+        if pace.route_from:
+            pace.route_from.captures.pop(job.id, None)
+        if runner and job.save.holders:
+            runner.captures[job.id] = int(pace.delta.size * pace.expansion)
 
     def _due_at(self, job: Job) -> float:
         pace, saved, asked = job.pace, job.record.saved, job.spec.checkpoint_every
@@ -250,8 +305,3 @@ def _hops(job: Job, runner: Host | None, reach: Reach) -> list[list[Link]]:
 def _route(job: Job, runner: Host | None, reach: Reach) -> list[Link]:
     wear = [host.wear for host in job.save.holders if host.wear]
     return wear + [link for hop in _hops(job, runner, reach) for link in hop]
-
-
-def _expansion(job: Job) -> float:
-    """Bytes of pages for each on the wire."""
-    return max(1.0, job.pace.changed_size / max(1, job.pace.delta_size))
