@@ -183,6 +183,10 @@ class Client:
     def status(self, job: JobId) -> JobView:
         return self._call(routes.STATUS, StatusQuery(), job)
 
+    def statuses(self, jobs: Iterable[JobId], *, timeout: float = PATIENCE_SECONDS) -> list[JobView]:
+        """Far quicker than `status` in a loop. An outage of `timeout` seconds raises `TimeoutError`."""
+        return Waiting(self._call, jobs, timeout).look()
+
     def spec(self, job: JobId) -> JobSpec:
         return self._call(routes.SPEC, Nothing(), job)
 

@@ -31,7 +31,7 @@ class Waiting:
     def for_any(self) -> list[JobView]:
         pause, longest = PAUSE_SECONDS
         while True:
-            over = [view for view in self._look() if view.is_over]
+            over = [view for view in self.look() if view.is_over]
             for view in over:
                 del self._left[view.id]
             if over or not self._left:
@@ -44,7 +44,7 @@ class Waiting:
     def _patience(self) -> float:
         return self._deadline - time.monotonic()
 
-    def _look(self) -> list[JobView]:
+    def look(self) -> list[JobView]:
         """A job that no listing has is asked for by name, so that one which is gone raises."""
         try:
             views = {view.id: view for view in self._listed()}

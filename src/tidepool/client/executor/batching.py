@@ -1,0 +1,68 @@
+"""Which calls share a job.
+
+A call goes alone until others of its function have proved short, so long calls never wait for each other.
+A batch that fails or overruns is split. That is safe, because a job affects nothing but its own results.
+"""
+
+from collections import deque
+from collections.abc import Hashable, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Any
+
+BATCH_SECONDS = 2.0  # about what a job costs to start and end
+OVERRUN_SECONDS = 30.0
+MAX_BATCH_CALLS = 1_000
+MAX_BATCH_BYTES = 16 << 20  # of arguments and results, which a job holds in memory
+SPLIT_INTO = 8
+
+
+@dataclass(eq=False)
+class Call:
+    kind: Hashable  # the same for calls of the same code
+    name: str
+    function: bytes
+    arguments: bytes
+    future: Future[Any] = field(default_factory=Future)
+    largest_batch: int = MAX_BATCH_CALLS
+    _has_begun: bool = False
+
+    def begin(self) -> bool:
+        """Ends the time in which it can be cancelled, and says whether its outcome is still wanted."""
+        if not self._has_begun:
+            self._has_begun = True
+            self.future.set_running_or_notify_cancel()
+        return not self.future.done()
+
+
+class Backlog:
+    def __init__(self) -> None:
+        self.calls: deque[Call] = deque()
+        self._shares: dict[Hashable, float] = {}  # of a batch, that one call of each kind takes
+
+    def learn(self, kind: Hashable, seconds: float, result_bytes: float) -> None:
+        share = max(seconds / BATCH_SECONDS, result_bytes / MAX_BATCH_BYTES)
+        self._shares[kind] = max(share, self._shares.get(kind, 0) / 2)
+
+    def next_batch(self) -> list[Call]:
+        batch: list[Call] = []
+        taken = 0.0
+        while self.calls:
+            call = self.calls[0]
+            if call.future.cancelled():
+                self.calls.popleft()
+                continue
+            taken += self._shares.get(call.kind, 1) + len(call.arguments) / MAX_BATCH_BYTES
+            if batch:
+                if call.function != batch[-1].function:
+                    taken += len(call.function) / MAX_BATCH_BYTES
+                is_full = taken > 1 or len(batch) >= min(call.largest_batch, batch[0].largest_batch)
+                if is_full or call.kind != batch[0].kind:
+                    break
+            batch.append(self.calls.popleft())
+        return batch
+
+    def split(self, batch: Sequence[Call]) -> None:
+        for call in batch:
+            call.largest_batch = max(1, len(batch) // SPLIT_INTO)
+        self.calls.extendleft(reversed(batch))

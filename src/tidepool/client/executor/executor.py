@@ -1,0 +1,127 @@
+"""`concurrent.futures` on a pool."""
+
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent import futures
+from functools import cached_property, partial
+from pathlib import Path
+from typing import Any, ParamSpec, TypeVar
+
+from tidepool.client.client import Client
+from tidepool.client.config import ClientConfig
+from tidepool.client.executor.batching import Call
+from tidepool.client.executor.dispatcher import Dispatcher
+from tidepool.client.executor.pickling import pickled
+from tidepool.client.session import Session
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+_OWN_SETTINGS = ("command", "array", "each", "results", "success_codes")
+_open: set["Executor"] = set()
+
+
+class Executor(futures.Executor):
+    """Runs functions as jobs. `spec` takes a job file's keys, such as `memory`, `software` and `container`.
+
+    `config` is as for `Client`, or is one. `python` is the job's interpreter, which must be of this version.
+    """
+
+    def __init__(
+        self,
+        config: Client | ClientConfig | Path | str | None = None,
+        *,
+        max_workers: int | None = None,
+        python: str = "python3",
+        **spec: Any,
+    ) -> None:
+        if max_workers is not None and max_workers <= 0:
+            raise ValueError("max_workers must be greater than 0")
+        for key in spec.keys() & _OWN_SETTINGS:
+            raise TypeError(
+                f"An Executor takes no `{key}`, since it runs functions and returns their values."
+            )
+        self._software = Path(spec["software"]).resolve() if spec.get("software") else None
+        self._client = config if isinstance(config, Client) else Client(config)
+        self._owns_client = self._client is not config
+        session = Session(self._client, "an Executor", spec)
+        self._dispatcher = Dispatcher(session, python, max_workers or sys.maxsize)
+        self._has_ended = threading.Event()
+        _open.add(self)
+        threading.Thread(target=self._run, name="tidepool-executor", daemon=True).start()
+
+    def submit(
+        self, fn: Callable[Arguments, Result], /, *args: Arguments.args, **kwargs: Arguments.kwargs
+    ) -> futures.Future[Result]:
+        """The call gets the function and its arguments as they are now."""
+        self._dispatcher.require_open()
+        function = fn if isinstance(fn, _Function) else _Function(fn, self._software)
+        try:
+            call = Call(
+                function.kind, function.name, function.pickled, pickled((args, kwargs), self._software)
+            )
+        except Exception as error:
+            (failed := futures.Future[Result]()).set_exception(error)
+            return failed
+        self._dispatcher.add(call)
+        return call.future
+
+    def map(self, fn: Callable[..., Result], *iterables: Iterable[Any], **options: Any) -> Iterator[Result]:
+        """`chunksize` does nothing, since calls are batched by how long they take."""
+        return super().map(_Function(fn, self._software), *iterables, **options)
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        self._dispatcher.close(cancel=cancel_futures)
+        try:
+            if wait:
+                self._has_ended.wait()
+        except KeyboardInterrupt as interrupt:
+            self._end_after(interrupt)
+            raise
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._end_after(error)
+
+    def _end_after(self, error: BaseException | None) -> None:
+        """Ctrl-C ends running calls too, as it does those of local processes."""
+        if isinstance(error, KeyboardInterrupt):
+            self._dispatcher.close(cancel=True, error=futures.BrokenExecutor("It was interrupted."))
+            self._has_ended.wait()
+        else:
+            self.shutdown()
+
+    def _run(self) -> None:
+        try:
+            self._dispatcher.run()
+        finally:
+            if self._owns_client:
+                self._client.close()
+            _open.discard(self)
+            self._has_ended.set()
+
+
+class _Function:
+    """Pickled once, however many calls `map` makes of it."""
+
+    def __init__(self, function: Callable[..., Any], software: Path | None) -> None:
+        self._function, self._software = function, software
+        inner = function.func if isinstance(function, partial) else function
+        self.name: str = getattr(inner, "__name__", type(inner).__name__)
+        self.kind = self.name, getattr(inner, "__code__", None)
+
+    def __call__(self, *args: Any) -> Any:
+        return self._function(*args)
+
+    @cached_property
+    def pickled(self) -> bytes:
+        return pickled(self._function, self._software)
+
+
+def _finish_before_exit() -> None:
+    for executor in list(_open):
+        executor._end_after(getattr(sys, "last_value", None))
+
+
+# As the standard executors do. With `atexit` it would run after they have stopped taking work.
+threading._register_atexit(_finish_before_exit)  # type: ignore[attr-defined]

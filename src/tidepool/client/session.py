@@ -1,0 +1,98 @@
+"""The jobs that a program such as a workflow engine submits one by one, with the same settings."""
+
+import os
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from threading import Event
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
+
+from tidepool.client.client import Client
+from tidepool.client.inputs import Inputs
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId
+from tidepool.model.job import JobState, Stream
+from tidepool.model.limits import MAX_NAME_CHARACTERS
+from tidepool.model.reasons import Reason
+from tidepool.model.spec import JobSpec
+from tidepool.model.units import parse_duration, parse_size
+from tidepool.model.views import JobView
+
+Answer = TypeVar("Answer")
+
+RETRY_SECONDS = 2.0
+SHOWN_BYTES = 4000  # of a failed job's stderr
+_UPLOADED = ("inputs", "software", "data", "guest_software")
+_COMPLETED = ("inputs", "software", "data", "container", "excerpts", "job_data")
+_PARSERS: dict[str, Callable[[str], float]] = {
+    "memory": parse_size,
+    "disk": parse_size,
+    "time_limit": parse_duration,
+    "checkpoint_every": parse_duration,
+}
+
+
+class Session:
+    """Uploads what `settings` name once, and keeps it until `close`. Requests outlast any outage.
+
+    The pool drops an upload with the last job that names it, so a cancelled job names these throughout.
+    """
+
+    def __init__(self, client: Client, owner: str, settings: Mapping[str, Any]) -> None:
+        self.client, self.given_up = client, Event()
+        files = {key: value for key, value in settings.items() if key in _UPLOADED}
+        fields: dict[str, Any] = {
+            key: _PARSERS[key](value) if key in _PARSERS and isinstance(value, str) else value
+            for key, value in settings.items()
+            if key not in files
+        }
+        spec = JobSpec(("true",), **fields)
+        self._keeper = client.submit(replace(spec, name=f"uploads of {owner}"), **files)
+        client.cancel(self._keeper)
+        complete = client.spec(self._keeper)
+        self.spec = replace(spec, **{key: getattr(complete, key) for key in _COMPLETED})
+
+    def close(self) -> None:
+        self.discard(self._keeper)
+
+    def patiently(self, request: Callable[[], Answer]) -> Answer:
+        while True:
+            try:
+                return request()
+            except (TidepoolError, TimeoutError) as error:
+                passes = isinstance(error, TimeoutError) or error.code in (Code.UNAVAILABLE, Code.OVERLOADED)
+                if not passes or self.given_up.wait(RETRY_SECONDS):
+                    raise
+
+    def submit(self, name: str, files: Inputs = (), **changes: Any) -> JobId:
+        name = "".join(filter(str.isprintable, self.spec.name or name))[:MAX_NAME_CHARACTERS]
+        spec, key = replace(self.spec, name=name, **changes), os.urandom(12).hex()
+        return self.patiently(lambda: self.client.submit(spec, inputs=files, key=key))
+
+    def statuses(self, jobs: Iterable[JobId]) -> dict[JobId, JobView]:
+        wanted = list(jobs)
+        return {view.id: view for view in self.patiently(lambda: self.client.statuses(wanted))}
+
+    def failure(self, view: JobView) -> str:
+        """Why a job has stopped. It is cancelled if it was held, and kept for its owner to look at."""
+        self.patiently(lambda: self.client.cancel(view.id))
+        stderr = b""
+        with suppress(TidepoolError):
+            for piece in self.client.logs(view.id, Stream.STDERR):
+                stderr = (stderr + piece)[-SHOWN_BYTES:]
+        state = "was held, and is now cancelled" if view.state is JobState.HELD else f"ended as {view.state}"
+        return f"Job {view.id} {state}. {view.reason}\n{stderr.decode(errors='replace')}".strip()
+
+    def discard(self, job: JobId) -> None:
+        try:
+            self.patiently(lambda: self.client.cancel(job))
+            self.patiently(lambda: self.client.remove(job))
+        except TidepoolError as error:
+            if error.code is not Code.NOT_FOUND:
+                raise
+
+
+def has_stopped(view: JobView) -> bool:
+    """Whoever holds a job by hand means to release it, but nobody may be there to see the pool hold one."""
+    return view.is_over or (view.state is JobState.HELD and view.reason_code != Reason.HELD_BY_OWNER)

@@ -1,0 +1,182 @@
+"""`Executor` on a real pool."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from concurrent import futures
+from pathlib import Path
+
+import pytest
+
+from tidepool.client import Executor, JobSpec, TidepoolError
+from tidepool.client.executor import dispatcher, runner
+
+SMALL = {"memory": "256MB", "disk": 64 << 20}
+SCALE = 3
+
+
+class Point:
+    def scale(self):
+        return SCALE
+
+
+@pytest.fixture
+def submitted(client, monkeypatch):
+    names, submit = [], client.submit
+    monkeypatch.setattr(
+        client, "submit", lambda spec, **more: names.append(spec.name) or submit(spec, **more)
+    )
+    return names
+
+
+@pytest.fixture
+def executor(client):
+    with Executor(client, **SMALL) as executor:
+        yield executor
+
+
+@pytest.fixture
+def new_jobs(client):
+    before = {view.id for view in client.jobs()}
+    return lambda: [view for view in client.jobs() if view.id not in before]
+
+
+@pytest.fixture
+def python(shared_pool, tmp_path):
+    env = os.environ | {"TIDEPOOL_CONFIG": str(shared_pool.client_file)}
+    return lambda *words: subprocess.Popen(
+        [sys.executable, *words],
+        env=env,
+        cwd=tmp_path,
+        stdout=subprocess.PIPE,
+        text=True,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    )
+
+
+def test_small_calls_of_a_closure_share_jobs_and_leave_nothing_behind(client, submitted, new_jobs, tmp_path):
+    (tmp_path / "offset").write_text("7")
+    seen = []
+
+    def work(number):
+        seen.append(number)  # each call has its own copy, whatever its batch
+        return sum(seen) * SCALE + int(Path("offset").read_text())
+
+    with Executor(client, inputs=[tmp_path / "offset"], max_workers=2, **SMALL) as executor:
+        assert list(executor.map(work, range(1000))) == [3 * n + 7 for n in range(1000)]
+        assert executor.submit(work, number=1).result() == 10  # the upload outlived those jobs
+    assert len(submitted) < 100
+    assert new_jobs() == []
+
+
+def test_an_exception_comes_back_with_its_traceback_and_so_does_output(executor, capsys):
+    class Odd(Exception):
+        def __init__(self, one, other):
+            super().__init__(f"{one} and {other}")
+
+    def divide(by):
+        print("dividing")
+        return 1 / by
+
+    def fail():
+        raise Odd(1, 2)
+
+    calls = [(divide, 0), (fail,), (sys.exit, 3), (threading.Lock,), (str, threading.Lock())]
+    zero, odd, left, result, argument = (f.exception() for f in [executor.submit(*call) for call in calls])
+    assert isinstance(zero, ZeroDivisionError)
+    assert "in divide\n    return 1 / by" in "".join(traceback.format_exception(zero))
+    assert "Odd: 1 and 2" in str(odd)
+    assert left.code == 3
+    assert "pickle" in str(result)
+    assert "pickle" in str(argument)
+    assert capsys.readouterr().out == "dividing\n"
+
+
+def test_a_class_that_comes_back_is_the_callers_own_and_unchanged(executor, monkeypatch):
+    point = executor.submit(Point).result()
+    monkeypatch.setitem(globals(), "SCALE", 4)
+    assert (type(point), point.scale()) == (Point, 4)
+
+
+def test_a_call_that_crashes_its_batch_fails_alone(executor):
+    def work(number):
+        return os._exit(7) if number == 2 else number
+
+    executor.submit(work, 0).result()
+    made = [executor.submit(work, number) for number in range(4)]
+    with pytest.raises(TidepoolError, match=r"failed.* 7"):
+        made.pop(2).result()
+    assert [future.result() for future in made] == [0, 1, 3]
+
+
+def test_short_calls_do_not_wait_for_a_long_one_in_their_batch(executor, client, new_jobs, monkeypatch):
+    monkeypatch.setattr(dispatcher, "OVERRUN_SECONDS", 1)
+    executor.submit(time.sleep, 0).result()
+    with executor._dispatcher._lock:  # so that they make one batch
+        long, short = executor.submit(time.sleep, 600), executor.submit(time.sleep, 0)
+    try:
+        assert short.result(timeout=120) is None
+    finally:
+        for view in new_jobs():
+            client.cancel(view.id)
+    assert "cancelled" in str(long.exception())
+
+
+def test_calls_that_no_host_has_started_time_out_and_can_be_cancelled(client, new_jobs):
+    parent = client.submit(JobSpec(("sleep", "600")))
+    executor = Executor(client, after=[parent])
+    with pytest.raises(TimeoutError):
+        list(executor.map(abs, range(3), timeout=0.5))
+    first, *others = (executor.submit(abs, number) for number in range(20))
+    assert first.cancel()
+    assert futures.wait([first], timeout=30).done == {first}
+    executor.shutdown(cancel_futures=True)
+    assert all(future.cancelled() for future in others)
+    assert [view.id for view in new_jobs()] == [parent]
+    client.cancel(parent)
+    with pytest.raises(RuntimeError, match="after shutdown"):
+        executor.submit(abs, 1)
+
+
+def test_another_python_is_refused(executor, monkeypatch):
+    monkeypatch.setattr(runner, "python_version", lambda: "cpython 3.99")
+    with pytest.raises(TidepoolError, match=r"Your Python is cpython 3.99 and the job's is cpython 3.\d+"):
+        list(executor.map(abs, range(100)))
+    with pytest.raises(TidepoolError, match=r"python:3\.99-slim"):
+        executor.submit(abs, 1)
+
+
+def test_a_scripts_own_modules_travel_and_it_does_not_exit_before_its_calls(python, tmp_path):
+    (tmp_path / "model.py").write_text(
+        "import functools, tidepool.client\n"
+        "@functools.cache\n"
+        "def fib(n): return n if n < 2 else fib(n - 1) + fib(n - 2)\n"
+    )
+    script = "import model; model.tidepool.client.Executor().submit(model.fib, 80)"
+    done = python("-c", script + ".add_done_callback(lambda future: print(future.result()))")
+    assert done.communicate()[0] == "23416728348467685\n"
+
+
+def test_ctrl_c_ends_running_calls(python, new_jobs):
+    script = python(
+        "-uc",
+        "import time, tidepool.client\n"
+        "with tidepool.client.Executor() as pool:\n"
+        "    future = pool.submit(time.sleep, 600)\n"
+        "    while not future.running(): time.sleep(0.1)\n"
+        "    print(future.cancel())\n"
+        "    future.result()\n",
+    )
+    assert script.stdout.readline() == "False\n"
+    script.send_signal(signal.SIGINT)
+    script.communicate(timeout=60)
+    assert new_jobs() == []
+
+
+def test_the_example(python):
+    script = python(Path(__file__).parents[2] / "examples" / "executor" / "walks.py")
+    assert script.communicate()[0].startswith("1000 walks")
