@@ -1,6 +1,6 @@
-"""Runs a sweep or a workflow through the command, while hosts and the leader are killed.
+"""Runs a batch as a researcher would, while hosts and the leader are killed.
 
-python -m drills.batches sweep|workflow
+python -m drills.batches sweep|workflow|map|snakemake
 
 It fails unless every answer is right and no job is left out.
 """
@@ -22,11 +22,14 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from tidepool.client import Client
+from drills.snakemake_venv import make_venv
+from tidepool.client import Client, Executor
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.local.pool import LocalPool
 from tidepool.model.fleet import HostInfo
+
+Given = tuple[random.Random, Path | None]
 
 TIDEPOOL = Path(sys.executable).with_name("tidepool")
 PATIENCE = "40m"
@@ -38,6 +41,24 @@ read -r unique </proc/sys/kernel/random/uuid; echo "$1 $2 $(sha256sum <"$1.dat")
 MAKE = "mkdir parts; for n in $(seq $1); do head -c $2 /dev/urandom >parts/$n; sha256sum <parts/$n; done"
 WORK = "sha256sum <$1; sleep 10; { head -c 16 /dev/urandom; cat $1; } >out; sha256sum <out"
 GATHER = "for n in $(seq 0 $(($2 - 1))); do sha256sum </data/$1/$1.$n/out; sleep 2; done"
+SNAKEFILE = """
+(SAMPLES,) = glob_wildcards("in/{sample}")
+rule gather:
+    input: expand("hashed/{sample}", sample=sorted(SAMPLES))
+    output: "answer"
+    shell: "cat {input} >{output}"
+rule double:
+    input: "in/{sample}"
+    output: temp("doubled/{sample}")
+    shell: "cat {input} >>{output}; sleep 1; cat {input} >>{output}"
+rule hash:
+    input: "doubled/{sample}"
+    output: "hashed/{sample}"
+    run:
+        import hashlib
+        digest = hashlib.sha256(Path(input[0]).read_bytes()).hexdigest()
+        shell("echo {wildcards.sample} {digest} >>{output}")
+"""
 
 
 class Researcher:
@@ -131,7 +152,7 @@ def main(context: click.Context, seed: int, keep: Path | None) -> None:
 @click.option("--file-bytes", default=10_000)
 @click.option("--gap", default=15.0, help="Seconds between kills.")
 @click.pass_obj
-def sweep(given: tuple[random.Random, Path | None], rows: int, file_bytes: int, gap: float) -> None:
+def sweep(given: Given, rows: int, file_bytes: int, gap: float) -> None:
     """A file for each row. Three rows fail and are mended, and one job gathers all the results."""
     chance, keep = given
     files = {f"s{number:05}": chance.randbytes(file_bytes) for number in range(rows)}
@@ -175,7 +196,7 @@ def sweep(given: tuple[random.Random, Path | None], rows: int, file_bytes: int, 
 @click.option("--parts", default=4, help="Jobs of the middle stage.")
 @click.option("--gap", default=20.0, help="Seconds between kills.")
 @click.pass_obj
-def workflow(given: tuple[random.Random, Path | None], megabytes: int, parts: int, gap: float) -> None:
+def workflow(given: Given, megabytes: int, parts: int, gap: float) -> None:
     """Prepare, fan out and gather. The commands that submit it have all ended before the first stage has."""
     chance, keep = given
     with researcher(keep) as user:
@@ -196,6 +217,69 @@ def workflow(given: tuple[random.Random, Path | None], megabytes: int, parts: in
         require(worked[1::2] == gathered, "The last stage read other bytes.")
         print(user.run("users"))
     print("Each stage read exactly what the one before had committed.")
+
+
+@main.command("map")
+@click.option("--calls", default=1000)
+@click.option("--rounds", default=10)
+@click.option("--gap", default=2.0, help="Seconds between kills.")
+@click.option("--within", default=30.0, help="Seconds that any one round may take.")
+@click.pass_obj
+def map_(given: Given, calls: int, rounds: int, gap: float, within: float) -> None:
+    """Small calls of a closure, with a new `Executor` for each round."""
+    chance, keep = given
+    salt, slowest = chance.randbytes(16), 0.0
+
+    def work(item: bytes) -> str:
+        return hashlib.sha256(salt + item).hexdigest()
+
+    with researcher(keep, hosts_a_lab=1) as user:
+        with killing(user.pool, chance, gap):
+            for _ in range(rounds):
+                items, began = [chance.randbytes(100) for _ in range(calls)], time.monotonic()
+                with timed("Mapped"), Executor(user.pool.client_file, memory="128MB") as executor:
+                    answers = list(executor.map(work, items))
+                slowest = max(slowest, time.monotonic() - began)
+                require(answers == list(map(work, items)), "An answer was wrong or out of order.")
+        _require_no_jobs(user.pool)
+    print(f"All {rounds * calls:,} answers were right.")
+    require(slowest <= within, f"A round took {slowest:.1f} s.")
+
+
+@main.command()
+@click.option("--samples", default=50, help="Each takes two jobs, and one more gathers them.")
+@click.option("--gap", default=15.0, help="Seconds between kills.")
+@click.option("--python", default=sys.executable, help="That Snakemake's venv is made with.")
+@click.pass_obj
+def snakemake(given: Given, samples: int, gap: float, python: str) -> None:
+    """A workflow that knows nothing of the pool."""
+    chance, keep = given
+    files = {f"s{number:05}": chance.randbytes(100_000) for number in range(samples)}
+    with researcher(keep, hosts_a_lab=1) as user:
+        command = [
+            make_venv(user.folder / "venv", python),
+            "-m",
+            "snakemake",
+            "--executor=tidepool",
+            "-j100",
+        ]
+        (project := user.folder / "project").joinpath("in").mkdir(parents=True)
+        (project / "Snakefile").write_text(SNAKEFILE)
+        for name, content in files.items():
+            (project / "in" / name).write_bytes(content)
+        with killing(user.pool, chance, gap), timed("Ran"):
+            env = os.environ | {"TIDEPOOL_CONFIG": str(user.pool.client_file)}
+            done = subprocess.run([*map(str, command)], env=env, cwd=project, capture_output=True, text=True)
+            require(done.returncode == 0, f"Snakemake failed: {done.stderr[-4000:]}")
+        lines = [f"{name} {hashlib.sha256(2 * content).hexdigest()}" for name, content in files.items()]
+        require((project / "answer").read_text().splitlines() == lines, "The answer is wrong.")
+        _require_no_jobs(user.pool)
+    print(f"The answer of all {2 * samples + 1} jobs was right.")
+
+
+def _require_no_jobs(pool: LocalPool) -> None:
+    with Client(pool.client_file) as client:
+        require(not (left := list(client.jobs())), f"Jobs were left behind: {left}")
 
 
 if __name__ == "__main__":
