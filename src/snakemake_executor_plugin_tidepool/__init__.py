@@ -44,7 +44,7 @@ class ExecutorSettings(ExecutorSettingsBase):
         metadata={"help": "An environment with Snakemake and the rules' tools. Default: the one in use."},
     )
     container: Optional[str] = field(  # noqa: UP045
-        default=None, metadata={"help": "An image that has them, or in which that environment is to run."}
+        default=None, metadata={"help": "An image that has them, or for --tidepool-software to run in."}
     )
 
     def __post_init__(self) -> None:
