@@ -37,7 +37,7 @@ _reads = SnakefileReads()
 
 
 @dataclass
-class ExecutorSettings(ExecutorSettingsBase):
+class ExecutorSettings(ExecutorSettingsBase):  # type: ignore[misc]
     # Snakemake cannot read `str | None`.
     software: Optional[str] = field(  # noqa: UP045
         default=None,
@@ -51,10 +51,7 @@ class ExecutorSettings(ExecutorSettingsBase):
         _reads.start()  # nothing else of this plugin runs before the Snakefile is read
 
 
-class Executor(RemoteExecutor):
-    workflow: Any
-    dag: Any
-
+class Executor(RemoteExecutor):  # type: ignore[misc]
     def __post_init__(self) -> None:
         if self.workflow.deployment_settings.deployment_method:
             raise WorkflowError(
@@ -95,9 +92,7 @@ class Executor(RemoteExecutor):
     def run_job(self, job: Any) -> None:
         self.run_jobs([job])
 
-    async def check_active_jobs(  # type: ignore[override]
-        self, active_jobs: list[Any]
-    ) -> AsyncIterator[SubmittedJobInfo]:
+    async def check_active_jobs(self, active_jobs: list[Any]) -> AsyncIterator[SubmittedJobInfo]:
         if not active_jobs:  # as at the first check, which may come before `__post_init__`
             return
         views = self._session.statuses(each.external_jobid for each in active_jobs)
@@ -119,7 +114,7 @@ class Executor(RemoteExecutor):
             self._session.given_up.set()
 
     def shutdown(self) -> None:
-        super().shutdown()  # type: ignore[no-untyped-call]
+        super().shutdown()
         if "_session" in vars(self):
             list(ahead(self._session.discard, self._unfinished))
             self._session.close()
