@@ -14,6 +14,8 @@ import pytest
 
 from drills.platforms.jobs import JOBS, travel
 from drills.platforms.worker import Host
+from tidepool.engine import building
+from tidepool.model.job import Cause, Outcome
 
 ROOT = Path(__file__).parents[2]
 FIRST_WITH_SNAPSHOTS = (0, 5)
@@ -45,3 +47,23 @@ def test_a_releases_snapshot_is_restored_and_saved_again(release, tmp_path):
     with host_of(tmp_path if commit else ROOT) as old, host_of(ROOT) as new:
         assert not new.platform.lacks(old.platform)
         assert travel(JOBS["mixed"], [old, old, new, new])[0] == ""
+
+
+async def test_a_job_that_holds_another_releases_shim_is_restored(start, tmp_path, monkeypatch):
+    source = (building.HERE / "shim.c").read_text()
+    flags = source.partition("// cc:")[2].partition("\n")[0].split()
+    source += "".join(f"EXPORT void that_release_had_{number}(void) {{}}" for number in range(9))
+    command = ["gcc", *flags, f"-I{building.HERE}", "-xc", "-", "-o", tmp_path / "shim"]
+    subprocess.run(command, input=source, text=True, check=True)
+    job = await start(python="before = os.stat('.').st_ino; move(); assert os.stat('.').st_ino == before")
+    await job.at_move()
+    with monkeypatch.context() as patch:
+        ours = building.program
+        patch.setattr(
+            building, "program", lambda name="criu": tmp_path / name if name == "shim" else ours(name)
+        )
+        await job.restore(await job.save())
+        saved = await job.save()
+    await job.restore(saved)
+    job.go_on()
+    assert (await job.finish()).outcome == Outcome(Cause.EXITED, 0)

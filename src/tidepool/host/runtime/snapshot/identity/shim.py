@@ -5,10 +5,11 @@ import mmap
 import os
 import struct
 
-from tidepool.host.runtime.snapshot.identity.layout import CODE, RECORD
+from tidepool.host.runtime.snapshot.identity.layout import RECORD, WAYS_IN
 
 _AT_FDCWD, _BATCH = -100, 2048
 _LOAD, _WRITABLE = 1, 2
+_JUMP = 0xE9
 
 
 class Shim:
@@ -33,11 +34,14 @@ class Shim:
         ):
             if kind == _LOAD and not flags & _WRITABLE:
                 code = code.ljust(address, b"\0") + elf[at : at + size]
+        for name, at in WAYS_IN.items():
+            jump = struct.pack("<Bi", _JUMP, self._offset_of(name) - (at + 5))
+            code = code[:at] + jump + code[at + 5 :]
         return bytes(4) + code[4:]  # or the engine would take it for a vDSO, and step threads through it
 
-    def address_in_job(self, name: str) -> int:
+    def _offset_of(self, name: str) -> int:
         loaded_at = ctypes.c_long.from_address(self._library._handle).value  # a handle is a `link_map`
-        return CODE + (ctypes.cast(self._library[name], ctypes.c_void_p).value or 0) - loaded_at
+        return (ctypes.cast(self._library[name], ctypes.c_void_p).value or 0) - loaded_at
 
     def key(self, folder: int, name: bytes) -> int:
         return self._call("hash_name", folder, name) % 2**64

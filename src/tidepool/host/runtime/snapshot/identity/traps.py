@@ -13,7 +13,7 @@ import time
 
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
-from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, WAYS_IN
 from tidepool.host.runtime.snapshot.identity.shim import Shim
 from tidepool.host.runtime.snapshot.identity.tracing import ORIG_RAX, RAX, RCX, RIP, Held, status_of
 from tidepool.host.runtime.snapshot.identity.worker import Worker
@@ -102,7 +102,6 @@ def listen(shim: Shim, watchers: "list[seccomp.Watcher]") -> "Callable[[Callable
 class Traps:
     def __init__(self, shim: Shim) -> None:
         self._code = shim.code()
-        self._ways_in = {name: shim.address_in_job(name) for name in ("from_trap", "from_restore")}
 
     def answer(self, listener: int, notification: "seccomp.Notification") -> None:
         call, thread, _, number, arguments = notification
@@ -120,7 +119,7 @@ class Traps:
         try:
             held.ask_to_stop()
             seccomp.respond(listener, call, _ALWAYS_RESTART)
-            self._divert(held, number, self._ways_in["from_restore" if is_restored else "from_trap"])
+            self._divert(held, number, CODE + WAYS_IN["from_restore" if is_restored else "from_trap"])
         except OSError:
             pass  # it was killed
         finally:
