@@ -32,6 +32,10 @@ def test_a_declined_snapshot_is_soon_tried_again_and_then_costs_next_to_nothing(
     assert len(tries) * pause / 86_400 < 0.0015
 
 
+def test_one_very_long_pause_puts_the_next_try_off_by_no_more_than_the_interval():
+    assert declined_for(Script(spec=SPEC).run(), 5000, 3600.0) == [0.0, 3720.0]
+
+
 def test_a_decline_is_reported_until_a_snapshot_is_taken():
     host = Script(spec=SPEC).run()
     declined_for(host, 1, 0.03)

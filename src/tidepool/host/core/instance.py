@@ -274,7 +274,7 @@ class Instance:
             return max(min(2 * self._retry_seconds, self._interval / 2), CAPTURE_RETRY_SECONDS)
         least, most = (pauses * pause for pauses in SNAPSHOT_RETRY_PAUSES)
         grown = min(SNAPSHOT_RETRY_GROWTH * self._retry_seconds, max(most, CAPTURE_RETRY_SECONDS))
-        return max(grown, least, SNAPSHOT_RETRY_SECONDS)
+        return max(grown, min(least, self._interval), SNAPSHOT_RETRY_SECONDS)
 
     def stopped(self, outcome: Outcome, now: float) -> None:
         if outcome.cause not in _UPLOADED_CAUSES:
