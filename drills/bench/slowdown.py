@@ -1,6 +1,6 @@
 """How much longer programs take in the sandbox than outside it, between saves. Needs gcc and Go.
 
-python -m drills.bench.slowdown [--pairs 15]
+python -m drills.bench.slowdown [--pairs 15] [--only WORD]
 """
 
 import asyncio
@@ -64,12 +64,13 @@ TIMED = """set -e; until [ -e gate ]; do sleep 0.01; done
 began=$(date +%s%N); {{ {}; }} >/dev/null; echo $(($(date +%s%N) - began))"""
 
 
-def build(work: Path) -> None:
+def build(work: Path, needs_go: bool) -> None:
     for number in range(10_000):
         (file := work / f"tree/{number % 100}/{number}").parent.mkdir(parents=True, exist_ok=True)
         file.touch()
-    (work / "in_go.go").write_text(IN_GO)
-    subprocess.run(["go", "build", "in_go.go"], cwd=work, check=True)
+    if needs_go:
+        (work / "in_go.go").write_text(IN_GO)
+        subprocess.run(["go", "build", "in_go.go"], cwd=work, check=True)
     subprocess.run(["gcc", "-O2", "-x", "c", "-", "-o", work / "in_c"], input=IN_C.encode(), check=True)
 
 
@@ -106,12 +107,13 @@ def outside(launch: Launch) -> float:
     return nanoseconds / 1e9
 
 
-async def compare(pairs: int, gives_way: bool = True) -> None:
+async def compare(pairs: int, gives_way: bool = True, only: tuple[str, ...] = ("",)) -> None:
     with tempfile.TemporaryDirectory() as folder:
         state, scratch, stdout, stderr = (Path(folder, name) for name in ("state", "scratch", "out", "err"))
         (state / "work").mkdir(parents=True)
-        build(state / "work")
-        for name, script in PROGRAMS.items():
+        programs = {name: script for name, script in PROGRAMS.items() if any(word in name for word in only)}
+        build(state / "work", needs_go="./in_go" in programs.values())
+        for name, script in programs.items():
             spec = JobSpec(("sh", "-c", TIMED.format(script)), cores=CORES, checkpoint="snapshot")
             launch = Launch(
                 JobId("1"), 0, 1, 0, spec, spec.needs, state, scratch, stdout, stderr, gives_way=gives_way
@@ -129,8 +131,9 @@ async def compare(pairs: int, gives_way: bool = True) -> None:
 @click.command(help=__doc__)
 @click.option("--pairs", type=click.IntRange(2), default=PAIRS, show_default=True)
 @click.option("--same-priority", is_flag=True, help="For a busy machine, where a job would give way.")
-def main(pairs: int, same_priority: bool) -> None:
-    asyncio.run(compare(pairs, not same_priority))
+@click.option("--only", multiple=True, default=[""], help="The programs with this word in their names.")
+def main(pairs: int, same_priority: bool, only: tuple[str, ...]) -> None:
+    asyncio.run(compare(pairs, not same_priority, only))
 
 
 if __name__ == "__main__":
