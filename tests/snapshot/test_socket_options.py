@@ -53,3 +53,10 @@ async def test_an_option_that_cannot_be_read_back_is_refused(moved):
 try: socket.socket().setsockopt(6, 14, bytes(216))  # TCP_MD5SIG
 except OSError as error: move(); print(error.errno)"""
     assert await moved(program) == "92\n"
+
+
+async def test_a_listener_that_prefers_multipath_tcp_gets_plain_tcp_and_is_saved(moved):
+    await moved("""import socket
+try: server = socket.socket(proto=262)
+except OSError: server = socket.socket()
+server.listen(); move()""")

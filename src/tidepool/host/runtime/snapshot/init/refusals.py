@@ -43,6 +43,7 @@ _SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's fi
 _MADVISE, _LAST_ADVICE = 28, 25
 _SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
 _FCNTL, _SETSOCKOPT = 72, 54
+_SOCKET, _MULTIPATH_TCP = 41, 262  # which Go tries first for every listener
 _PRCTL, _SET_TSC, _LAST_OPTION = 157, 26, 58
 _LATER_OPTIONS = {"TIMER_CREATE_RESTORE_IDS": 77, "GET_AUXV": 0x41555856, "SET_VMA": 0x53564D41}
 _ARCH_PRCTL, _SET_CPUID, _REQUEST_MORE_REGISTERS, _MAP_VDSO = 158, 0x1012, 0x1023, 0x2003
@@ -82,6 +83,7 @@ def install() -> None:
         **dict.fromkeys(_MISSING.values(), refusal(errno.ENOSYS)),
         **dict.fromkeys(_SET_ATTRIBUTE, refusal(errno.EOPNOTSUPP)),
         **dict.fromkeys(_SET_MEMORY_POLICY, IGNORE),
+        _SOCKET: step(LOAD, ARGUMENTS + 16) + _if(_MULTIPATH_TCP, refusal(errno.EPROTONOSUPPORT)) + ALLOW,
         _SETSOCKOPT: _socket_options(),
     }
     native = step(LOAD, NUMBER) + b"".join(_if(*rule) for rule in rules.items())

@@ -18,7 +18,7 @@ KEPT = {
 }  # fmt: skip
 # CRIU keeps these or needs them itself, or snapshots are declined while they last.
 OTHERS = {
-    _SOCKET: (7, 8, 14, 25, 26, 27, 32, 33, 36, 62, 66, 67, 72),  # buffers, devices, filters, marks, timeouts
+    _SOCKET: (1, 7, 8, 14, 25, 26, 27, 32, 33, 36, 62, 66, 67, 72),  # buffers, devices, filters and so on
     _IP: (3, 19, 22, *range(35, 42), *_GROUPS),  # what needs a capability, and multicast
     _IPV6: (20, 21, 75, *_GROUPS),
     _TCP: (12, *range(19, 23), 24, 29),  # QUICKACK, which wears off by itself, and repair
