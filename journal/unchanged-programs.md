@@ -44,8 +44,9 @@ Three of these are one kind, and the worst: CRIU saves what it cannot restore, a
 |---|---|---|
 | First, Debian's only | 20 of 30 | Three died of SIGTRAP, and Ruby went unsaved. Six were the scripts' faults: four printed times that were not yet masked, one failed outside, and one was too long. |
 | After that fix, in two parts | 35 of 36 | Dask printed its warning, with the right sums. MrBayes and CaDiCaL were run twice: one had another id to mask, and the other ended after eight restores and was lengthened. |
+| Again in one run, before the fixes of 2514 and 2522 | 35 of 36 | IQ-TREE was identical, but ended after nine restores. Lengthened, it passed. |
 
-Of the 18 scripts in `habits/`, 15 passed with three restores each. The others were the two that are open, and Valgrind, which has since left its script.
+Of the 18 scripts in `habits/`, 15 passed with three restores each. The others were `terminal.sh`, `odd-names.sh` and Valgrind, which has since left its script. All three passed after the last fixes.
 
 ## Test suites
 
@@ -57,12 +58,15 @@ All were saved every 0.5 s. Those with over ten restores lost their host after e
 | Processes | 471 | 49 | None. One is masked, as root skips it outside. |
 | Signals; threads | 758; 1,185 | 41; 24 | None |
 | Part of asyncio; the language | 624; 6,833 | 10; 10 | None |
+| `concurrent.futures` | 241 | 89 | None |
 | Sockets | 1,095 | 81 | `test_control_and_wait` got an edge-triggered event twice, as the guarantees allow. Two `test_timeout` waited 2.6 and 4.0 s for 1 s, at a load of 190. Starvation is the likely cause, but was not isolated. |
 | `multiprocessing` | 375 | 78 | Two failed only outside, where the drill had passed on an ignored SIGINT. It now resets that. |
-| Perl: operators | 47,419 | 10 | Two in `alarm.t`, which gives up after 6 s by the wall clock on an alarm of 3 s. An alarm does not count the time without a host. |
+| Perl: core and I/O | 25,770 | 182 | None |
+| Operators | 47,419 | 10 | Two in `alarm.t`, which gives up after 6 s by the wall clock on an alarm of 3 s. An alarm does not count the time without a host. |
+| Modules | 81 of 104 files | Over 160 | One each in `clock.t` and `nanosleep.t`, which time a sleep by the wall clock. It was stopped after 23 minutes, in `ualarm.t`. |
 
 ## Composed jobs
 
 Half now never save by themselves, and any may use what the manual once forbade: `>log`, buffered and counting filters, `sort`, `gzip`, `$(...)`, `/tmp`, lock and pid files, `make -O`, `xargs` and `mpirun`. The run outside obeys exit 85 too, so no part is withheld from such jobs.
 
-Seeds 1000 to 1299 had 612 kills and pauses, and 323 restores. 297 passed. Seed 1278 is above. Seeds 1151 and 1269 succeeded, but were saved only once, which fails them before their answers are compared. They ran at a load of over 100, and the cause was not isolated.
+Seeds 1000 to 1299 had 612 kills and pauses, and 323 restores. 297 passed. Seed 1278 is above. Seeds 1151 and 1269 succeeded, but were saved only once, which fails them before their answers are compared. So did a job of `test_composed.py`, once. The likely cause is that a failed snapshot is tried again only after five times its pause, and a host that is paused in mid-dump counts that time too. One of nine rounds of pauses in a probe left a job unsaved for 25 s.
