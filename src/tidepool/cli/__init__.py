@@ -24,6 +24,7 @@ EXIT_OVERLOADED = 3
 SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
     "Running jobs": {
         "check": ("check",),
+        "convert": ("convert",),
         "submit": ("submit",),
         "inspect": ("status", "history"),
         "follow": ("logs", "wait"),

@@ -145,7 +145,9 @@ def _job_file(files: tuple[Path, ...]) -> JobFile:
     except TidepoolError as error:
         if files[0].suffix.lower() == ".toml":
             raise
-        raise TidepoolError(error.code, f"{error}\n{hint}") from None
+        raise TidepoolError(
+            error.code, f"{error}\n{hint}\nFor a file of HTCondor or Slurm, use `tidepool convert`."
+        ) from None
 
 
 def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:

@@ -14,7 +14,7 @@ from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig, client_file
-from tidepool.client.inputs import Inputs, Rows, container_named, data_sources, input_sources
+from tidepool.client.inputs import Inputs, Rows, container_named, data_sources, input_sources, is_numbered
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.client.waiting import Waiting
@@ -108,7 +108,7 @@ class Client:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
         key = _new_key() if key is None else key
         named = (each, spec.each, software, guest_software, container_named(spec))
-        has_files = inputs or data or any(x is not None for x in named)
+        has_files = inputs or data or is_numbered(spec, ()) or any(x is not None for x in named)
         may_upload_again = bool(has_files)
         while True:
             complete = spec

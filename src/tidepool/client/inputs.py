@@ -57,8 +57,9 @@ def templates_of(spec: JobSpec, inputs: Inputs) -> list[str]:
 
 
 def is_numbered(spec: JobSpec, inputs: Inputs) -> bool:
-    """An array whose inputs name `{task}` is a sweep with that one column."""
-    return bool(spec.array) and any("{task}" in path for path in templates_of(JobSpec(()), inputs))
+    """An array whose inputs or results name `{task}` is a sweep with that one column."""
+    paths = templates_of(JobSpec((), results=spec.results), inputs)
+    return bool(spec.array) and any("{task}" in path for path in paths)
 
 
 def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:

@@ -59,7 +59,7 @@ class JobFile(Struct, frozen=True):
     image: str | None = None
     container: str | None = None
     data: tuple[str, ...] = ()
-    each: str | None = None
+    each: str | tuple[dict[str, str | int], ...] | None = None  # a table's path, or its rows
     after: tuple[object, ...] | None = None
     success_codes: tuple[int, ...] | None = None
 
@@ -91,7 +91,12 @@ class JobFile(Struct, frozen=True):
 
         if self.each is None:
             return Table.of_tasks(self.array or 0)
-        return read_table(self.each, templates_of(self.spec(), self.inputs))
+        templates = templates_of(self.spec(), self.inputs)
+        if isinstance(self.each, str):
+            return read_table(self.each, templates)
+        (table := Table.of(self.each)).number_rows(templates)
+        table.require_columns(templates)
+        return table
 
     def for_row(self, row: Row) -> "JobFile":
         """One job of a sweep, as if it had been written out."""
@@ -127,7 +132,7 @@ class JobFile(Struct, frozen=True):
         return settings
 
 
-class _CheckedJobFile(JobFile, frozen=True):
+class CheckedJobFile(JobFile, frozen=True):
     def __post_init__(self) -> None:
         """One setting at a time, so that a refusal can name its line."""
         for key, words in (
@@ -154,7 +159,7 @@ class _CheckedJobFile(JobFile, frozen=True):
 
 def read_job_file(path: Path) -> JobFile:
     """Its paths are taken from the file's own folder."""
-    job: JobFile = read_toml(path, _CheckedJobFile)
+    job: JobFile = read_toml(path, CheckedJobFile)
 
     def found(given: str) -> str:
         if results_named(given):
@@ -165,7 +170,7 @@ def read_job_file(path: Path) -> JobFile:
     settings = structs.asdict(job)
     settings["inputs"] = tuple(map(found, job.inputs))
     settings["data"] = tuple(map(found, job.data))
-    settings |= {key: found(settings[key]) for key in (*_FOLDERS, "each") if settings[key] is not None}
+    settings |= {key: found(settings[key]) for key in (*_FOLDERS, "each") if isinstance(settings[key], str)}
     if job.container and job.container != NO_CONTAINER and not job.container.startswith(REGISTRY_PREFIX):
         settings["container"] = found(job.container)
     return JobFile(**settings)

@@ -41,6 +41,10 @@ class BadValue(Exception):
 
 
 def read_toml(path: Path, kind: type[T]) -> T:
+    return parse_toml(read_text(path), kind, str(path))
+
+
+def read_text(path: Path) -> str:
     try:
         with path.open("rb") as file:
             content = file.read(MAX_FILE_BYTES + 1)
@@ -49,13 +53,12 @@ def read_toml(path: Path, kind: type[T]) -> T:
     if len(content) > MAX_FILE_BYTES:
         raise TidepoolError(Code.TOO_LARGE, f"{path} is over 1 MB. Is it the right file?")
     try:
-        text = io.TextIOWrapper(io.BytesIO(content), "utf-8-sig").read()  # which takes any line ends
+        return io.TextIOWrapper(io.BytesIO(content), "utf-8-sig").read()  # which takes any line ends
     except UnicodeDecodeError as error:
         line = content.count(b"\n", 0, error.start) + 1
         raise TidepoolError(
             Code.INVALID, f"{path}, line {line}: not UTF-8. Save the file as UTF-8."
         ) from None
-    return parse_toml(text, kind, str(path))
 
 
 def parse_toml(text: str, kind: type[T], source: str) -> T:

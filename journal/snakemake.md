@@ -1,0 +1,40 @@
+# The Snakemake plugin
+
+## The problem
+
+Snakemake's generic cluster executor needs a shared file system. A prototype of 30 lines ran 102 jobs by sending each its Snakefile and inputs.
+But every job evaluates the Snakefile again, and real ones read sample sheets, import helpers and call `glob_wildcards`. Nothing declares those files.
+A missing sheet fails loudly. A missing *name* does not: `len(SAMPLES)` is just smaller in the job.
+
+## What a job gets
+
+| Option | Verdict |
+|---|---|
+| Snakemake's own list of sources | Outside git it lacks sheets and helpers, and it never has the names. |
+| The whole project | Every job would get every sample. |
+| Run `shell` rules without Snakemake | Quicker, but `run` and `script` rules need the other way too. |
+| That list, and whatever the Snakefile was seen to open, list or look for | Chosen, and the only one built. |
+
+An audit hook sees opens and listings. `os.stat` raises no event, so it is wrapped. A name that was not opened becomes a hole of the file's size that cannot be read, so a rule that uses an undeclared file fails.
+
+Jobs get the environment that Snakemake runs in. If its Python cannot travel, as with pyenv's, its packages go alone and run with the host's Python of that version.
+
+## What failed
+
+- Snakemake starts its status thread before the plugin's `__post_init__`. The thread died, and the workflow hung.
+- With nothing to be done, it makes an executor and never shuts it down, which left the uploads in the pool. They now wait for the first job.
+- Its default disk for a rule with no inputs is 50 GB. That one value is taken as "not stated".
+
+## Evidence
+
+`python -m drills.batches snakemake` runs 101 jobs on three hosts, and checks the gathered answer.
+
+| Seed | The venv's Python | Load on 32 cores at the end | Busy hosts and leaders killed | Seconds |
+|---|---|---|---|---|
+| 731737 | Debian's | 23 | 5 and 2 | 124 |
+
+## Left
+
+- What a Snakefile reads through another program, or a native library, is not seen. Such a file must be declared, or tracked by git.
+- Files pass through the user's machine, since Snakemake decides what to run from its own disk.
+- Absolute paths, and a rule's own `conda` or `container` under `--sdm`, are refused.

@@ -1,0 +1,173 @@
+"""What each command of an HTCondor submit file becomes."""
+
+import os
+import re
+import shlex
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from tidepool.client.convert.conversion import (
+    NO_EQUIVALENT,
+    NO_GPU,
+    NO_NETWORK,
+    USE_LOGS,
+    Conversion,
+)
+from tidepool.client.convert.submit_file import Queue, read_queues
+from tidepool.client.convert.sweeping import Job, in_shell, marked, sweep_of
+from tidepool.model.errors import TidepoolError
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE, REGISTRY_PREFIX
+from tidepool.model.units import exact_size, parse_size
+
+
+def _size(unit: str) -> Callable[[str], int]:
+    return lambda text: parse_size(text + unit * text[-1].isdigit())
+
+
+def _image(text: str) -> str:
+    if "://" in text.removeprefix(REGISTRY_PREFIX):
+        raise ValueError(text)
+    return text
+
+
+# Each with its key in a job file, how to read it, and how to write the largest that any job has.
+_SETTINGS: dict[str, tuple[str, Callable[[str], Any], Callable[[Any], object]]] = {
+    "requestmemory": ("memory", _size("MB"), exact_size),
+    "requestdisk": ("disk", _size("KB"), lambda size: exact_size(max(size, 1 << 20))),
+    "requestcpus": ("cores", int, int),
+    "maxretries": ("retries", int, int),
+    "successexitcode": ("success_codes", int, lambda code: [code]),
+    "allowedexecuteduration": ("time_limit", int, "{}s".format),
+    "allowedjobduration": ("time_limit", int, "{}s".format),
+    "+maxruntime": ("time_limit", int, "{}s".format),
+    "batchname": ("name", str, str),
+    "jobbatchname": ("name", str, str),
+    "+jobbatchname": ("name", str, str),
+    "containerimage": ("container", _image, str),
+    "+singularityimage": ("container", _image, str),
+    "dockerimage": ("container", str, lambda name: REGISTRY_PREFIX + name.removeprefix(REGISTRY_PREFIX)),
+}
+_OF_EACH_JOB = (
+    *("executable", "arguments", "shell", "input", "environment", "initialdir", "initial_dir"),
+    *("transfer_executable", "transfer_input_files", "transfer_output_files"),
+)
+_AS_IT_IS_HERE = {
+    "universe": "vanilla|container|docker",
+    "should_transfer_files": "yes",
+    "when_to_transfer_output": "on_exit|on_exit_or_evict|on_success",
+    "checkpoint_exit_code": str(CHECKPOINT_EXIT_CODE),
+    "transfer_checkpoint_files": ".*",
+    "notification": "never",
+    "getenv": "false",
+    "request_gpus": "0",
+}
+_ADVICE = {
+    **dict.fromkeys(("output", "error", "log", "stream_output", "stream_error"), USE_LOGS),
+    "request_gpus": NO_GPU,
+    "getenv": "Put the variables that it needs in `env`.",
+    "requirements": "Choose hosts with `labels`.",
+    "should_transfer_files": "There is no shared file system, so list every file in `inputs`.",
+    "transfer_output_remaps": "`tidepool fetch --into` chooses where results go.",
+}
+_WORD = re.compile(r"(?:'(?:[^']|'')*'|[^\s'])+")
+
+
+def convert(conversion: Conversion) -> None:
+    queues = read_queues(conversion)
+    jobs = [_job(queue, variables) for queue in queues for variables in queue.jobs]
+    pattern = _job(queues[0], {name: marked(name) for name in queues[0].jobs[0]})
+    if not (sweep := sweep_of(jobs, [each for queue in queues for each in queue.jobs], pattern, "process")):
+        advice = "Convert each kind from a file of its own."
+        raise conversion.refusal(
+            queues[-1].line, f"Its jobs differ in their number of files or variables. {advice}"
+        )
+    conversion.settings |= sweep
+    for key in dict.fromkeys(key for queue in queues for key in (*queue.statements, *queue.jobs[0])):
+        if key.replace("_", "") in _SETTINGS:
+            _add_setting(conversion, queues, key)
+    for queue in queues:
+        _remark_on_the_rest(queue)
+
+
+def _job(queue: Queue, variables: Mapping[str, str]) -> Job:
+    def value(key: str) -> str:
+        return queue.value(key, variables)
+
+    def remark(key: str, why: str) -> None:
+        queue.conversion.remark(queue.statements[key].line if key in queue.statements else queue.line, why)
+
+    inputs, results = (_paths(value(f"transfer_{each}_files")) for each in ("input", "output"))
+    if any("://" in path for path in inputs):
+        remark("transfer_input_files", NO_NETWORK)
+    if value("transfer_output_files") == '""':
+        remark("transfer_output_files", "Every file that a job makes is kept, unless `results` names some.")
+    if stdin := value("input").removeprefix(os.devnull):
+        inputs.append(stdin)
+    for key in filter(value, ("initialdir", "initial_dir")):
+        remark(key, "Inputs come from there, but `tidepool fetch --into` chooses where results go.")
+    folder = value("initialdir") or value("initial_dir")
+    inputs = [os.path.join(folder, path) for path in inputs if "://" not in path]
+    program = value("executable").strip('"')
+    if not (program or value("shell")):
+        raise queue.conversion.refusal(queue.line, "No `executable` comes before it.")
+    if (
+        program
+        and not program.startswith(("/bin/", "/usr/"))
+        and value("transfer_executable").lower() != "false"
+    ):
+        inputs.insert(0, program)
+        program = f"./{os.path.basename(program)}"
+    command = [program, *_words(value("arguments"), r"\s+")] if program else ["sh", "-c", value("shell")]
+    if stdin:
+        command = in_shell(command, f" <{shlex.quote(os.path.basename(stdin))}")
+    pairs = (word.strip().partition("=") for word in _words(value("environment"), ";"))
+    inputs = [path.removeprefix("./") or path for path in inputs]
+    return Job(command, list(dict.fromkeys(inputs)), results, {name: text for name, _, text in pairs})
+
+
+def _paths(text: str) -> list[str]:
+    return list(filter(None, (each.strip().strip('"') for each in text.split(","))))
+
+
+def _words(text: str, old_separator: str) -> list[str]:
+    """In double quotes is the new syntax, where single quotes group and a doubled quote stands for one."""
+    if not re.fullmatch('".*"', text):
+        return list(filter(None, re.split(old_separator, text.replace('\\"', '"'))))
+    words = _WORD.findall(text[1:-1].replace('""', '"'))
+    return [re.sub("'((?:[^']|'')*)'", lambda quoted: quoted[1].replace("''", "'"), word) for word in words]
+
+
+def _add_setting(conversion: Conversion, queues: list[Queue], key: str) -> None:
+    setting, read, write = _SETTINGS[key.replace("_", "")]
+    texts = {
+        (queue.statements[key].line if key in queue.statements else queue.line, queue.value(key, variables))
+        for queue in queues
+        for variables in queue.jobs
+    }
+    values = set()
+    for line, text in texts:
+        try:
+            if bare := re.sub(r"\s+#.*", "", text).strip('"'):
+                values.add(read(bare))
+        except (ValueError, TidepoolError):
+            conversion.remark(line, f"Its value is not a plain one. Set `{setting}` yourself.")
+    if values:
+        conversion.settings[setting] = write(max(values))
+    if len({text for _, text in texts}) > 1:
+        for line, _ in texts:
+            conversion.remark(line, f"All jobs of a sweep have the same `{setting}`.")
+
+
+def _remark_on_the_rest(queue: Queue) -> None:
+    values = " ".join(each.value for each in queue.statements.values()).lower()
+    macros = queue.used | set(re.findall(r"\$\w*\(([\w.]+)", values))
+    for key, (line, value) in queue.statements.items():
+        if key in _OF_EACH_JOB:
+            if re.search(r"\s#", value):
+                queue.conversion.remark(line, "As in HTCondor, what follows # is part of its value.")
+            if re.fullmatch('".*"', value) and value.count("'") % 2:
+                raise queue.conversion.refusal(line, "A single quote is never closed.")
+        elif key in _AS_IT_IS_HERE and re.fullmatch(_AS_IT_IS_HERE[key], value, re.IGNORECASE):
+            continue
+        elif key.replace("_", "") not in _SETTINGS and (key in _ADVICE or key not in macros):
+            queue.conversion.remark(line, _ADVICE.get(key, NO_EQUIVALENT))
