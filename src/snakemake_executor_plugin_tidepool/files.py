@@ -1,5 +1,6 @@
 """What a Snakemake job takes with it, and what it brings back."""
 
+import json
 import os
 import re
 from collections.abc import Iterable
@@ -14,10 +15,14 @@ from tidepool.model.globs import literal
 _NAMES = ".tidepool-names"
 _WORD = re.compile(r"""[^\s'"`;|&<>()=]+""")
 # A placeholder cannot be read, so a rule that uses a file which it did not declare fails.
-_MAKE_PLACEHOLDERS = f"""python -Sc 'import os
-for name in filter(None, open("{_NAMES}", "rb").read().split(bytes(1))):
+_MAKE_PLACEHOLDERS = f"""python -Sc 'import json, os
+for name, size, changed_at in json.load(open("{_NAMES}")):
     os.makedirs(os.path.dirname(name) or ".", exist_ok=True)
-    os.path.lexists(name) or os.close(os.open(name, os.O_CREAT, 0))'"""
+    if not os.path.lexists(name):
+        with open(name, "wb") as file:
+            file.truncate(size)
+        os.utime(name, (changed_at, changed_at))
+        os.chmod(name, 0)'"""
 
 
 class JobFiles:
@@ -35,7 +40,7 @@ class JobFiles:
         sent = _paths(self._declared) | {path for path in _paths(others) if not _is_in(path, made)}
         self._sent = {path for path in sent if not _is_in(path.parent, sent)}
         listed = (path for folder in tuple(reads.folders) for path in _entries(folder))
-        known = _paths((*listed, *job.dag.workflow.checkpoints.created_output))
+        known = _paths((*listed, *reads.names, *job.dag.workflow.checkpoints.created_output))
         self._placeholders = {path for path in known if not _is_in(path, made) and not _is_in(path, sent)}
         self.root = os.path.commonpath([os.getcwd(), *(path.parent for path in (*sent, *made, *known))])
         self.working_folder = self._name(".")
@@ -52,8 +57,12 @@ class JobFiles:
                 f"A job cannot have {file!r}, since it shares no file system with this machine. "
                 "Name it by a relative path, which may be a link.",
             )
-        names = (os.fsencode(self._name(path)) + b"/" * path.is_dir() for path in sorted(self._placeholders))
-        return {_NAMES: b"\0".join(names), **{self._name(path): path for path in sorted(self._sent)}}
+        names = []
+        for path in sorted(self._placeholders):
+            with suppress(OSError):  # a temporary output has gone since
+                status = path.stat()
+                names.append((self._name(path) + "/" * path.is_dir(), status.st_size, status.st_mtime))
+        return {_NAMES: json.dumps(names).encode(), **{self._name(path): path for path in sorted(self._sent)}}
 
     def _name(self, path: Path | str) -> str:
         return os.path.relpath(path, self.root)

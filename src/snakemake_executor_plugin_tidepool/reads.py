@@ -1,4 +1,4 @@
-"""Notes the files that a Snakefile's own code opens, and the folders that it lists.
+"""Notes the files that a Snakefile's own code opens or looks for, and the folders that it lists.
 
 Every job evaluates the Snakefile again, so it needs them too, and nothing declares them.
 """
@@ -17,24 +17,43 @@ class SnakefileReads:
     def __init__(self) -> None:
         self.files: set[str] = set()
         self.folders: set[str] = set()
+        self.names: set[str] = set()
         self._project = ""
 
     def start(self) -> None:
         if not self._project:
             self._project = os.getcwd()
-            sys.addaudithook(self._note)
+            sys.addaudithook(self._on_event)
+            self._watch_stat()
 
-    def _note(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if not (event in _LISTINGS or (event == "open" and not arguments[2] & os.O_ACCMODE)):
+    def _watch_stat(self) -> None:
+        """It raises no audit event."""
+        real = os.stat
+
+        def stat(path: Any, **options: Any) -> os.stat_result:
+            status = real(path, **options)
+            self._note(path, self.names)
+            return status
+
+        for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
+            functions.add(stat)
+        os.stat = stat
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _LISTINGS:
+            self._note(arguments[0] or ".", self.folders)
+        elif event == "open" and not arguments[2] & os.O_ACCMODE:
+            self._note(arguments[0], self.files)
+
+    def _note(self, file: Any, noted: set[str]) -> None:
+        if isinstance(file, int) or not _is_for_a_snakefile():
             return
-        if isinstance(arguments[0], int) or not _is_for_a_snakefile():
-            return
-        path = os.path.abspath(given := os.fsdecode(arguments[0] or "."))
+        path = os.path.abspath(given := os.fsdecode(file))
         is_near = not os.path.isabs(given) or path.startswith((f"{self._project}/", f"{os.getcwd()}/"))
         if is_near and "/.snakemake/" not in path and not path.startswith(f"{sys.prefix}/"):
             with suppress(ValueError):
                 path = source_from_cache(path)
-            (self.files if event == "open" else self.folders).add(path)
+            noted.add(path)
 
 
 def _is_for_a_snakefile() -> bool:

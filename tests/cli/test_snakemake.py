@@ -25,7 +25,7 @@ def pieces(wildcards):
 rule last:
     input: pieces
     output: "answer", touch("done")
-    params: seen=len(RAW)
+    params: seen=(len(RAW), Path("options/fast").exists(), os.path.getsize("huge"))
     script: "scripts/last.py"
 
 rule first:
@@ -115,12 +115,15 @@ def test_a_workflow_that_was_written_for_a_shared_file_system(snakemake, tmp_pat
         "samples.txt": b"a b\n",
         "raw/a b.txt": b"one\n",
         "raw/unused.txt": b"",
+        "options/fast": b"",
+        "huge": b"",
         "tool.sh": b'cat "$@"',
         "scripts/last.py": LAST,
     }
     write(tmp_path, {"reference": b"two\n"} | {f"project/{name}": text for name, text in files.items()})
+    os.truncate(tmp_path / "project" / "huge", 10**11)
     ends(snakemake(project := tmp_path / "project"))
-    assert (project / "answer").read_text() == "ONE\nTWO\nTIDE POOL\n2"
+    assert (project / "answer").read_text() == "ONE\nTWO\nTIDE POOL\n(2, True, 100000000000)"
     assert (project / "logs" / "second").read_text() == "noted\n"
     assert [(project / name).exists() for name in ("done", "second.tsv", "joined")] == [True, True, False]
 
