@@ -3,7 +3,6 @@
 import asyncio
 from math import inf
 
-import msgspec
 import pytest
 
 from tests.checkpoint.copy_helpers import (
@@ -145,24 +144,6 @@ async def test_short_raw_frames_are_joined_into_one_message(runner, holder, work
         assert await hop.faults() == [None, None]
         assert len(hop.near.sent) == 8  # an offer, six frames and the end
         assert describe(restored(holder, base, tmp_path)) == describe(work)
-
-
-async def test_a_receiver_of_0_3_0_gets_no_encoding_that_it_lacks(runner, holder, first):
-    hop = Hop(runner, holder, first)
-
-    def as_before(piece):
-        fields = msgspec.msgpack.decode(piece[1:])
-        return b"." + msgspec.msgpack.encode(fields[:4]) if fields[0] == "Have" else piece
-
-    hop.far.tamper = as_before
-    assert await hop.faults() == [None, None]
-    sent, content = [], b""
-    for piece in hop.near.sent:
-        content += piece[1:]
-        if piece.startswith(b"."):
-            sent.append(messages.decode(content))
-            content = b""
-    assert {frame.encoding for frame in sent[1:-1]} == {messages.Encoding.PLAIN}
 
 
 async def test_a_source_that_holds_only_a_delta_says_so(runner, holder, second, first):

@@ -5,7 +5,6 @@ import os
 import random
 import struct
 
-import msgspec
 import pytest
 
 from tests.checkpoint.copy_helpers import (
@@ -318,11 +317,3 @@ def test_pieces_follow_the_granted_rate_as_it_changes(runner, holder, first):
     sizes = pieces_at(runner, holder, first, lambda sent: rates[sent // MIB])
     assert sizes == {20_001, transfer.MIN_PIECE_BYTES + 1, 500_001}
     assert holder.verify(JOB, first)
-
-
-def test_a_receiver_of_0_3_gets_no_piece_longer_than_it_takes(runner, holder, first):
-    def as_before(piece):
-        fields = msgspec.msgpack.decode(piece[1:])
-        return b"." + msgspec.msgpack.encode(fields[:4]) if fields[0] == "Have" else piece
-
-    assert pieces_at(runner, holder, first, lambda _: 10**9, as_before) == {transfer.OLD_MESSAGE_BYTES}

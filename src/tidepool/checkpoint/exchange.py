@@ -22,7 +22,7 @@ from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.arrival import Arrival
 from tidepool.checkpoint.wire.delta import Delta
-from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, MAX_HAVE, Encoding, Frame, Have, Offer, Want
+from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, MAX_HAVE, Frame, Have, Offer, Want
 from tidepool.checkpoint.wire.source import Source
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
@@ -44,7 +44,6 @@ class Bounds(NamedTuple):
 
 class Sender:
     _source: Source
-    _have: Have
     _offer: Offer
     _delta: Iterator[Frame]
 
@@ -57,7 +56,6 @@ class Sender:
 
     def offer(self, have: Have) -> Offer:
         Format.MANIFEST.require(have.format)
-        self._have = have
         with _bad_copy_as_none():
             self._source = self._cleanup.enter_context(
                 self._store.source(self._job, self._checkpoint, self.stop)
@@ -68,8 +66,7 @@ class Sender:
         return self._offer
 
     def frames(self, want: Want) -> Iterator[Frame]:
-        frames = self._frames(_wanted(want, self._source.manifest), want.backwards)
-        return codec.joined(frames) if self._have.takes_raw else map(_compressed, frames)
+        return codec.joined(self._frames(_wanted(want, self._source.manifest), want.backwards))
 
     def close(self) -> None:
         """It lets go of the source, since a capture's memory must not wait for the sending thread to end."""
@@ -130,12 +127,6 @@ def _bad_copy_as_none() -> Iterator[None]:
         raise NoCopy(f"The sender's copy has gone bad, and has been set aside. {error}") from error
 
 
-def _compressed(frame: Frame) -> Frame:
-    if frame.encoding is not Encoding.RAW:
-        return frame
-    return replace(frame, encoding=Encoding.PLAIN, payload=memoryview(codec.compress(frame.payload)))
-
-
 class Receiver:
     _job_store: JobStore
     _owed: Array  # flags the rows that this sender has yet to send
@@ -159,9 +150,7 @@ class Receiver:
         self._alarms = job_store.alarms
         versions = job_store.listed(*GOOD)
         if self._checkpoint not in versions:
-            return Have(
-                Format.MANIFEST.version, versions[-MAX_HAVE:], takes_short_pieces=True, takes_raw=True
-            )
+            return Have(Format.MANIFEST.version, versions[-MAX_HAVE:])
         if not self._bounds.in_memory:
             self._store.persist(self._job, self._checkpoint)
         return None

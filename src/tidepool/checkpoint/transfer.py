@@ -27,7 +27,6 @@ from tidepool.model.job import Checkpoint
 
 # Each message of the pipe wakes both ends' threads, which costs as much as encrypting 200 KiB.
 MAX_MESSAGE_BYTES = 3400 * 1024
-OLD_MESSAGE_BYTES = 256 * 1024  # what 0.3.0 takes
 MIN_PIECE_BYTES = 4096
 IDLE_SECONDS = 120.0  # for one message of the pipe
 UNBOUNDED = Bounds()
@@ -71,7 +70,6 @@ async def _send_version(
     sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float], bulk: Bulk | None
 ) -> None:
     talk.rate = rate
-    talk.is_with_0_3 = not have.takes_raw
     await talk.say(await talk.work(sender.offer, have))
     frames = await talk.work(sender.frames, _expect(await talk.hear(), Want))
     with talk.listening() as answer:  # it may come early
@@ -178,7 +176,6 @@ def _dismiss(task: asyncio.Task[Result]) -> bool:
 class _Conversation:
     def __init__(self, pipe: Pipe) -> None:
         self.bytes_sent = 0
-        self.is_with_0_3 = True  # as far as is known
         self.rate: Callable[[], float] = lambda: inf  # at which the pipe is paced just now
         self.thread = ThreadPoolExecutor(1, "transfer")
         self._pipe = pipe
@@ -219,7 +216,7 @@ class _Conversation:
 
     async def say(self, message: Message | memoryview) -> None:
         content, stop = message if isinstance(message, memoryview) else messages.encode(message), 0
-        longest = (OLD_MESSAGE_BYTES if self.is_with_0_3 else MAX_MESSAGE_BYTES) - 1
+        longest = MAX_MESSAGE_BYTES - 1
         while (start := stop) < len(content):
             stop += int(min(max(self.rate() * PIECE_SECONDS, MIN_PIECE_BYTES), longest))
             piece = (_MORE if stop < len(content) else _LAST) + content[start:stop]
@@ -268,10 +265,9 @@ async def _conversation(
         fault = next((its for kind, its in faults.items() if isinstance(error, kind)), TransferFault.BROKEN)
         reason = str(error)[:1000] or "The other end fell silent or went away."
         needs = error.needs if isinstance(error, Outgrown) else 0
-        is_unknown = fault is TransferFault.NO_BASE and talk.is_with_0_3
         with suppress(OSError):
             async with asyncio.timeout(_PARTING_SECONDS):
-                await talk.say(Refuse(TransferFault.BROKEN if is_unknown else fault, reason, needs))
+                await talk.say(Refuse(fault, reason, needs))
         raise TransferError(fault, reason, needs) from error
     finally:
         closed = asyncio.wrap_future(talk.thread.submit(close, fault))

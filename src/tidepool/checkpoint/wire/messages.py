@@ -46,8 +46,9 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
 class Have(_Message, frozen=True):
     format: int
     versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
-    takes_short_pieces: bool = False  # always sent as true, for a sender of 0.3.0
-    takes_raw: bool = False  # and long pieces, and `NO_BASE`; none of them before 0.4.0
+    # A sender of 0.4.0 looks for these.
+    takes_short_pieces: bool = True
+    takes_raw: bool = True
 
 
 class Offer(_Message, frozen=True):
