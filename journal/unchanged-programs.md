@@ -63,7 +63,7 @@ All were saved every 0.5 s. Those with over ten restores lost their host after e
 | `multiprocessing` | 375 | 78 | Two failed only outside, where the drill had passed on an ignored SIGINT. It now resets that. |
 | Perl: core and I/O | 25,770 | 182 | None |
 | Operators | 47,419 | 10 | Two in `alarm.t`, which gives up after 6 s by the wall clock on an alarm of 3 s. An alarm does not count the time without a host. |
-| Modules | 81 of 104 files | Over 160 | One each in `clock.t` and `nanosleep.t`, which time a sleep by the wall clock. It was stopped after 23 minutes, in `ualarm.t`. |
+| Modules | 81 of 104 files | Over 160 | One each in `clock.t` and `nanosleep.t`, which time a sleep by the wall clock. It was stopped after 23 minutes, in `ualarm.t`, which kept retrying for the same reason. |
 
 ## Composed jobs
 
