@@ -58,6 +58,7 @@ class Routes:
                 self._ledger.departures,
                 self._ledger.echo,
                 self._dates.sent_after,
+                lambda: health.for_metrics().in_touch,
             )
         )
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers, session))

@@ -57,6 +57,13 @@ class Exposure(Struct, frozen=True):
     most_at_risk_seconds: float  # of one job
 
 
+class ArrayRisk(Struct, frozen=True):
+    """Of an array's started jobs."""
+
+    unsaved: int = 0  # those that have no checkpoint
+    at_risk_seconds: float = 0.0  # in all
+
+
 class Share(Struct, frozen=True):
     user: UserName
     shares: int
@@ -77,3 +84,6 @@ class Overview(Struct, frozen=True):
     active_users: int  # with a slot or a queued job
     active_shares: int  # of all those
     active_slots: int
+    more_risks: int = 0  # than `risks` lists
+    arrays: dict[JobId, ArrayRisk] = {}  # your own
+    absent_servers: tuple[str, ...] = ()  # the brokers and controllers that the leader does not hear

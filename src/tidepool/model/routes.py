@@ -123,6 +123,7 @@ class LiveTail(Struct, frozen=True):
     epoch: int
     offset: int  # past the one asked for, if only the end is given
     data: bytes
+    in_reach: bool = True  # if not, no runner answered, and `data` is empty whatever it has written
 
 
 class HostsQuery(Request, frozen=True):

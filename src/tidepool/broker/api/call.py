@@ -1,6 +1,6 @@
 """One request, as its handler sees it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TypeAlias, TypeVar
 
@@ -40,6 +40,7 @@ class Call:
     change_id: ChangeId | None = None
     last_withdrawal: int = 0  # when its stamp was given
     sent_after: int | None = None  # a position of the ledger
+    brokers_in_touch: Callable[[], Mapping[str, bool]] = dict
     answer_headers: dict[str, str] = field(default_factory=dict)
 
     async def run(self, use: Use[T]) -> T:

@@ -3,6 +3,8 @@
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeAlias
 
+from msgspec.structs import replace
+
 from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.rows import table_of, with_rows
@@ -14,6 +16,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
 from tidepool.model.job import Stream, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
+from tidepool.model.overview import Overview
 from tidepool.model.routes import (
     A,
     ContainerRequest,
@@ -122,7 +125,15 @@ async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -
 async def _tail(call: Call, query: TailQuery) -> LiveTail:
     view = await call.run(lambda core, user: _one_job(core, user, call.subject))
     tail = await call.leadership.tail(view.user, view.id, query.stream, query.offset)
-    return LiveTail(view.epoch, tail.offset, tail.data) if tail else LiveTail(view.epoch, query.offset, b"")
+    if tail is None:
+        return LiveTail(view.epoch, query.offset, b"", in_reach=False)
+    return LiveTail(view.epoch, tail.offset, tail.data)
+
+
+async def _overview(call: Call, _: Nothing) -> Overview:
+    overview = await call.run(lambda core, user: core.surveyor.overview(user))
+    brokers = sorted(name for name, in_touch in call.brokers_in_touch().items() if not in_touch)
+    return replace(overview, absent_servers=(*brokers, *overview.absent_servers))
 
 
 def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
@@ -230,7 +241,7 @@ _step(
     ),
 )
 _step(routes.POOL, lambda core, *_: core.reports.pool())
-_step(routes.OVERVIEW, lambda core, user, *_: core.surveyor.overview(user))
+_serve(routes.OVERVIEW, _overview)
 _step(routes.ME, lambda core, user, *_: core.reports.user(user))
 _step(routes.USAGE, lambda core, user, _, q: core.meter.report(core.accounts.get(user), q.first, q.last))
 _step(routes.PLATFORMS, lambda core, *_: Platforms(core.drainer.platforms()))

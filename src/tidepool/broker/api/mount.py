@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from typing import Any
@@ -62,6 +62,7 @@ def api_routes(
     departures: Departures | None = None,
     echo: Echo | None = None,
     sent_after: Callable[[web.Request], int | None] = position_shown,
+    brokers_in_touch: Callable[[], Mapping[str, bool]] = dict,
 ) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
     throttle = Throttle()
@@ -88,6 +89,7 @@ def api_routes(
                     change_id,
                     withdrawal_shown(request),
                     sent_after(request),
+                    brokers_in_touch,
                 )
                 arguments = await arguments_of(request, reading)
                 if echo and route.method != "GET" and not (leadership.halted or leadership.doubt):

@@ -45,6 +45,7 @@ from tidepool.model.views import (
     JobPage,
     JobView,
     PoolView,
+    Role,
     UserView,
 )
 from tidepool.policy.fair_share import FairQueue
@@ -216,6 +217,10 @@ class Reports:
             self._doubt(),
             self._members.inside_brokers(),
         )
+
+    def absent_controllers(self) -> tuple[str, ...]:
+        members, connected = self._members.of_role(Role.SITE), self._assignments.connected
+        return tuple(each.name for each in members if not each.revoked and each.name not in connected)
 
     def user(self, name: UserName) -> UserView:
         account = self._accounts.get(name)

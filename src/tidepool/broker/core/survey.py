@@ -13,9 +13,19 @@ from tidepool.broker.core.placed import placed_jobs
 from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.settings import Clock
 from tidepool.model.fleet import HostState
-from tidepool.model.ids import CampusName, HostName, LabName, UserName
+from tidepool.model.ids import CampusName, HostName, JobId, LabName, UserName, submission_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
-from tidepool.model.overview import BUSY_MARK, MARKS, Exposure, LabView, Overview, Protection, Risk, Share
+from tidepool.model.overview import (
+    BUSY_MARK,
+    MARKS,
+    ArrayRisk,
+    Exposure,
+    LabView,
+    Overview,
+    Protection,
+    Risk,
+    Share,
+)
 from tidepool.policy.fair_share import FairQueue
 
 FRESH_SECONDS = 2.0  # so that the leader's work does not grow with the number of watchers
@@ -32,6 +42,7 @@ class Survey:
     labs: tuple[LabView, ...]
     exposure: Exposure
     risks: tuple[Risk, ...]  # worst first
+    arrays: dict[UserName, dict[JobId, ArrayRisk]]
     shares: tuple[Share, ...]  # most slots first
 
 
@@ -66,17 +77,21 @@ class Surveyor:
 
     def overview(self, user: UserName) -> Overview:
         survey, you = self.survey(), self._reports.user(user)
+        risks = [risk for risk in survey.risks if you.admin or risk.user == user]
         return Overview(
             at=self._clock.wall,
             you=you,
             pool=self._reports.pool(),
             labs=survey.labs,
             exposure=survey.exposure,
-            risks=tuple(islice((r for r in survey.risks if you.admin or r.user == user), MAX_RISKS)),
+            risks=tuple(risks[:MAX_RISKS]),
             shares=tuple(islice((s for s in survey.shares if you.admin or s.user == user), MAX_SHARES)),
             active_users=len(survey.shares),
             active_shares=sum(share.shares for share in survey.shares),
             active_slots=sum(share.slots for share in survey.shares),
+            more_risks=max(0, len(risks) - MAX_RISKS),
+            arrays=survey.arrays.get(user, {}),
+            absent_servers=self._reports.absent_controllers(),
         )
 
     def _labs(self) -> tuple[tuple[LabView, ...], dict[HostName, LabName]]:
@@ -105,9 +120,12 @@ class Surveyor:
         )
         return tuple(labs), in_touch
 
-    def _exposure(self, in_touch: dict[HostName, LabName]) -> tuple[Exposure, tuple[Risk, ...]]:
+    def _exposure(
+        self, in_touch: dict[HostName, LabName]
+    ) -> tuple[Exposure, tuple[Risk, ...], dict[UserName, dict[JobId, ArrayRisk]]]:
         counts = dict.fromkeys(Protection, 0)
         risks: list[Risk] = []
+        arrays = defaultdict[UserName, dict[JobId, ArrayRisk]](dict)
         total = most = 0.0
         for name, record in self._started():
             protection, seconds = _protection(record, in_touch), self._at_risk_seconds(record)
@@ -115,8 +133,12 @@ class Surveyor:
             total, most = total + seconds, max(most, seconds)
             if protection is not Protection.TWO_LABS or seconds >= MUCH_WORK_SECONDS:
                 risks.append(Risk(record.id, record.user, name, protection, seconds))
+            if (array := submission_of(record.id)) != record.id:
+                others = arrays[record.user].get(array, ArrayRisk())
+                unsaved = others.unsaved + (protection is Protection.UNSAVED)
+                arrays[record.user][array] = ArrayRisk(unsaved, others.at_risk_seconds + seconds)
         risks.sort(key=lambda risk: (_RANK[risk.protection], -risk.at_risk_seconds))
-        return Exposure(counts, total, most), tuple(risks)
+        return Exposure(counts, total, most), tuple(risks), arrays
 
     def _started(self) -> Iterator[tuple[str, JobRecord]]:
         """The name and the record of each job that has something to lose."""

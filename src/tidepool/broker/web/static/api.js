@@ -23,7 +23,9 @@ export const session = {
 
 // Takes a token, or the whole of a client file. Gives null for anything else.
 export function tokenIn(text) {
-  const token = /\btoken\s*=\s*["']([^"']+)["']/.exec(text)?.[1] ?? text.trim();
+  // Pasting into the field joins the lines, so there a comment can be told only by a # just before it.
+  const comments = text.includes("\n") ? /#.*/g : /#+\s*token\b/g;
+  const token = /\btoken["']?\s*=\s*["']+([^"']+)["']/.exec(text.replace(comments, ""))?.[1] ?? text.trim();
   return /^[!-~]{1,200}$/.test(token) ? token : null;
 }
 

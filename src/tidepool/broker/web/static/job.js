@@ -1,23 +1,29 @@
 // One job with its timeline and output, or one array with its jobs.
 
 import { html } from "./dom.js";
-import { counted, duration, moment, size } from "./format.js";
-import { jobList, stateTabs } from "./jobs.js";
+import { count, counted, duration, moment, size } from "./format.js";
+import { jobList, rowText, stateTabs, unsavedBadge } from "./jobs.js";
 import { outputCard } from "./output.js";
-import { card, empty, figure, heading, quiet, stateBadge, usersText } from "./parts.js";
+import { address, card, empty, figure, heading, link, quiet, stateBadge, usersText } from "./parts.js";
 import { timelineCard } from "./timeline.js";
+
+const SHOWN_PARENTS = 20;
 
 export async function jobView(visit) {
   const { get, subject, query, memory } = visit;
   const path = `jobs/${encodeURIComponent(subject)}`;
   const job = await get(path);
   memory.spec ??= await get(`${path}/spec`);
+  const risk = job.counts && (await get("overview")).arrays?.[job.id];
   const top = [
-    heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), quiet(usersText(job.name))),
+    heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), unsavedBadge(risk), quiet(usersText(job.name))),
     html("p", "command", html("code", {}, memory.spec.command.map(quoted).join(" "))),
+    job.row && html("p", "detail", quiet("Row "), rowText(job.row)),
+    parents(memory.spec, query.user),
   ];
   if (job.counts) {
-    return [top, stateTabs(path, job.counts, query), await jobList(get, `${path}/tasks`, path, query)];
+    const reason = job.reason_code && html("p", "detail", usersText(job.reason));
+    return [top, reason, stateTabs(path, job.counts, query), await jobList(get, `${path}/tasks`, path, query)];
   }
   const [history, output] = await Promise.all([
     get(`${path}/history`),
@@ -27,6 +33,13 @@ export async function jobView(visit) {
     }),
   ]);
   return [top, html("div", "stack", facts(job), timelineCard(job, history), output)];
+}
+
+function parents({ after = [], job_data: data = [], excerpts = [] }, user) {
+  const ids = [...new Set([...after, ...data, ...excerpts.map(({ job }) => job)])].filter(Boolean);
+  const links = ids.slice(0, SHOWN_PARENTS).map((id, at) => [at > 0 && ", ", link(address(`jobs/${id}`, { user }), id)]);
+  const rest = ids.length - links.length;
+  return ids.length > 0 && html("p", "detail", quiet("Depends on "), links, rest > 0 && ` and ${count(rest)} more`);
 }
 
 const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
@@ -53,6 +66,7 @@ function lost({ losses: { saving, redone, waiting } }) {
 
 function facts(job) {
   const { needs, holders, saved_checkpoint: saved, exit_code: code } = job;
+  const asOf = job.ended_at ? "" : ", as last saved";
   const remarks = [...new Set([job.reason, job.warning])].filter(Boolean);
   return html(
     "section",
@@ -61,12 +75,15 @@ function facts(job) {
       "dl",
       "figures small",
       figure("Host", job.host ?? "none", job.host && `${job.lab}, ${job.campus}`),
-      figure("Checkpoint", saved || "none", saved > 0 && moment(job.saved_at)),
+      figure("Checkpoint", saved || "none", [job.checkpoint, saved > 0 && `, ${moment(job.saved_at)}`]),
       figure("Copies", holders.filter((each) => each.in_touch).length, holders.map(holderName).join(", ")),
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
       job.save_cost && saveCost(job.save_cost),
       job.losses && lost(job),
       figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
+      job.peak_memory && figure("Peak memory", size(job.peak_memory), `of ${size(needs.memory)}${asOf}`),
+      job.peak_disk && figure("Peak disk", size(job.peak_disk), `of ${size(needs.disk)}${asOf}`),
+      job.cpu_seconds && figure("CPU time", seconds(job.cpu_seconds), `in all${asOf}`),
     ),
     remarks.map((remark) => html("p", "footnote", usersText(remark))),
   );

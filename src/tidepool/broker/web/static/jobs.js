@@ -2,14 +2,19 @@
 
 import { html } from "./dom.js";
 import { count, duration, moment } from "./format.js";
-import { JOB_STATES, address, empty, heading, link, quiet, stateBadge, table, tabs, usersText } from "./parts.js";
+import { JOB_STATES, address, badge, empty, heading, link, quiet, stateBadge, table, tabs, usersText } from "./parts.js";
 
 const PAGE = 50;
 
 export async function jobsView({ get, query }) {
-  const [me, list] = await Promise.all([get("me"), jobList(get, "jobs", "jobs", query)]);
-  return [heading("Jobs", quiet(`of ${me.name}`)), stateTabs("jobs", me.jobs, query), list];
+  const { you, arrays } = await get("overview");
+  const list = await jobList(get, "jobs", "jobs", query, arrays);
+  return [heading("Jobs", quiet(`of ${you.name}`)), stateTabs("jobs", you.jobs, query), list];
 }
+
+export const unsavedBadge = (risk) => risk?.unsaved > 0 && badge(`${count(risk.unsaved)} not saved`, "warn");
+
+export const rowText = (row) => Object.entries(row).map(([name, value], at) => [at > 0 && ", ", usersText(`${name}=${value}`)]);
 
 export function stateTabs(place, counts, { user, state: chosen }) {
   const states = Object.keys(JOB_STATES).filter((state) => counts[state] || state === chosen);
@@ -19,20 +24,22 @@ export function stateTabs(place, counts, { user, state: chosen }) {
   ]);
 }
 
+const unsavedWork = (risk) => risk?.at_risk_seconds > 0 && duration(risk.at_risk_seconds);
+
 // `path` is the API's, and `place` this page's.
-export async function jobList(get, path, place, { user, state, after }) {
+export async function jobList(get, path, place, { user, state, after }, arrays = {}) {
   const { jobs, next } = await get(path, { state, after, limit: PAGE });
   const rows = jobs.map((job) => [
     link(address(`jobs/${job.id}`, { user }), job.id),
     stateBadge(job.state),
-    html("span", "clipped", usersText(job.name)),
+    html("span", "clipped", job.row ? rowText(job.row) : usersText(job.name)),
     job.host,
-    job.saved_checkpoint || null,
-    job.at_risk_seconds ? duration(job.at_risk_seconds) : null,
+    job.counts ? unsavedBadge(arrays[job.id]) : job.saved_checkpoint || (job.at_risk_seconds > 0 && badge("none", "warn")),
+    unsavedWork(job.counts ? arrays[job.id] : job),
     moment(job.submitted_at),
     html("span", "prose", usersText(job.reason)),
   ]);
-  const headings = ["Job", "State", "Name", "Host", ">Checkpoint", ">Unsaved", "Submitted", "Note"];
+  const headings = ["Job", "State", jobs[0]?.row ? "Row" : "Name", "Host", ">Checkpoint", ">Unsaved", "Submitted", "Note"];
   return html(
     "section",
     "card",

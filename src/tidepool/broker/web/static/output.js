@@ -7,12 +7,16 @@ import { address, card, empty, quiet, tabs } from "./parts.js";
 const SHOWN_BYTES = 64 * 1024;
 const STREAMS = ["stdout", "stderr"];
 const NOTE = "Text in italics is not committed. If the host is lost, the job writes it anew. Scroll back to pause it.";
+const OUT_OF_REACH = "Whatever it has written since its last save is out of reach.";
+const UNHEARD = ["restoring", "stranded", "finishing"];
 const NOTHING = { bytes: new Uint8Array(), end: 0 };
 
 export async function outputCard({ get, query, memory }, path, job) {
-  const stream = query.stream === "stderr" ? "stderr" : "stdout";
-  const [length] = job.output[STREAMS.indexOf(stream)];
-  const kept = (memory.output = await caughtUp(memory.output ?? NOTHING, get, path, stream, length));
+  const lengthOf = (name) => job.output[STREAMS.indexOf(name)][0];
+  const telling = lengthOf("stderr") && (job.state === "failed" || (job.ended_at && !lengthOf("stdout"))) ? "stderr" : "stdout";
+  const stream = STREAMS.includes(query.stream) ? query.stream : telling;
+  const other = STREAMS.find((name) => name !== stream);
+  const kept = (memory[stream] = await caughtUp(memory[stream] ?? NOTHING, get, path, stream, lengthOf(stream)));
   const tail = job.state === "running" ? await get(`${path}/tail`, { stream, offset: kept.end }) : null;
 
   const decoder = new TextDecoder();
@@ -26,13 +30,15 @@ export async function outputCard({ get, query, memory }, path, job) {
   const choices = STREAMS.map((name) => [name, address(path, { ...query, stream: name }), name === stream]);
   const part = isCut ? `the last ${size(kept.bytes.length)} of ` : "";
   const text = html("pre", {}, html("span", {}, committed), live && html("span", "uncommitted", live));
+  const isOutOfReach = tail ? tail.in_reach === false : UNHEARD.includes(job.state);
+  const elsewhere = lengthOf(other) ? ` There is ${size(lengthOf(other))} on ${other}.` : "";
   return card(
     "Output",
     [quiet(`${part}${size(kept.end)} committed`), tabs("Streams", choices)],
     committed || live
       ? html("div", { class: "output", "data-key": stream, "data-run": run, tabindex: 0, role: "region", "aria-label": stream }, text)
-      : empty(`Nothing on ${stream}.`),
-    job.state === "running" && html("p", "footnote", NOTE),
+      : empty(`Nothing ${isOutOfReach ? "is committed " : ""}on ${stream}.${elsewhere}`),
+    isOutOfReach ? html("p", "footnote warn", OUT_OF_REACH) : tail && html("p", "footnote", NOTE),
   );
 }
 

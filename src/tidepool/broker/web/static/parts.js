@@ -44,9 +44,8 @@ export const figure = (label, value, detail) =>
 export function table(headings, rows, keys = []) {
   const align = (column) => ({ class: headings[column].startsWith(">") && "number" });
   const head = headings.map((text, column) => html("th", align(column), text.replace(">", "")));
-  const body = rows.map((row, index) =>
-    html("tr", { "data-key": keys[index] }, row.map((cell, column) => html("td", align(column), cell))),
-  );
+  const cell = (content, column) => html("td", { ...align(column), "data-label": head[column].textContent }, content);
+  const body = rows.map((row, index) => html("tr", { "data-key": keys[index] }, row.map(cell)));
   return html("div", "scroll", html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, body)));
 }
 

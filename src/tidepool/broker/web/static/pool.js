@@ -15,12 +15,13 @@ const PROTECTIONS = {
 
 export async function poolView({ get }) {
   const overview = await get("overview");
-  const { labs, pool } = overview;
+  const { labs, pool, absent_servers: absent = [] } = overview;
   const hosts = tally(labs.map(lettersOf).join(""));
   const campuses = pool.campuses.map((campus) => campusCard(campus, labs.filter((l) => l.campus === campus.name)));
   return [
     html("h1", "unseen", "Pool"),
     pool.warning && html("p", "card warn", pool.warning),
+    absent.length > 0 && html("p", "card warn", `Out of touch: ${counted(absent.length, "server")}, ${absent.join(", ")}.`),
     figures(overview, hosts),
     html(
       "div",
@@ -85,7 +86,7 @@ function linkLoad(label, use) {
   return [quiet(label), meter(use, { tone }), html("span", `reading ${tone}`, percent(use))];
 }
 
-function checkpointsCard({ exposure, risks, you }) {
+function checkpointsCard({ exposure, risks, more_risks: more, you }) {
   const started = sum(Object.values(exposure.jobs));
   const tallies = Object.entries(PROTECTIONS).map(([protection, [label, , tone]]) => {
     const jobs = exposure.jobs[protection];
@@ -103,6 +104,7 @@ function checkpointsCard({ exposure, risks, you }) {
     rows.length
       ? table([you.admin ? "Most at risk" : "Yours at risk", "Copies", ">Unsaved"], rows, risks.map(({ job }) => job))
       : empty(`No job${you.admin ? "" : " of yours"} lacks copies, or has an hour of unsaved work.`),
+    more > 0 && html("p", "footnote", `And ${count(more)} more at risk.`),
   );
 }
 
