@@ -69,4 +69,4 @@ All were saved every 0.5 s. Those with over ten restores lost their host after e
 
 Half now never save by themselves, and any may use what the manual once forbade: `>log`, buffered and counting filters, `sort`, `gzip`, `$(...)`, `/tmp`, lock and pid files, `make -O`, `xargs` and `mpirun`. The run outside obeys exit 85 too, so no part is withheld from such jobs.
 
-Seeds 1000 to 1299 had 612 kills and pauses, and 323 restores. 297 passed. Seed 1278 is above. Seeds 1151 and 1269 succeeded, but were saved only once, which fails them before their answers are compared. So did a job of `test_composed.py`, once. The likely cause is that a failed snapshot is tried again only after five times its pause, and a host that is paused in mid-dump counts that time too. One of nine rounds of pauses in a probe left a job unsaved for 25 s.
+Seeds 1000 to 1299 had 612 kills and pauses, and 323 restores. 297 passed. Seed 1278 is above. Seeds 1151 and 1269 succeeded, but were saved only once, which fails them before their answers are compared. So did a job of `test_composed.py`, once. The likely cause is that a failed snapshot is tried again only after five times its pause, and a host that was paused in mid-dump counted that time too. One of nine rounds of pauses in a probe left a job unsaved for 25 s. A dump now outlasts a pause, and in nine more rounds the longest wait was 1.3 s. Those two seeds were not run again.
