@@ -24,6 +24,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--networks", is_flag=True, help="Also add NATs, firewalls, slow hosts and dying relays.")
 @click.option("--workflows", is_flag=True, help="Jobs also wait for others, which are rerun and removed.")
 @click.option("--snapshots", is_flag=True, help="Jobs are saved as snapshots, and not as files.")
+@click.option("--dear-writes", is_flag=True, help="Controllers act as if the budget for writes were spent.")
 def main(
     seeds: str,
     jobs: int,
@@ -36,6 +37,7 @@ def main(
     networks: bool,
     workflows: bool,
     snapshots: bool,
+    dear_writes: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -53,6 +55,7 @@ def main(
         networks=networks,
         workflows=workflows,
         snapshots=snapshots,
+        dear_writes=dear_writes,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

@@ -53,6 +53,7 @@ def run_seed(
     networks: bool = False,
     workflows: bool = False,
     snapshots: bool = False,
+    dear_writes: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -64,6 +65,8 @@ def run_seed(
     layout = random_layout(random, may_move_jobs=not only_servers)
     if crowd:
         only_servers, layout = False, with_late_closings(layout, random)
+    if dear_writes:
+        force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
     world.streaming_share = (1.0 if seed % 3 else 0.5) if streams else 0.0

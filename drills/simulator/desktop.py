@@ -41,6 +41,7 @@ from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Propo
 from tidepool.model.spec import SNAPSHOT, Bundle
 
 NO_OUTPUT = Output()
+TURN_SECONDS = 5.0
 PROCESS_BYTES = 16 << 20  # of a job's memory, beside its mapped state
 MARGIN_BYTES = 269 << 20  # of what a job was promised and does not use, that is not borrowed
 SHARED_MEMORY_BYTES = 1 << 60  # a host's service has a /dev/shm of its own
@@ -92,7 +93,7 @@ class Desktop:
         self._do: dict[type, Callable[[Any], object]] = {
             effects.MakeCandidate: self._make_candidate,
             effects.Start: self._start,
-            effects.SetDue: lambda effect: self._offer_safe_point(self.runs[effect.ticket]),
+            effects.SetDue: lambda effect: self._await_turn(self.runs[effect.ticket], effect.patience),
             effects.Continue: lambda effect: None,
             effects.Capture: self._capture,
             effects.UploadEnd: self._upload_end,
@@ -107,10 +108,11 @@ class Desktop:
             effects.VerifyCopy: lambda effect: None,
         }
 
-    def room_for_draft(self, job: str) -> int:
-        return max(self._spare_memory(job), SMALL_DRAFTS_BYTES)
+    def room_for_draft(self) -> int:
+        """The old one stays until the new has arrived."""
+        return max(self._spare_memory(None), SMALL_DRAFTS_BYTES)
 
-    def _spare_memory(self, job: str) -> int:
+    def _spare_memory(self, job: str | None) -> int:
         """What is lent, less what instances take, and other jobs' held pages and drafts."""
         taken = sum(run.memory - _unused(run) for run in self.runs.values())
         return self.offer.total.memory - taken - self.store.memory_of_all_but(job)
@@ -322,6 +324,18 @@ class Desktop:
         seconds = min(max(LOOK_SECONDS[0], LOOK_SHARE_OF_AGE * age), LOOK_SECONDS[1])
         self.later(seconds, self._write_back, run, seconds)
 
+    def _await_turn(self, run: Run, patience: float) -> None:
+        """A snapshot waits for the memory that other jobs' unsent captures take."""
+        step = run.account.batch.delta(self._clock.now - run.captured_at)
+        if (
+            patience > 0
+            and step > LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0)
+            and any(self.store.holds_any(each.job) for each in self.runs.values() if each is not run)
+        ):
+            self.later(TURN_SECONDS, self._await_turn, run, patience - TURN_SECONDS)
+        else:
+            self._offer_safe_point(run)
+
     def _offer_safe_point(self, run: Run) -> None:
         self.later(run.account.batch.kind.step / 2, self._reach_safe_point, run)
 
@@ -347,8 +361,11 @@ class Desktop:
         batch, state, work = run.account.batch, run.account.task.state, run.work_at(now)
         changed = int(batch.delta(work - float(effect.base.root))) if effect.base else state
         worked = work - run.captured_work
-        base = None if state <= costs.always_whole_bytes else effect.base
+        base = None if state <= costs.always_whole_bytes else effect.draft or effect.base
         fresh = batch.delta(worked) if effect.base or self.store.holds_all(run.job) else float(state)
+        step = int(fresh)
+        if not (effect.draft or self.store.holds_any(run.job)):
+            fresh = float(changed)
         pause, seal = costs.pause(float(state), fresh), costs.seal(float(state), fresh)
         if touched(float(state), fresh) > LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0):
             pause, seal = pause + seal - costs.seal_floor, costs.seal_floor  # with no room to copy the blocks
@@ -377,16 +394,17 @@ class Desktop:
             cost=SaveCost(pause, _own_seconds(batch.kind), restart),
             base=base,
             changed=changed,
+            step_size=step,
             platform=self.offer.platform if is_snapshot else None,
         )
-        self.later(pause + forked + seal, self._captured, run, proposal, int(fresh))
+        self.later(pause + forked + seal, self._captured, run, proposal, int(fresh), bool(effect.draft))
 
-    def _captured(self, run: Run, proposal: Proposal, fresh: int) -> None:
+    def _captured(self, run: Run, proposal: Proposal, fresh: int, is_step: bool) -> None:
         if run.ticket not in self.runs:
             return
         is_large = proposal.size > self._around.costs.always_whole_bytes
         copy = events.Copy(proposal.checkpoint, 0, 0, in_memory=True, until_saved=is_large)
-        size = proposal.changed if proposal.base else proposal.size
+        size = (fresh if is_step else proposal.changed) if proposal.base else proposal.size
         room = LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0)
         self.store.hold(run.job, copy, min(size, room), proposal.base)
         if size > room:  # the rest goes to a file

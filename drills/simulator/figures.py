@@ -91,6 +91,7 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
         "lost_percent_by_part": {
             part.value: 100 * sum(hour.lost[part] for hour in accounts.hours) / job_seconds for part in Part
         },
+        "lost_percent_before_starting": 100 * sum(map(_queued_seconds, jobs)) / job_seconds,
         "by_gb": _groups(jobs, weights, shares, lambda job: f"{fmean(job.batch.kind.state) / 1e9:.2g}"),
         "by_cores": _groups(jobs, weights, shares, lambda job: str(job.batch.kind.cores)),
         "by_change": _groups(jobs, weights, shares, lambda job: job.batch.kind.name.partition("-")[0]),
@@ -137,6 +138,11 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
             if hour.job_seconds
         ],
     }
+
+
+def _queued_seconds(job: Account) -> float:
+    started_at = job.seen_until if job.started_at is None else job.started_at
+    return 0.0 if job.eligible_at is None else max(0.0, started_at - job.eligible_at)
 
 
 def _groups(

@@ -79,10 +79,11 @@ class Observer:
         """At the end of a run: the jobs that are not yet running again count as far as they have waited."""
         for job, run in self._official.items():
             record = self.records[job]
-            if run.stopped_at < now and run.stopped_by[0] != "pause" and not record.trial:
+            if run.stopped_at <= now and run.stopped_by[0] != "pause" and not record.trial:
                 is_stranded = job in self._stranded_since or job in self._stranded_seconds
                 down, redone = now - run.stopped_at, run.work_at(now) - run.account.kept
-                self._accounts.restores.append(Restore(*run.stopped_by, down, redone, is_stranded, False))
+                if down:
+                    self._accounts.restores.append(Restore(*run.stopped_by, down, redone, is_stranded, False))
                 self._accounts.lose(Part.STRANDED if is_stranded else Part.SLOT, down, now, run.account)
                 self._accounts.lose(Part.REDONE, redone, now, run.account)
         self._accounts.exposures += [(cause, since, now - since) for cause, since in self._exposed.values()]

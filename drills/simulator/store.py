@@ -37,11 +37,14 @@ class Store:
         """How long a starting agent takes to check its copies again."""
         return self._disk_bytes() / self._disk_rate
 
-    def memory_of_all_but(self, job: str) -> int:
+    def memory_of_all_but(self, job: str | None) -> int:
         """A job's versions share their pages."""
         return sum(
             max(each.memory.values()) for name, each in self.shelves.items() if each.memory and name != job
         )
+
+    def holds_any(self, job: str) -> bool:
+        return job in self.shelves and bool(self.shelves[job].memory)
 
     def holds_all(self, job: str) -> bool:
         """Whether a capture that is still here holds every page, so that the next need copy only changes."""

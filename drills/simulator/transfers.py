@@ -37,7 +37,7 @@ class End(Protocol):
     fetched: dict[str, tuple[float, float]]
     paused_at: float | None
 
-    def room_for_draft(self, job: str) -> int: ...
+    def room_for_draft(self) -> int: ...
 
     def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None: ...
 
@@ -151,7 +151,7 @@ class Transfers:
             target.later(REACH_SECONDS, self.end, carriage, TransferFault.UNREACHABLE)
         elif not source.store.can_serve(order.job, order.checkpoint, target.store):
             target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.NO_BASE)
-        elif order.in_memory and arrival.changed > target.room_for_draft(order.job):
+        elif order.in_memory and arrival.size > target.room_for_draft():
             target.later(self._costs.handshake_seconds, self.end, carriage, TransferFault.FULL)
         elif shelf and order.checkpoint in shelf.copies:
             self._carry(carriage, arrival)

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -37,3 +38,32 @@ def test_a_snapshot_resumes_only_on_its_own_cpu_class(policy):
     pool.run(600.0)
     assert len(pool.accounts.restores) >= 5 and len(set(before)) == 2
     assert [job.cpu_class for job in pool.accounts.jobs] == before
+
+
+def heavy_jobs(daily_writes):
+    """Eight that each rewrite 1.5 GB, on eight hosts."""
+    [campus] = TWIN.campuses
+    labs = tuple(replace(lab, hosts=2, closes=None, link=600 << 20) for lab in campus.labs[2:])
+    heavy = next(
+        replace(kind, length=(9e4,), array=(1,)) for kind in TWIN.jobs if kind.name == "heavy-1431-1"
+    )
+    campus = replace(campus, labs=labs, daily_writes=daily_writes)
+    return new_pool(
+        replace(TWIN, campuses=(campus,), load=Load(running=8), jobs=(heavy,)), 1, Tuning(), Costs()
+    )
+
+
+def test_with_no_budget_for_writes_drafts_stay_young_and_saves_come_within_six_hours():
+    pool = heavy_jobs(1 << 30)
+    pool.run(6.5 * 3600)
+    saved, drafted = np.concatenate(pool.accounts.ages).T
+    assert 4 * 3600 < saved.max() < 6 * 3600 and drafted.mean() < 300
+    assert sum(pool.accounts.writes.values()) < 8 * 2 * 2.5 * 1.5e9  # saves at 20 s, 40 s and 5 h
+
+
+def test_saves_use_a_budget_for_writes_and_do_not_pass_it():
+    pool = heavy_jobs(80 << 30)
+    pool.run(1800)
+    before = sum(pool.accounts.writes.values())
+    pool.run(1800 + 6 * 3600)
+    assert 40e9 < (sum(pool.accounts.writes.values()) - before) * 4 / 8 < 80e9

@@ -40,6 +40,14 @@ def test_a_job_that_cannot_leave_a_closing_lab_is_saved_just_before_it_closes():
     assert view.saved_checkpoint < 6
 
 
+def test_every_job_is_saved_just_before_its_campus_restarts_and_none_moves():
+    pool = Pool(grid("north", 3, 2), (CampusPlan("north", restarts_at=600),), save_cost_seconds=100.0)
+    array = pool.submit(array=3, checkpoint_every=None)
+    pool.run(599 - pool.clock.now)
+    views = [pool.status(f"{array}.{task}") for task in range(3)]
+    assert all(view.at_risk_seconds < 35 and view.epoch == 1 and view.saved_checkpoint < 5 for view in views)
+
+
 def test_a_job_that_was_given_up_resumes_when_a_copy_turns_up():
     pool = Pool()
     pool.oracle._check_all_gone = lambda record: None  # the clone's word cannot be told from its twin's

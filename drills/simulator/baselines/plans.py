@@ -61,6 +61,7 @@ RETUNED: dict[tuple[str, str], dict[str, float]] = {
         }
         for variant in ("whole", "small-whole", "small-whole-14")
     },
+    ("server_deltas", "target"): {"queue_seconds": 80, "cpu_weight": 0.2},
     ("server_deltas", "reboot"): {"local_copy": True},
     ("campus", "thin"): {"queue_seconds": 120, "fill": 1.4},
     ("server", "thin"): {"queue_seconds": 80},

@@ -28,7 +28,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     usual_life_seconds: float = 16 * 3600.0  # of a job
     early_save_share: float = 0.5  # of its interval, after which a save takes the place of a repair
     oldest_save_seconds: float = (
-        5.5 * 3600
+        5 * 3600.0
     )  # whatever disks and drafts say, so that one is done within six hours
     first_save_seconds: float = 20.0
     longest_interval_seconds: float = 1800.0  # unless the links demand more

@@ -107,7 +107,7 @@ class Host:
         self.writes_left = inf
         self.unused_memory = 0  # of what its jobs were promised
         self.held = 0  # the memory that drafts are expected to take. Pacing sets it.
-        self.captures: dict[JobId, int] = {}  # and what each of its own jobs' takes, until it has been sent
+        self.captures: dict[JobId, int] = {}  # and what each capture takes, as it leaves or arrives
         self.damaged, self.damage, self.written, self.errors = 0, "", 0, 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet

@@ -190,6 +190,7 @@ class Order(NamedTuple):
     whole: bool
     may_draft: bool
     most_output: int
+    builds_on: Checkpoint | None
 
 
 class Pace:
@@ -200,6 +201,7 @@ class Pace:
         self.delta_size = 0
         self.changed_size = 0  # what a holder writes for that delta
         self.delta = Delta()
+        self.step = Delta()  # since the capture before
         self.holds_delta = False  # its runner keeps only what has changed, unless it is asked for everything
         self.captured_at = -inf
         self.interval = 0.0
@@ -225,9 +227,9 @@ class Pace:
         return max(1.0, self.changed_size / max(1, self.delta_size))
 
     def fits_in_memory(self, host: Host, size: float) -> bool:
-        """Whether a draft of that size on the wire would, beside any one capture of the host's own."""
+        """Whether a draft of that size on the wire would, beside any one capture that is passing through."""
         own = self.held[1] if self.held and self.held[0] is host else 0
-        left = host.spare_memory + own - max(host.captures.values(), default=0)
+        left = host.spare_memory + own - max([self.step.size * self.expansion, *host.captures.values()])
         return size * self.expansion <= max(left, SMALL_DRAFTS_BYTES)
 
     def can_capture(self, runner: Host, size: float) -> bool:

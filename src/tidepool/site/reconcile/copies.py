@@ -228,6 +228,7 @@ class Copies:
     ) -> bool:
         """Take the next step towards the target's having the capture. False if there is none."""
         state, proposal, saved = self._state, capture.proposal, job.record.saved
+        draft = job.record.draft
         since = job.save.safe_at  # so a newer capture has the same place in the queue
         if target.can_send(job.id, proposal.checkpoint):  # as a draft
             state.order(target, Persist(job.id, proposal.checkpoint))
@@ -239,12 +240,15 @@ class Copies:
         elif not _has_base(job, capture, target):
             sources = [host for host in sources if host is not runner]
         if saved and not sources:
-            # The runner holds only a delta, so a holder first sends what that builds on.
-            base = Shipping(saved.checkpoint, saved.size, since, priority)
-            return self._ship(job, base, state.holders(job, saved.checkpoint), target)
+            # The runner holds only a delta, so a peer first sends what that builds on.
+            base = draft if draft and draft == proposal.base else saved.checkpoint
+            keepers = [h for h in state.sources(job, base) if h is not runner or h.has_copy(job.id, base)]
+            return self._ship(job, Shipping(base, saved.size, since, priority), keepers, target)
         size = (
             proposal.delta_size if saved and job.is_followed_by(target, saved.checkpoint) else proposal.size
         )
+        if draft and target.can_send(job.id, draft):
+            size = proposal.step_size or size
         return self._ship(
             job, Shipping(proposal.checkpoint, size, since, priority, in_memory), sources, target
         )

@@ -256,6 +256,10 @@ class Saving:
         sources = state.sources(job, proposal.checkpoint)
         if proposal.base is None or any(host is not runner for host in sources):
             return bool(sources)
+        if proposal.base == job.record.draft:
+            return bool(sources) and any(host is not runner for host in state.sources(job, proposal.base))
+        if proposal.base.number > (job.record.saved.checkpoint.number if job.record.saved else 0):
+            return False  # a draft that has since been outlived
         return bool(sources) and bool(job.record.saved and state.holders(job, job.record.saved.checkpoint))
 
     def _can_save_draft(self, job: Job, runner: Host) -> bool:

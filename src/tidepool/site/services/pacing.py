@@ -9,7 +9,7 @@ from itertools import pairwise
 from math import inf
 
 from tidepool.model.host_messages import Due
-from tidepool.model.job import SaveCost
+from tidepool.model.job import Checkpoint, SaveCost
 from tidepool.policy.cadence import is_modest, weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.reliability import Reliability
@@ -61,7 +61,7 @@ class Pacer:
         # It falls at once and rises slowly, since an instance's second pause is several times the later ones.
         pace.cost_seconds = min(cost.seconds, ((pace.cost_seconds or cost.seconds) + cost.seconds) / 2)
         pace.holds_delta = proposal.base is not None
-        pace.delta.size = proposal.delta_size
+        pace.delta.size, pace.step.size = proposal.delta_size, proposal.step_size or proposal.delta_size
         if not is_draft or proposal.delta_size > pace.delta_size:
             pace.delta_size, pace.changed_size = proposal.delta_size, proposal.changed or proposal.delta_size
 
@@ -118,16 +118,25 @@ class Pacer:
         self, job: Job, epoch: int, runner: Host, *, at_once: bool, whole: bool, most_output: int
     ) -> None:
         pace, number = job.pace, job.record.next_number
-        order = Order(
-            epoch, number, at_once, whole, self._state.clock.reached(job.save.no_drafts_until), most_output
-        )
+        may_draft = self._state.clock.reached(job.save.no_drafts_until)
+        builds_on = None if at_once or whole else _draft_on_peer(job)
+        order = Order(epoch, number, at_once, whole, may_draft, most_output, builds_on)
         if pace.ordered == order:
             return
         pace.ordered = order
         after = 0.0 if at_once else max(0.0, self._due_at(job) - self._state.clock.now)
         self._state.order(
             runner,
-            Due(job.id, epoch, number, after, pace.draft_interval or pace.interval, whole, most_output),
+            Due(
+                job.id,
+                epoch,
+                number,
+                after,
+                pace.draft_interval or pace.interval,
+                whole,
+                most_output,
+                builds_on,
+            ),
         )
 
     def plan(self, job: Job, runner: Host) -> None:
@@ -277,12 +286,14 @@ class Pacer:
         pace = job.pace
         if pace.held:
             pace.held[0].held -= pace.held[1]
+            pace.held[0].captures.pop(job.id, None)
+        if pace.route_from:
+            pace.route_from.captures.pop(job.id, None)
         peer = (pace.drafts_to or job.save.neighbour) if pace.draft_interval and job.save.holders else None
         pace.held = (peer, int(job.draft_size_on(peer) * pace.expansion)) if peer else None
         if pace.held:
             pace.held[0].held += pace.held[1]
-        if pace.route_from:
-            pace.route_from.captures.pop(job.id, None)
+            pace.held[0].captures[job.id] = int(pace.step.size * pace.expansion)
         if runner and job.save.holders:
             runner.captures[job.id] = int(pace.delta.size * pace.expansion)
 
@@ -295,6 +306,13 @@ class Pacer:
             # If another controller saw that save, `safe_at` is only when this one met the job.
             return min(due, saved.captured_at - self._state.clock.wall_offset + asked)
         return due
+
+
+def _draft_on_peer(job: Job) -> Checkpoint | None:
+    record, peer = job.record, job.pace.drafts_to or job.save.neighbour
+    if not (record.saved and record.draft and job.pace.draft_interval and peer and peer.in_touch):
+        return None
+    return record.draft if peer.can_send(job.id, record.draft) else None
 
 
 def _hops(job: Job, runner: Host | None, reach: Reach) -> list[list[Link]]:
