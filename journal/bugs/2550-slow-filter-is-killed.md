@@ -9,8 +9,14 @@ Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes
 
 **Fixed.** Only stdin was looked at. So a filter that had opened a FIFO by name was killed in the middle of its input, and its job succeeded too. A FIFO of the job's that a leftover only reads now counts as its input.
 
-**The rest.** A filter that has read everything has the same descriptors as a monitor that inherited a drained pipe. The pool cannot tell them apart, so it takes both for filters while anything reads their stdout.
-Such a process gets 10 minutes, which can only help, since the job fails otherwise. That widens [2553](2553-helper-with-a-piped-stdin-fails-its-job.md), a false failure that names its cause.
+**The rest.** A filter that has read everything has the same descriptors as a monitor that inherited a drained pipe.
+
+| Tried | Outcome |
+|---|---|
+| Take both for filters, while anything reads their stdout | No lost output. But `seq 100 \| python3 train.py` with a monitor waited 10 minutes and failed, which is the other half of 216. |
+| Do so only if the leftovers use over 5% of a core | Chosen. A filter that computes gets 10 minutes, and then fails its job. |
+
+A filter that only sleeps on what it has read, or gets no CPU, is still killed after 30 s. Nothing tells it from a monitor, so the guarantees say so, and `status` names it.
 
 **Weighed, and not built.** A pipe's access time would say whether it was read since the process began, but only to a clock tick, and a restore loses it. The counts in `/proc/PID/io` include the loader's reads.
 

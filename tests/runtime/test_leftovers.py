@@ -21,7 +21,7 @@ KILLED = pytest.mark.parametrize(
         ("sleep 500 & exit 3", 3),
         ("echo line > >(exec sleep 500)", 1),
         ("echo line > >(read line; exec sleep 500 >packed)", 1),
-        ("echo line > >(read line; exec sleep 500)", 1),
+        ("echo line > >(read line; exec sleep 500)", 0),
         ("mkfifo f; sleep 500 3<f & echo line >f; rm f", 1),
         ("mkfifo /tmp/f; (read line <&3; exec sleep 500 >packed) 3</tmp/f & echo line >/tmp/f", 1),
         ("mkfifo tokens; exec 3<>tokens; echo >&3; sleep 500 >log &", 0),
@@ -37,7 +37,7 @@ def no_longer_for_filters(monkeypatch):
 async def test_a_filter_gets_longer_than_a_helper(start, monkeypatch):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
     monkeypatch.setattr(leftovers, "FILTER_SECONDS", 400.0)
-    job = await start(["bash", "-c", 'sleep 500 & echo 5050 > >(read n; sleep 1; echo "$n")'])
+    job = await start(["bash", "-c", "sleep 500 & echo 5050 > >(exec 3>open; sleep 1; cat)"])
     assert ((await job.finish()).is_success, job.stdout) == (True, "5050\n")
 
 
@@ -72,8 +72,9 @@ async def test_success_codes_hold_for_a_job_with_leftovers(start, monkeypatch, c
 
 
 async def test_a_job_does_not_succeed_without_a_slow_filter_that_has_read_everything(start, monkeypatch):
-    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
-    script = 'echo 5050 > >(read n; touch read; sleep 500; echo "$n"); until [ -e read ]; do sleep 0.01; done'
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 3.0)
+    monkeypatch.setattr(leftovers, "IDLE_SHARE", 0.0)  # a busy machine leaves a job little
+    script = "echo 5050 > >(read n; touch read; while :; do :; done); until [ -e read ]; do sleep 0.01; done"
     assert not (await (await start(["bash", "-c", script])).finish()).is_success
 
 

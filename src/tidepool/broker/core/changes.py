@@ -226,7 +226,7 @@ class Changes:
             self._host(host)
             if verdict is Verdict.SUCCEED:
                 return self._with_end(
-                    transitions.closed(record, JobState.SUCCEEDED, "", end.ran_seconds), end
+                    transitions.closed(record, JobState.SUCCEEDED, outcome.detail, end.ran_seconds), end
                 )
             failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=outcome.cause)
             return self._with_end(failed, end)

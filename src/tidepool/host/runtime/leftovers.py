@@ -19,6 +19,7 @@ from tidepool.model.job_paths import SCRATCH, WORK
 
 GRACE_SECONDS = 30.0
 FILTER_SECONDS = 600.0
+IDLE_SHARE = 0.05  # of a core: more than a monitor takes
 LONGEST_GAP_SECONDS = 0.1
 MOST_NAMED = 5
 
@@ -33,9 +34,14 @@ class Leftovers:
         """Blocks. The first of `pids` is process 1."""
         began, gap = time.monotonic(), 0.001
         filters: list[int] = []
+        used: dict[int, float] = {}  # by each when it was first seen
         while left := pids()[1:]:
+            used |= {pid: process_tree.cpu_seconds(pid) for pid in left if pid not in used}
             if (waited := time.monotonic() - began) >= GRACE_SECONDS or stopped.is_set():
-                filters = [pid for pid in left if _is_unfinished_filter(pid)]
+                are_busy = (
+                    sum(process_tree.cpu_seconds(pid) - used[pid] for pid in left) > IDLE_SHARE * waited
+                )
+                filters = [pid for pid in left if _is_unfinished_filter(pid, are_busy)]
                 if not filters or waited >= FILTER_SECONDS or stopped.is_set():
                     break
             stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS))
@@ -47,14 +53,14 @@ class Leftovers:
         return Leftovers(f"{note}. Have it `wait` for what it starts, or `kill` that", bool(filters))
 
 
-def _is_unfinished_filter(pid: int) -> bool:
-    """It is fed by a pipe, and has yet to read all of that, or to close its output or a file in /work."""
+def _is_unfinished_filter(pid: int, is_busy: bool) -> bool:
+    """It is fed by a pipe, and has unread input, a file open in /work, or work in hand that it can print."""
     folder = f"/proc/{process_tree.living_thread(pid)}/fd"
     with suppress(OSError):
         links = [f"{folder}/{number}" for number in os.listdir(folder)]
         if inputs := list(filter(_is_piped_input, links)):
             writes = any(map(_writes_a_result, links))
-            return writes or any(map(_has_unread, inputs)) or _has_reader(f"{folder}/1")
+            return writes or any(map(_has_unread, inputs)) or (is_busy and _has_reader(f"{folder}/1"))
     return False
 
 
