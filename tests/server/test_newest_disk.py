@@ -267,11 +267,43 @@ def test_a_believed_ledger_has_no_file_deleted_that_a_given_up_broker_numbered()
     assert [each.gone for each in verdicts] == [True, False, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2552: hosts are told that it was removed")
-def test_nor_are_the_copies_of_such_a_job_deleted():
+def test_hosts_keep_the_copies_of_such_a_job_for_a_week_after_the_pool_has_gone_on():
     pool = Pool()
     founded_from(pool)
-    pool.connect("north", "south")
-    batches = pool.say("north", Heard("north-b1", Holding("2", "run", 1)))
-    parcels = (each.items for batch in batches for _, each in batch.messages if isinstance(each, ToCampus))
-    assert [item for items in parcels for item in items if isinstance(item, Tell)] == []
+
+    def is_kept_after(hours):
+        pool.restart()
+        pool.wait(1)
+        pool.wait(hours * 3600)
+        pool.connect("north", "south")
+        batches = pool.say("north", Heard("north-b1", Holding("2", "run", 1)))
+        parcels = (each for batch in batches for _, each in batch.messages if isinstance(each, ToCampus))
+        [news] = [item.order for parcel in parcels for item in parcel.items if isinstance(item, Tell)]
+        return news.may_return
+
+    assert is_kept_after(200)
+    pool.submit()
+    assert is_kept_after(167) and not is_kept_after(2)
+
+
+def test_a_saved_job_is_stopped_while_its_broker_is_given_up_and_then_resumes(brokers):
+    pool = brokers(2, 3)
+    pool.wait_until_ready()
+    pool.submit(1)
+    pool.pool.kill("broker2")
+    with pool.client("broker1") as client:
+        job = client.submit(JobSpec(("sleep", "600"), checkpoint_every=1.0))
+        pool.eventually(lambda: client.status(job).saved_checkpoint > 1)
+        before = client.status(job)
+    pool.pool.kill("broker1")
+    start_without(pool.folder("broker2"), ["broker1"])
+    pool.pool.start("broker2")
+    pool.wait_until_it_says("broker2", "lost writes")
+    recover(pool.folder("broker2"))
+    pool.submit(1, "broker2")
+    with pool.client("broker2") as client:
+        pool.eventually(lambda: all(h.room and h.room.slots == h.offer.slots for h in client.hosts()))
+        pool.pool.start("broker1")
+        pool.eventually(lambda: job in [each.id for each in client.jobs()])
+        pool.eventually(lambda: client.status(job).state in ("running", "held"))
+        assert client.history(job).instances[-1].resumed_from >= before.saved_checkpoint, client.status(job).reason

@@ -190,9 +190,10 @@ class News(Message, frozen=True):
     """The ledger's word on a job. Only this starts, promotes or stops an instance, or deletes a copy."""
 
     job: JobId
-    record: JobRecord | None  # None: removed for good
+    record: JobRecord | None  # None: removed for good, unless it `may_return`
     stamp: Stamp
     is_surplus: bool = False  # the holders that it names have vouched, and this host's disk is wanted
+    may_return: bool = False  # a broker that was given up may have its record: stop it, but keep its copies
 
 
 class Prepare(Message, frozen=True):

@@ -16,7 +16,7 @@ from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.resumes import Resumes
 from tidepool.broker.core.schema import Kept, Snapshot, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.storage import Storage
+from tidepool.broker.core.storage import HOUR_COUNTER, Storage
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId, UserName, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState, WantedExport
@@ -25,9 +25,8 @@ from tidepool.model.spec import Bundle, Origin
 from tidepool.model.views import Affected, CheckpointPage, CheckpointView
 
 # Time is counted in the whole hours that leaders have served, or a wrong wall clock would delete (rule 11).
-HOUR_COUNTER = "hour"
 HOUR_SECONDS = 3600.0
-WEEK_HOURS = 7 * 24  # from a job's failure or cancellation
+WEEK_HOURS = 7 * 24  # from a job's failure or cancellation, or the giving up of its broker
 DAY_HOURS = 24  # for the export of a job that is not over
 EXPIRIES_PER_TICK = 1_000
 _STOPPED = (JobState.FAILED, JobState.CANCELLED)
@@ -188,7 +187,7 @@ class Exports:
     def expire(self) -> None:
         while self._clock.now >= self._hour_began + HOUR_SECONDS:
             self._hour_began += HOUR_SECONDS
-            if self._kept:
+            if self._kept or self._storage.is_counting_down():
                 self._outbox.issue(HOUR_COUNTER)
         for _ in range(EXPIRIES_PER_TICK):
             if not self._deadlines or self._deadlines[0][0] >= self._hour:

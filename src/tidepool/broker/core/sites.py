@@ -215,7 +215,8 @@ class Sites:
             if not (lost_save and keeper == campus):  # which has it, and would pass it up again
                 self._outbox.send(keeper, heard)
         elif record or self._jobs.was_removed(job):
-            self._outbox.send(campus, Tell(host.name, News(job, record, self._outbox.stamp())))
+            news = News(job, record, self._outbox.stamp(), may_return=self._storage.may_return(job))
+            self._outbox.send(campus, Tell(host.name, news))
 
     def _pass_order(self, campus: CampusName, tell: Tell) -> None:
         host, order = self._directory.usable(tell.host), tell.order

@@ -18,13 +18,14 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.control import Control
+from tidepool.broker.core.exports import WEEK_HOURS
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.broker.core.storage import HOUR_COUNTER, SKIPPED_UNTIL_COUNTER, UPLOAD_COUNTER
 from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
@@ -64,7 +65,8 @@ def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[
 def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str, bytes]:
     """Likewise, if brokers that were given up may have issued the next ones."""
     snapshot, skip = Snapshot(records), LEAST_SKIP + chance % LEAST_SKIP
-    writes: dict[str, bytes] = {}
+    until = (snapshot.row(Table.COUNTER, HOUR_COUNTER, int) or 0) + WEEK_HOURS
+    writes = {Table.COUNTER.key(SKIPPED_UNTIL_COUNTER): msgspec.msgpack.encode(until)}
     for counter in _COUNTERS:
         last = snapshot.row(Table.COUNTER, counter, int) or 0
         for key in (Table.COUNTER.key(counter), Table.SKIPPED.key(f"{counter}/{last + 1}")):

@@ -103,9 +103,9 @@ class Copies:
         if record.checkpoint and (saved := self.kept.get(record.checkpoint)) and saved.until_saved:
             self.drop(saved.checkpoint)
 
-    def clear(self) -> None:
+    def clear(self, *, only_drafts: bool) -> None:
         self.cancel_all()
-        for checkpoint in list(self.kept):
+        for checkpoint in self.listed(in_memory=True) if only_drafts else list(self.kept):
             self.drop(checkpoint)
 
     def disk(self) -> DiskUse:

@@ -229,7 +229,7 @@ class HostCore:
                         share.give_up_surplus(record)
                 else:
                     share.remove_instance()
-                    share.copies.clear()
+                    share.copies.clear(only_drafts=event.may_return)
             case Due():
                 if instance:
                     instance.want(event, now)
