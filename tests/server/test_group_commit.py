@@ -47,6 +47,10 @@ class GatedLedger:
         self.staged = writes
         return False
 
+    async def write(self, writes):
+        await self.stage(writes)
+        await self.settle()
+
     async def settle(self):
         await self.open.wait()
         self.settles += 1
@@ -267,3 +271,17 @@ async def test_a_tick_after_a_requests_fault_does_not_end_the_broker():
             await waiting
         ledger.open.set()
         await until(lambda: ledger.terms == 2 and leadership.leading)
+
+
+async def test_a_halt_that_is_not_yet_durable_is_ended_by_the_recovery_that_it_prompts(monkeypatch):
+    async with leading() as (leadership, ledger):
+        asked = []
+        monkeypatch.setattr(NoNotes, "wants_recovery", lambda _: bool(asked))
+        monkeypatch.setattr(NoNotes, "clear_recovery", lambda _: asked.clear(), raising=False)
+        ledger.open.clear()
+        leadership.commit_loop().apply(lambda core: core.trust.witness_mirror("other", 99))
+        asked.append(leadership.halted)
+        await asyncio.sleep(1)
+        ledger.open.set()
+        await until(lambda: not asked)
+        assert "floors/pool" in ledger.records

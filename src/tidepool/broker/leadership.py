@@ -224,11 +224,17 @@ class Leadership:
                 self._yield_if_deserted(commit_loop),
                 _trim_heap(),
                 term.keep_tending(CoreLeader(commit_loop)),
-                until(lambda: self._notes.wants_recovery() or self._to_merge),
+                self._until_new_term_is_needed(commit_loop),
             )
         finally:
             self._commit_loop = None
             self._began.clear()
+
+    async def _until_new_term_is_needed(self, commit_loop: CommitLoop) -> None:
+        await until(lambda: self._notes.wants_recovery() or self._to_merge)
+        if commit_loop.halted:  # or the next term would find nothing to recover from, and halt later
+            with suppress(TidepoolError):
+                await commit_loop.committed()
 
     async def _yield_if_deserted(self, commit_loop: CommitLoop) -> NoReturn:
         """Controllers may be able to reach another broker. Or they are down, so it waits longer each time."""
