@@ -94,9 +94,10 @@ class _ArrayHealth:
 
     @property
     def has_rare_needs(self) -> bool:
-        """It works on a few odd hosts: not throughout any lab, and not at all in most."""
+        """It works on few hosts, which are odd ones in their labs, or else in few labs."""
         good, bad = ({host.lab for host in hosts} for hosts in (self.good, self.bad))
-        return good <= bad and len(self.bad) > REPEATED * len(self.good)
+        is_odd = good <= bad or len(bad) > REPEATED * len(good)
+        return is_odd and len(self.bad) > REPEATED * len(self.good)
 
 
 class Health:
