@@ -306,4 +306,4 @@ def test_a_saved_job_is_stopped_while_its_broker_is_given_up_and_then_resumes(br
         pool.pool.start("broker1")
         pool.eventually(lambda: job in [each.id for each in client.jobs()])
         pool.eventually(lambda: client.status(job).state in ("running", "held"))
-        assert client.history(job).instances[-1].resumed_from >= before.saved_checkpoint, client.status(job).reason
+        assert client.history(job).instances[-1].resumed_from >= before.saved_checkpoint

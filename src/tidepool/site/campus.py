@@ -332,7 +332,7 @@ class CampusCore:
             return
         if isinstance(order, Abort):
             self._remote.dismiss(order.id)
-        over = isinstance(order, News) and (order.record is None or order.record.is_settled)
+        over = isinstance(order, News) and (order.record.is_settled if order.record else not order.may_return)
         if over and order.job not in state.jobs and host.in_touch:  # or it is told when it returns
             self._membership.forget_holding(host, order.job)
         state.order(host, order)
