@@ -11,6 +11,9 @@ That last condition keeps a large broken lab benched. In the simulator, with the
 
 **Weighed.** Asking for two users' failures would leave a pool with one user unprotected.
 
-**Limit.** Hosts can be benched for the first moments, until the evidence is in, and for longer if a whole lab has the program.
+Independent testing then gave the program to one whole lab of six, on a real pool, and the other five were benched again and again. So the blame is also taken back if it failed in over three times as many labs as it worked in.
+In the simulator, that took 388 host-seconds on the bench to none.
+
+**Limit.** Hosts can be benched for the first moments, until the evidence is in, and for longer if a quarter of the labs or more have the program. The rest then look just like broken labs.
 
 **Test.** `tests/site/test_site_rare_needs.py`.

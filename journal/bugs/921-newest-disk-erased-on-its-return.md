@@ -43,7 +43,7 @@ Independent testing then showed that removing one old job let the vault delete a
 
 A broker offers a set-aside ledger once the pool's has diverged from it. The leader ends its term, builds a core from the merged records as a check, and writes them before it serves. A submission's own row goes last, so a merge that dies can be repeated.
 Each number that came back is recorded, so a job that is then removed stays removed. A revoked broker is not listened to, and `backup merge` carries its ledger by hand. A merge costs a change of term, which was not timed on a large ledger.
-A job that was running has lost its instance, and is held if its holders have dropped its copies.
+A job that was running has lost its instance, and goes on from [its checkpoint](2552-given-up-brokers-jobs-lose-their-copies.md).
 
 **Cost.** A member that an earlier release made is read once at its next start. A set-aside ledger stays until an administrator deletes it, and the files of its jobs stay for good. Collection reads it (1061).
 If the generation that gave way had changed anything while in doubt, its stamps halt the pool again, now with every job, which is right: that change is lost.
