@@ -58,3 +58,25 @@ The roofline is a thread that waits in `splice` and copies nothing. A real netwo
 | 200 | 6.7 to 10.5 | 16.2% | 4.8 to 5.1% |
 
 So the server's link binds long before its core. No plan gives that link, and it is taken to be as good as a desktop's.
+A fleet file's `relay_link` says otherwise. The simulated `storm` showed the need: with every lab closed it made 189 saves, against 1,757 routed.
+
+## The three failures
+
+The `compact-*` drills have 25 real hosts. With `--nat` a relay is killed about every 8 s. Lost time over four seeds each, with six drills at once on 32 otherwise idle cores:
+
+| Drill | Routed | NAT, a third of the labs closed | All closed |
+|---|---|---|---|
+| Storm | 1.6 to 3.6% | 2.7 to 3.2%; 1.2 times | 4.7 to 6.1%; 2.2 times |
+| Power-off | 4.9 to 7.3% | 7.5 to 9.0%; 1.3 times | 9.6 to 11.7%; 1.8 times |
+| Stampede | 13.7 to 15.4% | 17.1 to 18.6%; 1.3 times | 22.4 to 23.3%; 1.6 times |
+
+The aim was 1.1 times, and is missed. The relays had one desktop's link and kept dying; how much each of those costs was not measured.
+Every answer was right and P1 to P3 held. But in all 36 runs, the routed ones too, the checker objected to the reasons for refused submissions. Their records were not kept, and the cause is unknown.
+On another, overloaded machine all three passed every check, with a third and with all of the labs closed.
+
+## A machine with the leader, a controller and its relay dies
+
+A deputy knows nothing of reach. It first spent 2 s on each hop of a save to learn it again, and with every lab closed the slowest next save took 6.8 and 10.6 s. A third trial, in which etcd also lost its quorum, took 18.7 s.
+A host now waits only 0.5 s for a peer that it last met at a relay. Three trials then gave 3.6 to 6.3 s. Both sets shared an overloaded machine, so the gain is uncertain.
+
+With idle cores, the slowest of 16 jobs saved again after 3.2 to 4.1 s in six runs. The last of a silent host's 16 jobs ran again after 3.2 to 3.8 s.

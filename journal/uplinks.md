@@ -93,5 +93,15 @@ so waited for saves of their own jobs, which waited for them. Results now give w
 The storm and the power-off, under snapshots, had a budget of 25 Mbit/s carry 105% and 111%. In the power-off's lulls that uplink still carried up to 13%, rising and falling with the checker's reads, which a follower
 relays to the leader. Only a tenth of a budget is left ungranted, and headers and the vaults' floor need most of that. Messages follow the number of hosts and readers, and not the link's rate.
 
-So a thin uplink now sets aside up to 600 kB/s first, and at most a fifth of its budget. One with a budget of 160 Mbit/s or more is as it was. A lower share on every link would have cost thick ones for nothing,
-and pacing messages would delay beats. The bytes were not traced by connection, and the two drills have not yet been run with the change.
+So a thin uplink that lies between brokers sets aside up to 600 kB/s first, and at most a fifth of its budget. One with a budget of 160 Mbit/s or more is as it was. A lower share on every link would have cost thick ones for nothing,
+and pacing messages would delay beats.
+
+Counters on that campus's router then split the bytes by who sent them. This is the busiest 10 s inward, as shares of the budget, in the first three minutes of the power-off (seed 1, one run each, side by side):
+
+| | Hosts to hosts | Vaults and forwarded reads | etcd | Leader to controller | In all |
+|---|--:|--:|--:|--:|--:|
+| Nothing set aside | 91.5% | 5.7% | 1.9% | 0.6% | 99.7% |
+| With it | 74.9% | 8.9% | 1.8% | 0.8% | 86.4% |
+
+So checkpoints keep to their grant, and nearly all the rest passes between brokers. The first fix charged every thin uplink, and so wasted up to a fifth of those that have no broker.
+These runs were cut short and did not repeat the 111%, so neither drill has yet been seen to pass whole.

@@ -11,7 +11,7 @@ MESSAGES = 400e3  # bytes a second, as measured on a campus of 100 hosts and a b
 
 @pytest.mark.parametrize("megabits", [40, 50, 100, 200, 500, 1000, 2000])
 def test_a_full_uplink_keeps_to_its_budget(megabits):
-    plan = CampusPlan("north", uplink=megabits * 125_000)
+    plan = CampusPlan("north", uplink=megabits * 125_000, links_brokers=True)
     granted = Plans([plan]).uplink_budget("north")
     assert granted * HEADERS + MESSAGES < plan.uplink * plan.share
     assert left_for_vaults(plan, 0) * HEADERS + MESSAGES < plan.uplink * plan.share

@@ -39,6 +39,7 @@ class CampusPlan(Struct, frozen=True):
     relay_link: int | None = None  # the most that its relay may carry
     daily_writes: int = 80 << 30  # to its hosts' disks, on average
     restarts_at: int | None = None  # all its hosts do; as `LabPlan.closes_at`
+    links_brokers: bool = False  # its uplink lies between two brokers; the leader sets this
 
     def drains(self, host: "HostInfo") -> bool:
         return host.lab in self.drained or host.name in self.drained

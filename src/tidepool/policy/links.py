@@ -89,7 +89,7 @@ def path(source: Endpoint, target: Endpoint) -> list[Link]:
 def _without_messages(plan: CampusPlan) -> float:
     budget = plan.uplink * plan.share
     left, most = (share * budget for share in MESSAGES_SHARES)
-    return budget - min(max(MESSAGES_RATE - left, 0), most)
+    return budget - min(max(MESSAGES_RATE - left, 0), most) * plan.links_brokers
 
 
 def left_for_vaults(plan: CampusPlan, granted: float) -> float:

@@ -7,7 +7,7 @@ PAYLOAD_SHARE = 0.9  # is granted; the rest is for headers, acknowledgements, be
 VAULTS_SHARE = 0.8  # of an uplink, with checkpoints; the rest is for headers, bursts and late news
 VAULTS_LEAST_SHARE = 0.05  # their floor, out of what is never granted
 LEDGER_SHARE = 0.4  # of the thinnest uplink that has a broker, while one of them catches up
-# Messages are not paced, and do not shrink with an uplink. So a thin one sets some of its budget aside first.
+# Brokers' messages to each other are not paced. So a thin uplink between them sets some of its budget aside.
 MESSAGES_RATE = 600e3  # bytes a second. See journal/uplinks.md.
 MESSAGES_SHARES = (0.03, 0.2)  # what the shares above leave for them; the most that is set aside
 

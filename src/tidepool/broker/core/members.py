@@ -76,7 +76,8 @@ class Members:
 
     def plan(self, campus: CampusName) -> CampusPlan:
         drained = tuple(sorted(name for name, place in self.drained.items() if place == campus))
-        return replace(self._plans.get(campus) or CampusPlan(campus), drained=drained)
+        plan, links_brokers = self._plans.get(campus), 0 < len(self.brokers(campus)) < len(self.brokers())
+        return replace(plan or CampusPlan(campus), drained=drained, links_brokers=links_brokers)
 
     def plans(self) -> tuple[CampusPlan, ...]:
         """Those that an administrator has applied."""
