@@ -153,3 +153,9 @@ def test_a_job_is_not_shown_running_on_a_dead_host_while_a_new_controller_awaits
     runner.kill()
     pool.run(1)
     assert (pool.status(job).state, pool.status(job).host) == ("restoring", None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2471: a relayed save waits for minutes")
+def test_a_crowded_pool_behind_firewalls_goes_on_saving():
+    result = run_seed(36004126, streams=True, crowd=True, networks=True)
+    assert not result.promise, result.how
