@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from drills.platforms.guests import KERNELS, guest, prepare
 from drills.platforms.jobs import JOBS, travel
+from tidepool.checkpoint.capture.building import library
 from tidepool.engine import building
 
 CPUS = ("Nehalem", "IvyBridge", "Haswell", "Haswell,pku=on", "EPYC")
@@ -49,7 +50,7 @@ def cpus(folder: Path, jobs: tuple[str, ...]) -> Verdicts:
 @click.argument("folder", type=click.Path(file_okay=False, resolve_path=True, path_type=Path))
 @click.option("--job", "jobs", type=click.Choice(JOBS), multiple=True)
 def main(case: str, folder: Path, jobs: tuple[str, ...]) -> None:
-    building.program()
+    building.program(), library()  # the guests cannot write beside the code
     prepare(folder)
     has_failed = False
     for title, (problem, declines) in (kernels if case == "kernels" else cpus)(folder, jobs):
