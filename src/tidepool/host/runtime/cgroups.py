@@ -27,6 +27,7 @@ CONTROLLERS = ("cpu", "memory", "pids")
 PERIOD_MICROSECONDS = 100_000
 HEADROOM_BYTES = 64 << 20  # for the sandbox's init, the program's text and the kernel's own tables
 HEADROOM_FRACTION = 16
+HEADROOM_TASKS = 32  # or a job at its RLIMIT_NPROC would leave the engine no room to save it
 
 
 def claim() -> bool:
@@ -80,7 +81,7 @@ class JobCgroup:
         settings = {
             "memory.max": self._most_bytes,
             "memory.oom.group": 1,  # or the rest of the job might finish without the process that was killed
-            "pids.max": MAX_PROCESSES,
+            "pids.max": MAX_PROCESSES + HEADROOM_TASKS,
             "cpu.max": f"{self._limits.cores * PERIOD_MICROSECONDS} {PERIOD_MICROSECONDS}",
         }
         if (self.path / "memory.swap.max").exists():
