@@ -178,5 +178,9 @@ if __name__ == "__main__":
             "\n", "; "
         )
     )
-    scene()
+    try:
+        scene()
+    except Exception:
+        say(sh("journalctl -u 'tidepool-*' -o short-monotonic -n 150"))
+        raise
     print(PASSED)
