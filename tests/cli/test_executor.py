@@ -1,5 +1,6 @@
 """`Executor` on a real pool."""
 
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -100,6 +101,15 @@ def test_a_class_that_comes_back_is_the_callers_own_and_unchanged(executor, monk
     point = executor.submit(Point).result()
     monkeypatch.setitem(globals(), "SCALE", 4)
     assert (type(point), point.scale()) == (Point, 4)
+
+
+def test_a_call_may_use_processes_and_leave_a_thread_running(executor):
+    def work():
+        threading.Thread(target=time.sleep, args=(600,)).start()
+        with multiprocessing.Pool(2) as processes:
+            return processes.map(Point.scale, [Point(), Point()])
+
+    assert executor.submit(work).result() == [3, 3]
 
 
 def test_a_call_that_crashes_its_batch_fails_alone(executor):

@@ -6,11 +6,15 @@ It must get as far as comparing versions in any Python 3, so it imports little a
 import os
 import pickle
 import sys
+import threading
 import time
 import traceback
 import zipfile
+from multiprocessing.reduction import ForkingPickler
+from types import FunctionType
 
 OUTCOMES = ".tidepool-outcomes"  # a line that names the job's Python, and then a pickled list
+EXIT_SECONDS = 2.0  # for threads that a call has left running
 
 
 def python_version() -> str:
@@ -37,15 +41,32 @@ def outcome_of(function: bytes, arguments: bytes) -> "tuple[bytes, str, float]":
         return pickled, text, time.monotonic() - began
 
 
+def _by_value_if_needed(_: object, value: object) -> object:
+    """Lets a call pass the user's functions, which no file here defines, to `multiprocessing`."""
+    import cloudpickle
+
+    try:
+        if type(value) is FunctionType or isinstance(value, type):
+            pickle.dumps(value)
+    except (pickle.PicklingError, AttributeError):
+        return pickle.loads, (cloudpickle.dumps(value),)
+    return NotImplemented
+
+
 def main() -> None:
     path, outcomes = os.path.abspath(OUTCOMES), []
     sys.path[:1] = [os.path.abspath(sys.argv[0]), os.getcwd()]
+    ForkingPickler.reducer_override = _by_value_if_needed  # type: ignore[method-assign]
     with zipfile.ZipFile(sys.argv[0]) as archive:
         if archive.read("python").decode() == python_version():
             outcomes = [outcome_of(*call) for call in pickle.loads(archive.read("calls"))]
     with open(path, "wb") as file:
         file.write(python_version().encode() + b"\n")
         pickle.dump(outcomes, file)
+    sys.stdout.flush()
+    deadline = threading.Timer(EXIT_SECONDS, os._exit, [0])
+    deadline.daemon = True
+    deadline.start()
 
 
 if __name__ == "__main__":
