@@ -9,6 +9,7 @@ from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.rows import table_of, with_rows
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.control import Control
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
@@ -69,6 +70,19 @@ def _change(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A
         return step(core, user, subject, request)
 
     _step(route, once_believed)
+
+
+def _stop(route: Route[Nothing, A], stop: Callable[[Control, UserName, str, bool], A]) -> None:
+    """As `_change`, but the job's reason says who made it."""
+
+    def handle(call: Call, request: Nothing) -> Awaitable[A]:
+        def use(core: BrokerCore, user: UserName) -> A:
+            core.trust.require_belief()
+            return stop(core.control, user, call.subject, core.accounts.authenticate(call.token).name != user)
+
+        return call.change(route, request, use)
+
+    _serve(route, handle)
 
 
 async def _status(call: Call, query: StatusQuery) -> JobView:
@@ -220,8 +234,8 @@ _step(routes.ABANDON_UPLOADS, _abandon_uploads)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))
 _step(routes.CHECKPOINTS, lambda core, user, job, q: core.exports.page(user, job, q.after, q.limit))
-_change(routes.CANCEL, lambda core, user, job, _: core.control.cancel(user, job))
-_change(routes.HOLD, lambda core, user, job, _: core.control.hold(user, job))
+_stop(routes.CANCEL, Control.cancel)
+_stop(routes.HOLD, Control.hold)
 _change(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
 _change(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
 _step(routes.SPEC, lambda core, user, job, _: core.reports.spec(user, job))

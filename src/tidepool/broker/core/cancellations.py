@@ -34,15 +34,18 @@ class Account(Struct, frozen=True, array_like=True):
     jobs: int | None = None  # that it stopped, besides those in the withdrawals before it
     is_last: bool = True  # otherwise it cancels only the jobs in `outputs`
     saves: dict[JobId, LastSave] = {}
+    by_admin: bool = False
 
 
-def names_of(user: UserName, job: JobId, stopped: Iterable[JobRecord], count: int) -> Iterator[str]:
+def names_of(
+    user: UserName, job: JobId, stopped: Iterable[JobRecord], count: int, by_admin: bool = False
+) -> Iterator[str]:
     records = [each for each in stopped if each.saved or each.output != Output()]
     for start in range(0, len(records) or 1, OUTPUTS_IN_A_NAME):
         end = start + OUTPUTS_IN_A_NAME
         outputs = {each.id: each.output for each in records[start:end]}
         saves = {each.id: _last_save(each, each.saved) for each in records[start:end] if each.saved}
-        account = Account(outputs, count - start, end >= len(records), saves)
+        account = Account(outputs, count - start, end >= len(records), saves, by_admin)
         yield f"{user}/{job} {msgspec.json.encode(account).decode()}"
 
 

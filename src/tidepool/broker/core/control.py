@@ -51,10 +51,10 @@ class Control:
         self._exports = exports
         self._dependencies = dependencies
 
-    def hold(self, user: UserName, job: JobId) -> Affected:
-        return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD))
+    def hold(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
+        return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD, by_admin=by_admin))
 
-    def cancel(self, user: UserName, job: JobId) -> Affected:
+    def cancel(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
         family, record = self._jobs.owned(user, job)
         stopped = [
             each
@@ -63,12 +63,12 @@ class Control:
         ]
 
         def log(count: int) -> None:
-            for number, name in enumerate(cancellations.names_of(user, job, stopped, count)):
+            for number, name in enumerate(cancellations.names_of(user, job, stopped, count, by_admin)):
                 if number:
                     self._outbox.boundary()
                 self._outbox.withdraw(Withdrawn.JOB, name)
 
-        return self._apply(family, record, Sweep(JobState.CANCELLED), log)
+        return self._apply(family, record, Sweep(JobState.CANCELLED, by_admin=by_admin), log)
 
     def key_of(self, user: UserName, job: JobId) -> str | None:
         """The key that removing that job would free."""
@@ -91,10 +91,10 @@ class Control:
             old, gaps = found[1], gaps_up_to(found[1], output)
             if old.state in FINAL_STATES or any(gap.after.length <= gap.before.length for gap in gaps):
                 is_whole &= old.output == output  # or it has run again since
-                self.cancel(user, task)
+                self.cancel(user, task, account.by_admin)
                 continue
             self._outbox.boundary()
-            new = replace(transitions.cancelled(old), output=output, gaps=gaps)
+            new = replace(transitions.cancelled(old, account.by_admin), output=output, gaps=gaps)
             if (last := account.saves.get(task)) and old.may_have_lost(last.checkpoint):
                 holders = tuple(filter(self._directory.usable, last.holders))
                 new = replace(new, saved=last.saved, holders=holders, campus=old.campus or last.campus)
@@ -104,7 +104,7 @@ class Control:
             self._outbox.boundary()
             self._jobs.amend(family, replace(family.submission, may_lack_ends=True))
         if account.is_last:
-            self.cancel(user, job)
+            self.cancel(user, job, account.by_admin)
 
     def sweep_all(self, sweep: Sweep) -> None:
         """Holds or releases every job that is not over."""
@@ -205,7 +205,7 @@ class Control:
                     rest=sweep.state,
                     limits=kept,
                     held_for=None,
-                    rest_hold=sweep if sweep.reason else None,
+                    rest_hold=sweep if sweep.reason or sweep.by_admin else None,
                 )
             self._outbox.boundary()
             self._jobs.amend(family, submission)
@@ -230,9 +230,10 @@ class Control:
             return 0
         if sweep.state is JobState.HELD:
             reason = old.reason if old.waits_for_a_copy else sweep.reason  # by which it is known to have none
-            new = transitions.held(old, reason or transitions.HELD_BY_OWNER, code=sweep.code)
+            reason = reason or transitions.by_hand(sweep.state, sweep.by_admin)
+            new = transitions.held(old, reason, code=sweep.code)
         elif sweep.state is JobState.CANCELLED:
-            new = transitions.cancelled(old)
+            new = transitions.cancelled(old, sweep.by_admin)
         else:
             new = transitions.released(old, sweep.limits)
         self._outbox.boundary()

@@ -17,7 +17,7 @@ from tidepool.broker.core.footprint import Footprint, weight_of
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table
-from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
+from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, by_hand, dependency_failed
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import (
     JOB_ID_PATTERN,
@@ -152,7 +152,10 @@ class Jobs:
         reason, code = _REASON_OF_REST.get(submission.rest, ""), ""
         if failed := submission.held_for:
             reason, code = dependency_failed(failed), Reason.DEPENDENCY_FAILED
-        elif hold := submission.rest_hold:
+        elif (hold := submission.rest_hold) and hold.by_admin:
+            reason = by_hand(hold.state, by_admin=True)
+            code = hold.code if hold.state is JobState.HELD else Reason.CANCELLED_BY_OWNER
+        elif hold:
             reason, code = hold.reason, hold.code
         return JobRecord(
             family.job_id(task),

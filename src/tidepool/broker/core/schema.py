@@ -209,6 +209,7 @@ class Sweep(Struct, frozen=True):
     limits: ReleaseRequest = ReleaseRequest()
     reason: str = ""  # for a hold that is not the owner's
     is_provisional: bool = False  # a hold until hosts have been heard, or the release of only such holds
+    by_admin: bool = False  # acting for the owner, which changes only the words
 
     @property
     def code(self) -> Reason:
@@ -228,7 +229,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     rerun_of: JobId | None = None
     only: bytes | None = None  # a bitmap of the array's tasks that exist, if not all do
     rest: JobState = JobState.QUEUED  # of the jobs without a record
-    rest_hold: Sweep | None = None  # if a recovery has held them
+    rest_hold: Sweep | None = None  # if a recovery or an administrator has stopped them
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
     lender: UserName | None = None  # who uploaded its image or container, if that was the pool's default

@@ -71,13 +71,21 @@ def waiting_state(record: JobRecord) -> JobState:
     return JobState.FINISHING if record.saved.end else JobState.RESTORING
 
 
+def by_hand(state: JobState, by_admin: bool) -> str:
+    """The reason for a hold or a cancellation."""
+    if by_admin:
+        return f"{state} by an administrator"
+    return HELD_BY_OWNER if state is JobState.HELD else CANCELLED_BY_OWNER
+
+
 def held(record: JobRecord, reason: str, *, code: str) -> JobRecord:
     stopped = closed(record, JobState.HELD, reason, code=code)
     return stopped if record.saved else replace(stopped, campus=None)
 
 
-def cancelled(record: JobRecord) -> JobRecord:
-    return closed(record, JobState.CANCELLED, CANCELLED_BY_OWNER, code=Reason.CANCELLED_BY_OWNER)
+def cancelled(record: JobRecord, by_admin: bool = False) -> JobRecord:
+    reason = by_hand(JobState.CANCELLED, by_admin)
+    return closed(record, JobState.CANCELLED, reason, code=Reason.CANCELLED_BY_OWNER)
 
 
 def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:
