@@ -90,3 +90,15 @@ def test_a_row_that_has_a_parents_result_open_goes_on_after_a_loss_and_a_resume(
         lines = client.read(client.wait(job, timeout=120), "out").decode().split()
         assert lines == [f"{name}{step}" for name in ("a", "") for step in range(1, 41)]
     assert client.history(f"{array}.0").instances[-1].resumed_from
+
+
+def test_one_rerun_of_a_cancelled_sweep_lets_its_children_go_on(run, submit, client, tmp_path):
+    write(tmp_path, {"t.csv": b"n\n" + b"1\n" * 5, "seconds": b"600"})
+    parent = submit("--each", "t.csv", "-i", "seconds", "--", "sh", "-c", "sleep $(cat seconds); echo {n}")
+    child = submit("--array", 2, "--after", parent, "--", "true")
+    run("cancel", parent)
+    until(client, child, "held")
+    assert f"2 held; it needs {parent}." in run("status").stdout
+    write(tmp_path, {"seconds": b"0"})
+    run("rerun", parent, "-i", "seconds")
+    run("wait", child)

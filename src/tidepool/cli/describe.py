@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from tidepool.cli.text import fields, table
 from tidepool.model.costs import describe_cost, seconds_by_cause
+from tidepool.model.reasons import Reason
 from tidepool.model.units import format_duration, format_size
 from tidepool.model.views import History, HolderView, InstanceView, JobView
 
@@ -129,6 +130,8 @@ def _needs(view: JobView) -> str:
 
 def _row(view: JobView) -> tuple[object, ...]:
     remark = view.reason or view.warning if view.counts is None else tally(view.counts)
+    if view.reason_code in (Reason.WAITING_FOR_JOBS, Reason.DEPENDENCY_FAILED):
+        remark = view.reason
     saved = view.saved_checkpoint or None
     name = row_of(view, ROW_WIDTH) or view.name
     return view.id, name, view.state, view.host, saved, _at_risk(view), _age(view.submitted_at), remark

@@ -491,7 +491,7 @@ class Client:
         table = None
         if self.spec(job).each:
             failed = list(self.tasks(job, state=None if "." in job else JobState.FAILED))
-            if not failed:
+            if not (failed := failed or list(self.tasks(job, state=JobState.CANCELLED))):
                 raise TidepoolError(Code.CONFLICT, f"Nothing in {job} has failed.")
             table, request = (
                 table_of(failed),

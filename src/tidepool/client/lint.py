@@ -7,7 +7,7 @@ from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path, PurePosixPath
 
-from tidepool.client.inputs import as_file_name, input_sources, results_named
+from tidepool.client.inputs import as_file_name, input_sources, results_named, templates_of
 from tidepool.client.job_file import JobFile
 from tidepool.model.job_paths import WORK
 from tidepool.model.rows import Row, names_in
@@ -28,6 +28,8 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     if rows:
         yield from _of_values_in_scripts(job, rows)
         job = job.for_row(rows[0])
+    elif job.array and any("task" in names_in(each) for each in templates_of(job.spec(), ())):
+        yield "{task} is left as it is, since no input or result names it. Read $TIDEPOOL_TASK instead."
     for variable in job.env:
         if variable in JobFile.__struct_fields__:
             yield f"`{variable}` is taken as a variable. If it is a setting, move it above the line [env]."
@@ -42,6 +44,10 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     for script in _windows_scripts(texts, input_at):
         yield f"{script.name} was saved in Windows's way, which a shell cannot read. Run: dos2unix {script}"
     text = "\n".join(texts)
+    words = set(map(os.path.normpath, _WORD.findall(text)))
+    for path in files:
+        if os.path.normpath(path) in words and os.path.isfile(path) and not input_at(path):
+            yield f"The job has {path} as {os.path.basename(path)}, without its folders. Call it that."
     if (job.checkpoint == FILES or _EXIT_85.search(text)) and (tee := _EMPTYING_TEE.search(text)):
         yield f"`{tee[1][:60]}` empties its file at each start of the command. If it is a log, use `tee -a`."
     if file := input_at(program):

@@ -145,6 +145,10 @@ class Admission:
         old = family.submission
         if only:
             failed = [task_of(only.id)] if only.state in UNSUCCESSFUL else []
+        elif family.counts.get(JobState.CANCELLED) and not family.counts.get(JobState.FAILED):
+            asked = set(request.tasks)
+            chosen_tasks = (task for task in family.tasks if not asked or task in asked)
+            failed = [task for task in chosen_tasks if family.state_of(task) is JobState.CANCELLED]
         else:
             tasks = family.records.keys() & request.tasks if request.tasks else family.records
             failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]

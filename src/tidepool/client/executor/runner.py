@@ -56,7 +56,7 @@ def _by_value_if_needed(_: object, value: object) -> object:
 def main() -> None:
     path, outcomes = os.path.abspath(OUTCOMES), []
     sys.path[:1] = [os.path.abspath(sys.argv[0]), os.getcwd()]
-    ForkingPickler.reducer_override = _by_value_if_needed  # type: ignore[method-assign]
+    ForkingPickler.reducer_override = _by_value_if_needed  # type: ignore[assignment]
     with zipfile.ZipFile(sys.argv[0]) as archive:
         if archive.read("python").decode() == python_version():
             outcomes = [outcome_of(*call) for call in pickle.loads(archive.read("calls"))]

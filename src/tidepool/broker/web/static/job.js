@@ -75,7 +75,7 @@ function facts(job) {
       "dl",
       "figures small",
       figure("Host", job.host ?? "none", job.host && `${job.lab}, ${job.campus}`),
-      figure("Checkpoint", saved || "none", [job.checkpoint, saved > 0 && `, ${moment(job.saved_at)}`]),
+      figure("Checkpoint", saved || "none", [saved > 0 && `${moment(job.saved_at)}; `, `kind: ${job.checkpoint}`]),
       figure("Copies", holders.filter((each) => each.in_touch).length, holders.map(holderName).join(", ")),
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
       job.save_cost && saveCost(job.save_cost),
