@@ -10,6 +10,7 @@ from pathlib import Path
 
 from packaging.requirements import Requirement
 
+OURS = ("tidepool", "snakemake_executor_plugin_tidepool")
 SERVERS_ONLY = ("aiohttp", "numpy", "prometheus-client", "uvloop")
 
 
@@ -23,6 +24,13 @@ def make_venv(folder: Path, python: str = sys.executable) -> Path:
             if (source := Path(str(package.locate_file(file)))).exists():
                 (packages / file).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copy2(source, packages / file)
+    for name in OURS:  # as pip would install them, and not as a link to this checkout
+        shutil.copytree(
+            Path(__file__).parents[1] / "src" / name,
+            packages / name,
+            dirs_exist_ok=True,
+            ignore=shutil.ignore_patterns("built"),
+        )
     return folder / "bin" / "python"
 
 
