@@ -66,6 +66,12 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         return list(self.dag.get_sources())
 
     @cached_property
+    def _most_cores(self) -> int:
+        """A rule's `threads` is only the most that it can use."""
+        hosts = self._session.patiently(lambda: list(self._session.client.hosts()))
+        return max((host.offer.total.cores for host in hosts if host.offer), default=1)
+
+    @cached_property
     def _session(self) -> Session:
         """Made for the first job, since Snakemake does not shut down an executor that had none."""
         given = {key: value for key, value in vars(self.workflow.executor_settings).items() if value}
@@ -128,7 +134,7 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
             "command": ("sh", "-c", f"{start} && {self.format_job_exec(job)}"),
             "results": files.results,
             "env": {"XDG_CACHE_HOME": "/tmp/cache", **self._session.spec.env, **self.envvars()},
-            "cores": max(1, job.threads),
+            "cores": max(1, min(job.threads, self._most_cores)),
         }
         if isinstance(megabytes := resources.get("mem_mb"), int):
             spec["memory"] = (megabytes + SNAKEMAKE_MEGABYTES) << 20

@@ -50,6 +50,7 @@ checkpoint split:
 rule shout:
     input: "pieces/{n}"
     output: "loud/{n}"
+    threads: 64
     shell: "tr a-z A-Z <{input} >{output}"
 """
 LAST = b"""text = "".join(open(each).read() for each in snakemake.input)
