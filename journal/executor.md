@@ -26,6 +26,7 @@ Forking for each call would contain a crash without a rerun. It was not built, b
 - A job's program is a zip archive with cloudpickle in it, so nothing need be installed. It compares versions before it unpickles anything.
 - The user's own modules go by value. Sending their files would run their imports, and such a module often imports `tidepool`, which a job lacks.
 - **A wrong guess:** that tracebacks would name the user's file. cloudpickle 3.1.3 renames it `<dynamic-code>`, so code objects go through `marshal`.
+- Trying it as a user found two faults. A call could not pass its own functions to `multiprocessing`, whose pickler now falls back on cloudpickle. A call that left a thread running never ended, so the job now exits after 2 s.
 - When an instance comes back, cloudpickle gives the caller's class the job's copies of its methods, with globals as they were when sent. Our unpickler skips that step.
 
 ## Uploads that last

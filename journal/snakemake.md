@@ -23,6 +23,7 @@ Jobs get the environment that Snakemake runs in. If its Python cannot travel, as
 
 - Snakemake starts its status thread before the plugin's `__post_init__`. The thread died, and the workflow hung.
 - With nothing to be done, it makes an executor and never shuts it down, which left the uploads in the pool. They now wait for the first job.
+- From an ordinary installation every job failed, though the tests passed ([2581](bugs/2581-guest-hides-the-client.md)).
 - Its default disk for a rule with no inputs is 50 GB. That one value is taken as "not stated".
 
 ## Evidence
