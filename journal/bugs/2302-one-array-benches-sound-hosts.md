@@ -14,6 +14,8 @@ That last condition keeps a large broken lab benched. In the simulator, with the
 Independent testing then gave the program to one whole lab of six, on a real pool, and the other five were benched again and again. So the blame is also taken back if it failed in over three times as many labs as it worked in.
 In the simulator, that took 388 host-seconds on the bench to none.
 
+**Cost.** The bench had also spared the array. On that real pool, 17 of its 300 jobs had failed after a minute, with most still queued. With this change, 270 failed within 35 s. Such an array needs a label.
+
 **Limit.** Hosts can be benched for the first moments, until the evidence is in, and for longer if a quarter of the labs or more have the program. The rest then look just like broken labs.
 
 **Test.** `tests/site/test_site_rare_needs.py`.

@@ -16,7 +16,10 @@ Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes
 | Take both for filters, while anything reads their stdout | No lost output. But `seq 100 \| python3 train.py` with a monitor waited 10 minutes and failed, which is the other half of 216. |
 | Do so only if the leftovers use over 5% of a core | Chosen. A filter that computes gets 10 minutes, and then fails its job. |
 
-A filter that only sleeps on what it has read, or gets no CPU, is still killed after 30 s. Nothing tells it from a monitor, so the guarantees say so, and `status` names it.
+A second reader found two more cases. Jobs give way to the owner, so a filter may compute and get no CPU: one that is runnable at every look now counts as busy.
+And one that has closed its FIFO has no input to show: a file of `/work` that is open for writing now suffices while the leftovers are busy.
+
+A filter that only sleeps on what it has read, or has neither its input and stdout nor a result open, is still killed after 30 s. Nothing tells it from a monitor, so the guarantees say so, and `status` names it.
 
 **Weighed, and not built.** A pipe's access time would say whether it was read since the process began, but only to a clock tick, and a restore loses it. The counts in `/proc/PID/io` include the loader's reads.
 

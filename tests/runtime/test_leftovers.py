@@ -78,6 +78,21 @@ async def test_a_job_does_not_succeed_without_a_slow_filter_that_has_read_everyt
     assert not (await (await start(["bash", "-c", script])).finish()).is_success
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo 1 > >(read n; {work})",
+        "mkfifo f; (read n <f; exec >report; {work}) & echo 1 >f",
+    ],
+    ids=["drained", "closed"],
+)
+async def test_nor_without_one_that_gets_too_little_cpu_to_look_busy(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.5)
+    monkeypatch.setattr(leftovers, "IDLE_SHARE", 100.0)
+    script = script.format(work=": >read; while :; do :; done") + "; until [ -e read ]; do sleep 0.1; done"
+    assert not (await (await start(["bash", "-c", script])).finish()).is_success
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2553: it looks like a filter")
 @pytest.mark.parametrize("script", ['seq 100 | python3 -c "$0"', 'echo "$0" | python3 - >log'])
 async def test_a_helper_that_only_inherited_a_pipe_does_not_fail_the_job(start, monkeypatch, script):

@@ -91,3 +91,11 @@ async def test_no_path_on_the_list_leads_out_of_the_jobs_directory(resumed, tmp_
     listed = f"seen 50 /work/log\nappended 1 /work/{'../' * 30}{tmp_path}/secret"
     result = await resumed(listed, f"ln -sf {outside} log; {MOVE}; sleep 0.1")
     assert (result.outcome, outside.read_text(), EARLIER in result.files) == (SUCCESS, "", False)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2555: it is refilled only once it is closed"
+)
+async def test_a_finished_stages_log_is_whole_when_the_script_reads_it_at_once(resumed):
+    result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; cat log >&2; }} >log")
+    assert result.outcome != SUCCESS or result.stderr == "old\n"

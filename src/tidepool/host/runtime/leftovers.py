@@ -35,10 +35,12 @@ class Leftovers:
         began, gap = time.monotonic(), 0.001
         filters: list[int] = []
         used: dict[int, float] = {}  # by each when it was first seen
+        restless = pids()[1:]  # so far runnable at every look, though the owner may leave them no CPU
         while left := pids()[1:]:
+            restless = list(filter(_is_runnable, restless))
             used |= {pid: process_tree.cpu_seconds(pid) for pid in left if pid not in used}
             if (waited := time.monotonic() - began) >= GRACE_SECONDS or stopped.is_set():
-                are_busy = (
+                are_busy = bool(restless) or (
                     sum(process_tree.cpu_seconds(pid) - used[pid] for pid in left) > IDLE_SHARE * waited
                 )
                 filters = [pid for pid in left if _is_unfinished_filter(pid, are_busy)]
@@ -53,14 +55,19 @@ class Leftovers:
         return Leftovers(f"{note}. Have it `wait` for what it starts, or `kill` that", bool(filters))
 
 
+def _is_runnable(pid: int) -> bool:
+    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "").startswith(("R", "D"))
+
+
 def _is_unfinished_filter(pid: int, is_busy: bool) -> bool:
     """It is fed by a pipe, and has unread input, a file open in /work, or work in hand that it can print."""
     folder = f"/proc/{process_tree.living_thread(pid)}/fd"
     with suppress(OSError):
         links = [f"{folder}/{number}" for number in os.listdir(folder)]
+        writes = any(map(_writes_a_result, links))
         if inputs := list(filter(_is_piped_input, links)):
-            writes = any(map(_writes_a_result, links))
             return writes or any(map(_has_unread, inputs)) or (is_busy and _has_reader(f"{folder}/1"))
+        return is_busy and writes  # it may have closed its input
     return False
 
 
