@@ -1,6 +1,7 @@
 """Unlike hosts and unlike jobs, saved by snapshots."""
 
 from collections import Counter
+from math import inf
 
 import numpy as np
 import pytest
@@ -12,6 +13,8 @@ from drills.simulator.costs import Costs
 from drills.simulator.lending import cpu_class, offers
 from drills.simulator.slices import new_pool
 from drills.simulator.sweep import scenario_of
+from drills.trace import Outage
+from tidepool.policy.save_plans import Plan, Planner
 from tidepool.policy.tuning import Tuning
 
 TWIN = replace(scenario_of("small-target", 24), churn=Churn(), faults=())
@@ -40,10 +43,10 @@ def test_a_snapshot_resumes_only_on_its_own_cpu_class(policy):
     assert [job.cpu_class for job in pool.accounts.jobs] == before
 
 
-def heavy_jobs(daily_writes):
+def heavy_jobs(daily_writes, link=600 << 20):
     """Eight that each rewrite 1.5 GB, on eight hosts."""
     [campus] = TWIN.campuses
-    labs = tuple(replace(lab, hosts=2, closes=None, link=600 << 20) for lab in campus.labs[2:])
+    labs = tuple(replace(lab, hosts=2, closes=None, link=link) for lab in campus.labs[2:])
     heavy = next(
         replace(kind, length=(9e4,), array=(1,)) for kind in TWIN.jobs if kind.name == "heavy-1431-1"
     )
@@ -67,3 +70,16 @@ def test_saves_use_a_budget_for_writes_and_do_not_pass_it():
     before = sum(pool.accounts.writes.values())
     pool.run(1800 + 6 * 3600)
     assert 40e9 < (sum(pool.accounts.writes.values()) - before) * 4 / 8 < 80e9
+
+
+def test_a_draft_that_was_saved_after_a_loss_leaves_its_peers_memory(monkeypatch):
+    pool = heavy_jobs(1 << 30)
+    monkeypatch.setattr(Planner, "drafts_to_holder", lambda *_: Plan(inf, 0.0))
+    pool.run(1500)
+    jobs = pool._servers.campuses["anchor"].state.jobs
+    job = next(each for each in jobs.values() if each.pace.is_neighbour_far)
+    pool._begin(Outage(1500, 9e4, Action.KILL, (job.record.runner.host,), "test"))
+    pool.run(3000)
+    assert job.record.epoch == 2 and float(job.record.checkpoint.root) > 900
+    shelves = [each.store.shelves.get(job.id) for each in pool.desktops.values()]
+    assert not any(job.record.checkpoint in shelf.memory for shelf in shelves if shelf)

@@ -174,5 +174,5 @@ def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
         # A recovery can go back to a copy that was only a delta base.
         is_of_use = not all(old.has_outlived(each) and new.has_outlived(each) for each in kept)
         return holding.instance is not None or is_of_use
-    has_either = old.draft in kept or new.draft in kept
-    return old.draft != new.draft and (holding.instance is not None or has_either)
+    has_a_draft = old.draft in kept or new.draft in kept or new.checkpoint in holding.in_memory
+    return old.draft != new.draft and (holding.instance is not None or has_a_draft)

@@ -82,8 +82,17 @@ class Share:
             self.copies.drop(copy.checkpoint)
             self.must_report = True
 
+    def _free_saved_draft(self, record: JobRecord) -> None:
+        """Once a peer has a later one. Memory is no vouch, and the next save may be hours away."""
+        copy = self.copies.kept.get(record.saved.checkpoint) if record.saved and record.drafted_at else None
+        if copy and copy.in_memory and not self.copies.transfers:
+            self.copies.drop(copy.checkpoint)
+            self.must_report = True
+
     def advance(self, now: float) -> None:
         record, state = self.record, None
+        if record and not self.instance:
+            self._free_saved_draft(record)
         if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:
             self.save = CommittedSave(record.saved, record.output, record.needs, record.time_limit)
         if instance := self.instance:

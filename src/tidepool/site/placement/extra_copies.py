@@ -34,6 +34,13 @@ def has_memory_for_drafts(state: CampusState, job: Job, host: Host) -> bool:
     return job.pace.fits_in_memory(host, margin * job.draft_size_on(host))
 
 
+def pause_drafts(state: CampusState, job: Job) -> None:
+    """Only briefly, if no saves will take their place."""
+    tuning = state.tuning
+    most = 2 * tuning.revisit_seconds if writes_are_dear(state) else tuning.longest_interval_seconds
+    job.save.pause_drafts(state.clock.now, tuning.transfer_backoff_seconds, most)
+
+
 def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
     """Hosts in other labs with the memory for its drafts: the last one, and the best new one."""
 

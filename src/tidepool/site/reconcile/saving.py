@@ -16,7 +16,7 @@ from tidepool.policy.bandwidth import Priority
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, SavePhase
-from tidepool.site.placement.extra_copies import neighbour_for_drafts
+from tidepool.site.placement.extra_copies import neighbour_for_drafts, pause_drafts
 from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.copies import Copies
@@ -94,10 +94,7 @@ class Saving:
         if job.pace.draft_interval and not (job.pace.drafts_to or job.pace.is_neighbour_far):
             save.neighbour = neighbour_for_drafts(self._state, job, runner)
             if save.neighbour is None:
-                tuning = self._state.tuning
-                save.pause_drafts(
-                    self._state.clock.now, tuning.transfer_backoff_seconds, tuning.longest_interval_seconds
-                )
+                pause_drafts(self._state, job)
                 self._pacer.plan(job, runner)
         peer = save.neighbour if _neighbour_goes_first(job) else None
         whole = peer is not None and not job.is_followed_by(peer, job.record.checkpoint)

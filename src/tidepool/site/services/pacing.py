@@ -290,6 +290,8 @@ class Pacer:
         if pace.route_from:
             pace.route_from.captures.pop(job.id, None)
         peer = (pace.drafts_to or job.save.neighbour) if pace.draft_interval and job.save.holders else None
+        if peer is None and job.record.draft and job.save.holders:  # the last one stays where it is
+            peer = next((h for h in self._state.sources(job, job.record.draft) if h is not runner), None)
         pace.held = (peer, int(job.draft_size_on(peer) * pace.expansion)) if peer else None
         if pace.held:
             pace.held[0].held += pace.held[1]
