@@ -1,26 +1,65 @@
 """Where a snapshot's memory goes: to a neighbour as a draft, and past the runner's disk."""
 
+import re
 import subprocess
 
 import pytest
 
 from tests.acceptance.unchanged import agent_of, finish, saved_with_output, submit
+from tidepool.local.launcher import LOG_FILE
 from tidepool.process_tree import read_fields
 
 
-def test_a_draft_in_a_neighbours_memory_is_saved_and_resumed_from(up, tmp_path):
+def drafting(up, tmp_path, first=""):
     labs = '{name = "near", hosts = 5, link = "80Mbit", labels = ["near"]}, '
     labs += '{name = "b", hosts = 1}, {name = "c", hosts = 1}'
     (tmp_path / "near.toml").write_text(f'[[campus]]\nname = "campus1"\nlab = [{labs}]')
     world = up("--fleet", tmp_path / "near.toml")
     rewrites = "x = bytearray(6 << 20); until('finish', lambda: open('/dev/urandom', 'rb').readinto(x))"
-    job, *_ = [submit(world, "--label=near", body=rewrites) for _ in range(4)]  # which fill the link
-    world.saved(job)
+    job, *_ = [submit(world, "--label=near", body=each + rewrites) for each in (first, "", "", "")]
+    world.saved(job)  # the four fill the link
+    return world, job
+
+
+def kill_runner_and_finish_from_draft(world, job):
     # A draft is saved only if that is quicker than doing its work again.
     before = world.status(job, lambda view: view.at_risk_seconds - (view.draft_age_seconds or 1e9) > 4)
     world.local("kill", before.host)
     world.restored(job, before)
     assert finish(world, job)[1].resumed_from > before.saved_checkpoint
+
+
+def test_a_draft_in_a_neighbours_memory_is_saved_and_resumed_from(up, tmp_path):
+    kill_runner_and_finish_from_draft(*drafting(up, tmp_path))
+
+
+def test_a_draft_that_only_its_peer_had_is_made_again_on_another_and_resumed_from(up, tmp_path):
+    world, job = drafting(up, tmp_path, "ballast = b''.join(b'%4096d' % n for n in range(20_000)); ")
+    runner = world.client.status(job).host
+
+    def await_capture_after_a_draft():
+        def count():
+            return len(
+                re.findall(f"Job {job}: .* after its draft", (world.node(runner) / LOG_FILE).read_text())
+            )
+
+        before = count()
+        world.until(lambda: count() > before + 1)
+
+    await_capture_after_a_draft()
+    copies = world.node(runner).parent.glob(f"*near*/data/copies/jobs/{job}")
+    [peer] = {path.parents[3].name for path in copies} - {runner}
+    world.local("kill", peer)
+    await_capture_after_a_draft()
+    kill_runner_and_finish_from_draft(world, job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/2570-captures-spill-to-disk.md")
+def test_memory_keeps_off_the_disk_of_a_runner_that_has_none_to_spare(up):
+    world = up(labs=['memory = "280MB"'] * 3)
+    job = submit(world, "--memory=280MB", body="x = os.urandom(240 << 20); until('finish')", every="3s")
+    agent = agent_of(world, saved_with_output(world, job).host)
+    assert int(read_fields(f"/proc/{agent}/io")["wchar"]) < 32 << 20
 
 
 @pytest.mark.parametrize("lent", [1024, 420])

@@ -205,6 +205,7 @@ class SaveAttempt(ExitStack):
             step_size=sealed.step_size,
         )
         facts = (order.job, order.number, cost.pause, sealed.size, sealed.delta_size)
-        log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d", *facts)
+        after = f", {sealed.step_size} after its draft" if order.draft and sealed.base == order.draft else ""
+        log.info("Job %s: captured checkpoint %d in a pause of %.3f s: %d bytes, delta %d%s", *facts, after)
         copy = events.Copy(sealed.checkpoint, 0, 0, in_memory=True, until_saved=not sealed.is_small)
         self._place.services.tell(events.Captured(order.job, order.ticket, proposal, copy))

@@ -1,0 +1,18 @@
+# 2570: a snapshot's memory can go through its runner's disk
+
+State: open.
+
+**Cause.** Changed pages must be somewhere between the end of the pause and their arrival at a peer. A host holds 128 MiB for each job, and beyond that only lent memory that no job uses. The rest goes to an unnamed file.
+
+**What has helped.** [A runner frees a draft](../drafts-on-the-peer.md) once its peer has it, and a snapshot waits for the memory of one that is being sent. So a host needs room for its largest delta, and no longer for the sum.
+
+**What would end it.** None of these was built.
+
+| Option | Price |
+|---|---|
+| Send from the frozen job's own memory | A pause of 8 s a GB at 1 Gbit/s, and of minutes behind a busy lab link. |
+| Set aside the largest job's memory on every host | A job could ask for at most half of a host. |
+| Decline the snapshot | Such a job would never be saved. |
+| Compress held pages | Only a third of the room for most programs, and no help for some. It would be done in the pause. |
+
+**Test.** `test_memory_keeps_off_the_disk_of_a_runner_that_has_none_to_spare` in `tests/acceptance/test_memory_in_snapshots.py`.
