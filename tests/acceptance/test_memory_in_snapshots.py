@@ -51,6 +51,7 @@ def test_a_draft_that_only_its_peer_had_is_made_again_on_another_and_resumed_fro
     [peer] = {path.parents[3].name for path in copies} - {runner}
     world.local("kill", peer)
     await_capture_after_a_draft()
+    world.local("start", peer)  # or the four jobs would be left three slots
     kill_runner_and_finish_from_draft(world, job)
 
 
