@@ -1,10 +1,12 @@
 """Measures three real brokers under the vault's traffic: output, inputs, results and their readers.
 
     python -m drills.bench.traffic [--saves 400] [--ends 40] [--polls 200] [--seconds 25] [--pause 40]
+    python -m drills.bench.traffic --jobs 32000 --slots 10 --saves 267 --followers 1000 --imitators 12
 
 Hosts are imitated, each with its own TLS identity, and every save has output. A job that ends has
 `--segments` of it. A user reads and checks it as the hour's client does, and submits others with new inputs.
 With `--pause`, every server then stands still for so long, and each job's next save is timed.
+The second line is the largest pool that the servers are meant to hold, and needs 32 cores.
 """
 
 import argparse
@@ -25,6 +27,7 @@ from drills.bench.gauges import (
     cores_used,
     leader_of,
     local_pool,
+    pid_of,
     require,
     resident_mib,
     server_processes,
@@ -42,11 +45,10 @@ from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
 
-HOSTS_A_JOB = 1.25
+SLOTS_A_JOB = 1.25
 USER_PROCESSES = 4
 FOLLOWER_PROCESSES = 10
 LEAD_SECONDS = 4.0  # for the users' processes to start, and the hosts to see the signal
-WARM_UP_SECONDS = 300.0
 SETTLE_SECONDS = 10.0
 PROMISED_SECONDS = 5.0
 
@@ -59,10 +61,11 @@ class Bench:
         self._spec = JobSpec(ENDLESS, checkpoint_every=options.jobs / options.saves)
         self._ends: list[tuple[float, JobId]] = []
         self._jobs: list[JobId] = []
+        self.is_warm = False
 
     def warm_up(self) -> None:
         options, crowd = self._options, self._crowd
-        crowd.wait_until_ready()
+        show(f"{crowd.size:,} hosts ready", f"{timed(crowd.wait_until_ready)[0]:.0f} s")
         moments = [index / options.ends for index in range(int(options.ends * options.seconds))]
         specs = [replace(self._spec, command=ending_command(options.segments, each)) for each in moments]
         specs += [self._spec] * (options.jobs - len(specs))
@@ -71,8 +74,10 @@ class Bench:
             self._jobs = [each for each in client.submit_many(specs) if isinstance(each, str)]
         require(len(self._jobs) == len(specs), "every job was admitted")
         self._ends = list(zip(moments, self._jobs, strict=False))
-        seconds, _ = timed(lambda: self._wait_for("save", len(specs)))
-        show("Warming up", f"every job had saved after {seconds:.0f} s")
+        seconds, _ = timed(self._wait_for_saves)
+        started, saved = (len(crowd.jobs_with(kind)) for kind in ("start", "save"))
+        show("Warming up", f"after {seconds:.0f} s, {started:,} jobs had started and {saved:,} had saved")
+        self.is_warm = saved >= len(specs)
 
     def measure(self) -> None:
         options, start = self._options, time.time() + LEAD_SECONDS
@@ -119,7 +124,11 @@ class Bench:
         show("Read back", f"{len(waits[audience.READ_BACK])} of {len(ends)} jobs")
         elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
         restarts = sum(each.epoch > 1 for each in self._crowd.sightings("start", start))
-        show("Trouble", f"{elections}, {restarts} restarts, {gave_up} users gave up")
+        lost = self._logged(Role.SITE, "Lost broker")
+        show(
+            "Trouble",
+            f"{elections}, {lost} controllers' links lost, {restarts} restarts, {gave_up} users gave up",
+        )
 
     def pause(self) -> None:
         time.sleep(SETTLE_SECONDS)
@@ -148,14 +157,12 @@ class Bench:
     def _show_servers(self, seconds: float, when: str = "") -> None:
         leader = leader_of(self._pool)
         followers = [broker for broker in self._pool.with_role(Role.BROKER) if broker != leader]
-        biggest = self._pool.with_role(Role.SITE)[0]
-        nodes = {
-            "Leader": leader,
-            "Follower 1": followers[0],
-            "Follower 2": followers[1],
-            "Controller": biggest,
-        }
+        nodes = {"Leader": leader, "Follower 1": followers[0], "Follower 2": followers[1]}
         families = {title: server_processes(self._pool, node) for title, node in nodes.items()}
+        families["Controllers"] = {
+            site.name.removesuffix("-site"): pid_of(self._pool, site)
+            for site in self._pool.with_role(Role.SITE)
+        }
         pids = [pid for family in families.values() for pid in family.values()] + self._crowd.pids
         used = dict(zip(pids, cores_used(pids, seconds), strict=True))
         for title, family in families.items():
@@ -163,24 +170,32 @@ class Bench:
             show(title + when, ", ".join(each))
         show("Busiest imitator" + when, f"{max(used[pid] for pid in self._crowd.pids):.0%}")
 
-    def _wait_for(self, kind: str, jobs: int) -> None:
-        def seen() -> bool:
-            return bool(self._crowd.pids) and len(self._crowd.jobs_with(kind)) >= jobs
+    def _wait_for_saves(self) -> None:
+        """A pool that cannot warm up in time is measured all the same, to show which process is full."""
 
-        wait_until(f"every job's {kind}", seen, every=1, seconds=WARM_UP_SECONDS)
+        def seen() -> bool:
+            return bool(self._crowd.pids) and len(self._crowd.jobs_with("save")) >= len(self._jobs)
+
+        with suppress(TimeoutError):
+            wait_until("every job's save", seen, every=1, seconds=self._options.warm_up)
 
     def _rate(self, kind: str, start: float) -> float:
         seconds: float = self._options.seconds
         return sum(each.at < start + seconds for each in self._crowd.sightings(kind, start)) / seconds
 
     def _terms(self) -> int:
-        logs = (self._pool.folder(broker) / LOG_FILE for broker in self._pool.with_role(Role.BROKER))
-        return sum(log.read_text().count("Leading in term") for log in logs)
+        return self._logged(Role.BROKER, "Leading in term")
+
+    def _logged(self, role: Role, words: str) -> int:
+        logs = (self._pool.folder(node) / LOG_FILE for node in self._pool.with_role(role))
+        return sum(log.read_text().count(words) for log in logs)
 
 
 def main() -> None:
     parser = parser_of(__doc__)
     parser.add_argument("--jobs", type=int, default=2000, help="running at any time")
+    parser.add_argument("--slots", type=int, default=1, help="of each host")
+    parser.add_argument("--warm-up", type=float, default=300, help="seconds to wait for every first save")
     parser.add_argument("--saves", type=float, default=400, help="a second")
     parser.add_argument("--ends", type=float, default=40, help="a second")
     parser.add_argument("--polls", type=float, default=200, help="a second")
@@ -194,15 +209,16 @@ def main() -> None:
     options = parser.parse_args()
     if options.ends * options.seconds + options.followers > options.jobs:
         parser.error("more jobs would end or be followed than there are: raise --jobs, or lower --seconds")
-    campuses = labs_of(int(options.jobs * HOSTS_A_JOB))
+    campuses = labs_of(int(options.jobs * SLOTS_A_JOB / options.slots))
     with local_pool(empty_fleet(campuses), brokers=3) as pool:
-        crowd = Crowd(pool, campuses, options.imitators)
+        crowd = Crowd(pool, campuses, options.imitators, options.slots)
         with crowd.running(PrintingHost):
             bench = Bench(pool, crowd, options)
             bench.warm_up()
             bench.measure()
             if options.pause:
                 bench.pause()
+            require(bench.is_warm, "every job had saved before the measurement")
 
 
 if __name__ == "__main__":
