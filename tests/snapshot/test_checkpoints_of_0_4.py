@@ -99,3 +99,11 @@ async def test_no_path_on_the_list_leads_out_of_the_jobs_directory(resumed, tmp_
 async def test_a_finished_stages_log_is_whole_when_the_script_reads_it_at_once(resumed):
     result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; cat log >&2; }} >log")
     assert result.outcome != SUCCESS or result.stderr == "old\n"
+
+
+async def test_a_log_that_a_slow_tee_has_emptied_is_not_refilled_before_it_writes(resumed):
+    slow = (
+        "mkdir /tmp/bin; printf 'sleep 0.3; /usr/bin/realpath \"$@\"' >/tmp/bin/realpath; chmod +x /tmp/bin/*"
+    )
+    result = await resumed("finished 1 /work/log", f"{slow}; echo new | PATH=/tmp/bin:$PATH tee log; {MOVE}")
+    assert result.files["log"] == b"new\n"

@@ -19,9 +19,20 @@ done
 
 for file; do is_old "$file" || empty "$file"; done
 dd bs=1 count=1 status=none >"$first" || exit
-for file; do
-    [ -s "$first" ] && is_old "$file" || continue
-    is cut "$file" || empty "$file"
-    printf '%s\n' "$start $(realpath -m -- "$file")" >>"$list"
-done
-{ cat "$first" && rm "$first" && exec cat; } | $real -a "$@"
+
+# Takes a position and the arguments. It nests so that each log stays open, or the host would refill it.
+go_on_from() {
+    at=$1 && shift
+    if [ $at -gt $# ]; then
+        { cat "$first" && rm "$first" && exec cat; } | $real -a "$@"
+    elif eval "file=\${$at}" && [ -s "$first" ] && is_old "$file"; then
+        {
+            is cut "$file" || empty "$file"
+            printf '%s\n' "$start $(realpath -m -- "$file")" >>"$list"
+            go_on_from $((at + 1)) "$@"
+        } 9>>"$file"
+    else
+        go_on_from $((at + 1)) "$@"
+    fi
+}
+go_on_from 1 "$@"
