@@ -22,26 +22,31 @@ from tidepool.node.folder import Folder
 LINKER = """
 if [ ! -L file ]; then
     ln -s "$1/diary" file; ln -s "$1" folder; ln -s ../../../../credentials keys
-    printf x >&$TIDEPOOL_FD; exec sleep 1000
+    printf x >&$TIDEPOOL_FD; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 1; done
 fi
 cat file folder/diary keys/* "$2"/nodes/*/credentials/* "$2/client.toml" 2>/dev/null
 python3 -c 'import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))))' "$3" "$4"
 """
 
 
-def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowhere(up, tmp_path):
+@pytest.mark.parametrize("kind", ["snapshot", "files"])
+def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowhere(up, tmp_path, kind):
     world, home, secret = up(), tmp_path / "home", secrets.token_hex()
     home.mkdir()
     (home / "diary").write_text(secret)
     broker = Folder.load(world.node("broker1")).address.split(":")
-    job = world.submit("--checkpoint=files", "--", "sh", "-c", LINKER, "linker", home, world.path, *broker)
-    runner = world.saved(job).host
+    flags = (f"--checkpoint={kind}", "--checkpoint-every=1s")
+    job = world.submit(*flags, "--", "sh", "-c", LINKER, "linker", home, world.path, *broker)
+    before = world.saved(job)
+    world.pool.pause(*world.hosts)
     stored = [file for file in world.path.glob("nodes/*/data/copies/**/*") if file.is_file()]
     assert not any(
         secret.encode() in file.read_bytes() or b"PRIVATE KEY" in file.read_bytes() for file in stored
     )
 
-    world.local("kill", runner)
+    world.pool.resume(*world.hosts)
+    world.local("kill", before.host)
+    world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
     world.run("wait", job)
     assert int(world.run("logs", job).stdout) != 0  # nothing was read, and the connection failed
     world.run("fetch", job, tmp_path / "results")
