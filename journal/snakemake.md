@@ -33,6 +33,7 @@ Jobs get the environment that Snakemake runs in. If its Python cannot travel, as
 | Seed | The venv's Python | Load on 32 cores at the end | Busy hosts and leaders killed | Seconds |
 |---|---|---|---|---|
 | 731737 | Debian's | 23 | 5 and 2 | 124 |
+| 128542 | pyenv's | 40 | 7 and 4 | 176 |
 
 ## Left
 
