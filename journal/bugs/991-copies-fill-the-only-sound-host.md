@@ -11,6 +11,6 @@ State: open. `status` now names the cause.
 **Why it stays.** The pool has two labs, so no copy can move. Any start there must either delete the second copy of a saved checkpoint, or pass the disk that the owner lends. Each breaks a promise to save time, so the jobs wait.
 Their reason now names the host and its disk, and not only the failed starts.
 
-**Test.** An expected failure in `tests/chaos/test_seeded_faults.py`. The reason is tested in `tests/site/test_site_misfits.py`.
+**Test.** An expected failure in `tests/site/test_site_misfits.py`, beside a test of the reason. The seed no longer meets the case.
 
 **Attempt.** A copy that is in the way was deleted whenever two other hosts had it, in whatever lab. The same seed then broke rule 5 at 222 s, as that was the job's only copy in a second lab. It was not kept.

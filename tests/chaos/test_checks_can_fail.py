@@ -91,7 +91,12 @@ def a_job_is_killed_and_its_next_host_reclaimed():
     pool.until(lambda: pool.status(job).epoch > 1)
     pool.until_saved(job)
     pool.runner(job).lend(False)
+    pool.until(lambda: pool.status(job).epoch > 2)
+    pool.run(1)
+    pool.runner(job).lend(False)  # since one failure by itself only earns a second opinion
     pool.run(10)
+    for machine in pool.machines.values():
+        machine.lend(True)
     pool.finish(job)
 
 

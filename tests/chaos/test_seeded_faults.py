@@ -94,7 +94,6 @@ def test_two_kills_with_a_save_between_them_do_not_fail_a_job_that_met_a_broken_
     assert not result.promise, result.how
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 991: copies fill the only sound host")
 def test_jobs_run_on_the_only_sound_host_beside_a_broken_lab():
     result = run_seed(2105548, upkeep=True, damage=True, streams=True)
     assert not result.promise, result.how

@@ -117,7 +117,7 @@ def test_a_user_whose_jobs_are_large_gets_no_more_than_her_share():
     assert min(ada, bob) >= 6
 
 
-def test_a_job_that_only_a_needed_copy_keeps_off_a_free_host_says_so():
+def kept_off_by_a_needed_copy():
     sound = Desktop("sound", "north", "small", spare_disk=80 * MIB)
     pool = Pool((*grid("north", 1, 3), sound))
     pool.machines["sound"].lend(False)
@@ -129,7 +129,17 @@ def test_a_job_that_only_a_needed_copy_keeps_off_a_free_host_says_so():
     pool.call(lambda core: core.control.hold("ada", held))
     for number in (1, 2, 3):
         pool.machines[f"north-a{number}"].trouble = Cause.CANNOT_START
-    job = pool.submit()
+    return pool, held, pool.submit()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 991: copies fill the only sound host")
+def test_a_job_runs_on_the_only_sound_host_though_a_needed_copy_is_there():
+    pool, _, job = kept_off_by_a_needed_copy()
+    pool.until(lambda: pool.status(job).host == "sound", 300)
+
+
+def test_a_job_that_only_a_needed_copy_keeps_off_a_free_host_says_so():
+    pool, held, job = kept_off_by_a_needed_copy()
     pool.until(lambda: "sound has a free slot, but copies take its disk" in pool.status(job).reason, 200)
     assert pool.machines["sound"] in pool.holders(held)
 
