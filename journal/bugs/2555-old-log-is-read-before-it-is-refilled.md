@@ -1,11 +1,13 @@
 # 2555: a log that 0.4.0 saved is read before it is refilled
 
-State: open. It touches only a job that goes on from a checkpoint of 0.4.0.
+State: open in part. It touches only a job that goes on from a checkpoint of 0.4.0.
 
 **Found by** independent testing, on a real pool that was upgraded under nine scripts. Eight were right. The other ran `first >one.log; n=$(wc -l <one.log); second`, and had been saved during `second`.
 It succeeded with `n` as 0, not 5. After restores by 0.4.0 itself, it did the same.
 
 **Cause.** The command starts again, and the finished stage prints nothing. The host [refills](../deleting-the-guesses.md#checkpoints-of-040) the log at its next look, which is after the script has read it.
+
+**Guard.** A log whose access time shows that it was read while empty is not refilled. The job then fails, with the lines in `.tidepool-earlier-lines`. A `stat` leaves no such trace, nor does a read under `noatime`.
 
 **Weighed.** Holding every reader of the file until it is refilled would bring back the watching of opens that was deleted, for jobs that end within days of an upgrade.
 

@@ -1,5 +1,6 @@
 """A job that 0.4.0 saved starts again under snapshots, and no line of its listed logs is destroyed."""
 
+import os
 from dataclasses import replace
 
 import pytest
@@ -96,7 +97,14 @@ async def test_no_path_on_the_list_leads_out_of_the_jobs_directory(resumed, tmp_
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="bug 2555: it is refilled only once it is closed"
 )
-async def test_a_finished_stages_log_is_whole_when_the_script_reads_it_at_once(resumed):
+async def test_a_finished_stages_log_has_its_size_when_the_script_tests_it_at_once(resumed):
+    result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; stat -c%s log >&2; }} >log")
+    assert result.outcome != SUCCESS or result.stderr == "4\n"
+
+
+async def test_a_finished_stages_log_is_whole_when_the_script_reads_it_at_once(resumed, tmp_path):
+    if os.statvfs(tmp_path).f_flag & os.ST_NOATIME:
+        pytest.skip("this disk keeps no record of reads")
     result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; cat log >&2; }} >log")
     assert result.outcome != SUCCESS or result.stderr == "old\n"
 

@@ -38,6 +38,7 @@ class Copies:
         self._work, self._folder = state / "work", state / FOLDER
         self._busy_since: dict[Log, float] = {}
         self._done_again: set[Log] = set()
+        self._missed: set[Log] = set()  # the job read them before they could be refilled
 
     def exist(self) -> bool:
         return self._folder.is_dir() and not self._folder.is_symlink()
@@ -96,6 +97,7 @@ class Copies:
                     with self._open_copy(log) as copy:
                         shutil.copyfileobj(copy, earlier)
                     is_needed = log.kind in _IN_PROGRESS or self._name_of(log) != log.copy
+                    is_needed |= log in self._missed
                     spoilt = spoilt or log.path * (is_needed and _has_file(self._work, _relative(log)))
         if (gathered / EARLIER).stat().st_size:
             with unnoticed(self._work):
@@ -122,6 +124,9 @@ class Copies:
             return log.kind in _IN_PROGRESS
         with self._open_copy(log) as copy, self._open(log) as file:
             if not os.fstat(file.fileno()).st_size and self._may_refill(log):
+                if _was_read_empty(file):
+                    self._missed.add(log)
+                    return True
                 with suppress(PermissionError), self._open(log, "r+b") as emptied:
                     shutil.copyfileobj(copy, emptied)
                     return False
@@ -143,7 +148,7 @@ class Copies:
                     self._done_again.add(log)
                 return
             self._busy_since.pop(log, None)
-            if not os.fstat(file.fileno()).st_size:
+            if not os.fstat(file.fileno()).st_size and not _was_read_empty(file):
                 shutil.copyfileobj(copy, file)
 
     def _name_of(self, log: Log) -> str:
@@ -169,6 +174,11 @@ def _has_file(folder: Path, path: str) -> bool:
     with suppress(FileNotFoundError, NotADirectoryError, PermissionError), open_under(folder, path):
         return True
     return False
+
+
+def _was_read_empty(file: IO[bytes]) -> bool:
+    status = os.fstat(file.fileno())
+    return status.st_atime_ns >= status.st_mtime_ns
 
 
 def _begins_with(file: IO[bytes], copy: IO[bytes]) -> bool:
