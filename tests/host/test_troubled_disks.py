@@ -177,6 +177,22 @@ def test_fresh_rot_in_large_software_is_seen(tmp_path, monkeypatch):
     assert files.is_damaged
 
 
+@pytest.mark.parametrize("offset", [0, 2**21 - 1, 2**21 + 4])
+def test_a_large_file_is_hashed_once_and_any_later_rot_in_it_is_still_seen(tmp_path, monkeypatch, offset):
+    monkeypatch.setattr(unpacked.Unpacked, "_stamps_now", lambda _: b"")
+    packed = contents_of(write(tmp_path / "source", {"table": b"x" * (2**21 + 5)}))
+    files = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+    files.check(time.monotonic(), is_in_use=True)
+    with monkeypatch.context() as without_hashing:
+        without_hashing.delattr(unpacked.tree, "scan")
+        files.check(time.monotonic(), is_in_use=True)
+    assert not files.is_damaged
+    with (files.folder / "table").open("r+b") as file:
+        os.pwrite(file.fileno(), b"y", offset)
+    files.check(time.monotonic(), is_in_use=True)
+    assert files.is_damaged
+
+
 async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, monkeypatch):
     (shared := tmp_path / "shm").mkdir()
     monkeypatch.setattr(memory_folders, "ROOT", shared)

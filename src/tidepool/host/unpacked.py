@@ -15,6 +15,7 @@ from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor
 from tidepool.files.unpack import survey, unpack
+from tidepool.host.known_files import KnownFiles
 from tidepool.host.opened_files import OpenedFiles
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.model.errors import TidepoolError
@@ -39,7 +40,7 @@ class Unpacked:
         give_to_jobs(folder)
         entries = read_index(bundle, source)
         self.can_be_read = os.geteuid() == 0 or all(map(_is_readable, entries))
-        self._stamps = self._stamps_now()
+        self._stamps, self._known = self._stamps_now(), KnownFiles(folder)
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
         self._opened = OpenedFiles(folder, folders) if bundle.size > LARGE_BYTES else None
 
@@ -68,10 +69,13 @@ class Unpacked:
                 for each in entries
                 if each.kind not in (Kind.FILE, Kind.HARD_LINK) or each.path in opened or each.path in linked
             ]
+        entries = self._known.unknown(entries)
         in_place = survey(entries, self.folder, overwrite=True)
         if opened:
             opened.catch_up()  # so that our own reading leaves the kernel's queue to the jobs
-        return all(entry.path in in_place for entry in entries)
+        if is_right := all(entry.path in in_place for entry in entries):
+            self._known.confirm()
+        return is_right
 
     def _stamps_now(self) -> bytes:
         """No program can change a file and keep its change time."""
