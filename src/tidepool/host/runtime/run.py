@@ -117,8 +117,14 @@ class Run(ABC):
         return autogroups.set_nice(self._process.pid, nice)
 
     async def _keep_giving_way(self) -> None:
-        if self._launch.gives_way and not self._cgroup and autogroups.are_used():
-            await autogroups.keep_lowest(lambda: [] if self._is_dying else self.pids())
+        if self._gives_way_by_sessions():
+            await autogroups.keep_lowest(self._pids_that_give_way)
+
+    def _gives_way_by_sessions(self) -> bool:
+        return self._launch.gives_way and not self._cgroup and autogroups.are_used()
+
+    def _pids_that_give_way(self) -> list[int]:
+        return [] if self._is_dying else self.pids()
 
     @abstractmethod
     async def _before_start(self, init: int) -> None:

@@ -1,6 +1,7 @@
 """The agent's side of the talk with a snapshot sandbox's process 1."""
 
 import asyncio
+import os
 from contextlib import suppress
 
 from tidepool import linux
@@ -22,7 +23,7 @@ class SnapshotRun(Run):
         super().__init__(command, launch, cgroup)
         self._started = started
         self._answer: asyncio.Future[tuple[str, str]] | None = None
-        self._has_ended = self._is_signalled = False
+        self._has_ended = self._is_signalled = self._is_dumping = False
 
     async def wait(self) -> Outcome:
         try:
@@ -34,11 +35,16 @@ class SnapshotRun(Run):
         """The kind of the answer, and its text. Both are empty if the command has ended."""
         if self._has_ended:
             return "", ""
+        if request == "dump" and self._gives_way_by_sessions():
+            # At the lowest priority, an owner's work stretched a pause of 0.05 s to 2. The job stays lowest.
+            self._is_dumping = self.set_session_nice(0)
         self._answer = asyncio.get_running_loop().create_future()
         with suppress(ConnectionError):
             self._reports.send(request.encode())
         self._signal_init(REQUEST)
-        return await self._answer
+        kind, text = await self._answer
+        self._is_dumping &= kind in ("held", "still")
+        return kind, text
 
     def disturbance(self) -> Outcome | None:
         """Process 1 tells a shutdown from a kill, so its word comes first."""
@@ -49,6 +55,11 @@ class SnapshotRun(Run):
         if self._init_handle is None:
             raise ProcessLookupError("the sandbox has ended")
         return linux.pidfd_getfd(self._init_handle, descriptor)
+
+    def _pids_that_give_way(self) -> list[int]:
+        """The engine is in process 1's session, which no process of the job is or can join."""
+        pids = super()._pids_that_give_way()
+        return [pid for pid in pids if _session(pid) != self._process.pid] if self._is_dumping else pids
 
     async def _before_start(self, init: int) -> None:
         pass
@@ -82,3 +93,9 @@ class SnapshotRun(Run):
         if kind == "engine_crashed":
             return Outcome(Cause.LOST, detail=f"the engine ended with {detail} in the middle of a snapshot")
         return super()._outcome(report, complaint)
+
+
+def _session(pid: int) -> int | None:
+    with suppress(ProcessLookupError):
+        return os.getsid(pid)
+    return None
