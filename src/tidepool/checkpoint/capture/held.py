@@ -32,6 +32,7 @@ _FREED_AT_ONCE = 8192
 _MOVED = IN_FILE + IN_FILE // 2  # added to a slot, for the place in the file that it is moved to
 _WRITE_BEHIND = 3  # SYNC_FILE_RANGE_WAIT_BEFORE, and SYNC_FILE_RANGE_WRITE
 _LIMITED_PAGES = 2**15
+_SMALL_SLOTS = 2**14  # the first ones, where a huge page would be mostly waste
 _CHUNK = 256  # pages that are given back together
 
 
@@ -60,6 +61,8 @@ class HeldPages:
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
         self._memory.madvise(_MADV_WIPEONFORK)  # or starting a sandbox would make every page fault again
         self._memory.madvise(mmap.MADV_DONTDUMP)
+        with suppress(OSError):  # a kernel may have no huge pages, which cost a quarter as much to take
+            self._memory.madvise(mmap.MADV_HUGEPAGE, (_FIRST_SLOT + _SMALL_SLOTS) * PAGE)
         with tempfile.TemporaryFile(dir=folder) as file:
             self.pool = native.Pool(address(np.frombuffer(self._memory, np.uint8)), os.dup(file.fileno()))
         finalize(self, os.close, self.pool.file)
