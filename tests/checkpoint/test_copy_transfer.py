@@ -317,3 +317,9 @@ def test_pieces_follow_the_granted_rate_as_it_changes(runner, holder, first):
     sizes = pieces_at(runner, holder, first, lambda sent: rates[sent // MIB])
     assert sizes == {20_001, transfer.MIN_PIECE_BYTES + 1, 500_001}
     assert holder.verify(JOB, first)
+
+
+@pytest.mark.parametrize(("zeros", "is_compressed"), [(PAGE // 16, False), (PAGE // 4, True)])
+def test_pages_are_compressed_only_if_that_saves_a_tenth(runner, holder, work, zeros, is_compressed):
+    (work / "state").write_bytes(b"".join(noise(PAGE - zeros, page) + bytes(zeros) for page in range(256)))
+    assert (push(runner, holder, save(runner, work, 1)) < MIB) == is_compressed

@@ -20,6 +20,7 @@ from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame, O
 SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have
 _WORD = 8
 INCOMPRESSIBLE = 0.98  # a sample that keeps this much of its size
+_NOT_WORTH_PACKING = 0.9  # likewise. Doubles shrink by a few per cent, for more CPU than sending them.
 _MAX_DICTIONARY_BYTES = 12 * 2**20  # zstd holds three times as much
 
 
@@ -107,7 +108,7 @@ def plain_frame(rows: list[int], sources: list[int], sent: list[int], pages: Arr
     content = pages.reshape(-1).data
     if len(pages) > 2 * SAMPLE_STRIDE:
         sample = pages[::SAMPLE_STRIDE].tobytes()
-        if len(compress(sample)) >= INCOMPRESSIBLE * len(sample):
+        if len(compress(sample)) >= _NOT_WORTH_PACKING * len(sample):
             return Frame(rows, sources, sent, Encoding.RAW, [], content)
     return Frame(rows, sources, sent, Encoding.PLAIN, [], memoryview(compress(content)))
 
