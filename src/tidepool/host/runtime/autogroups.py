@@ -1,12 +1,15 @@
 """Some kernels share the CPU between sessions first, so a job's priority is that of its sessions."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 LOWEST_NICE = 19
 LOOK_SECONDS = 1.0
+QUICK_SECONDS = 0.002  # a look that takes no longer is not worth waking a thread for
 REST_SECONDS = 0.1  # the kernel allows an ordinary user no more changes than that
 
 
@@ -27,10 +30,15 @@ def set_nice(pid: int, nice: int) -> bool:
 
 async def keep_lowest(pids: Callable[[], list[int]]) -> None:
     """Each `setsid` begins a session at the owner's priority, and nothing tells of it."""
+
+    def look() -> tuple[bool, float]:
+        began = time.monotonic()
+        return all(map(_lower, pids())), time.monotonic() - began
+
+    are_lowest, seconds = True, math.inf
     while True:
-        await asyncio.sleep(LOOK_SECONDS)
-        while not await asyncio.to_thread(lambda: all(map(_lower, pids()))):
-            await asyncio.sleep(REST_SECONDS)
+        await asyncio.sleep(LOOK_SECONDS if are_lowest else REST_SECONDS)
+        are_lowest, seconds = look() if seconds < QUICK_SECONDS else await asyncio.to_thread(look)
 
 
 def _lower(pid: int) -> bool:
