@@ -8,6 +8,7 @@ RECORDS, HOST_NAME = "records.json", "host-name"  # in that
 REAPER, REAPER_PID = "/run/tidepool-files/reaper", 299  # lower pids are ours, and higher ones the job's
 IDENTITIES = "identities"  # in the image. Each snapshot changes the last one's in place.
 SHIM, IDENTITY_FOLDER = "/run/tidepool-files/shim", "/run/tidepool-identity"
+DIVERTER = "/run/tidepool-files/diverter"
 
 # Process 1 opens these mounts and then detaches them, so that the job has no path to them.
 HIDDEN = "/run/tidepool-host"

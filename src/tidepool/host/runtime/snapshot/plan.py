@@ -78,7 +78,10 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
         options,
         writable={at: launch.directory / name for name, at in places.items()},
         read_only={layout.HIDDEN_ENGINE: building.program()},
-        programs={at: building.program(Path(at).name).read_bytes() for at in (layout.REAPER, layout.SHIM)},
+        programs={
+            at: building.program(Path(at).name).read_bytes()
+            for at in (layout.REAPER, layout.SHIM, layout.DIVERTER)
+        },
         init=INIT,
         order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid),
     )

@@ -6,7 +6,6 @@ The filter passes such a call only from the shim, so no program can get round it
 import _thread
 import ctypes
 import errno
-import mmap
 import os
 import struct
 import time
@@ -15,8 +14,9 @@ from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
 from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, WAYS_IN
 from tidepool.host.runtime.snapshot.identity.shim import Shim
-from tidepool.host.runtime.snapshot.identity.tracing import ORIG_RAX, RAX, RCX, RIP, Held, status_of
 from tidepool.host.runtime.snapshot.identity.worker import Worker
+from tidepool.host.runtime.snapshot.init.job import fields
+from tidepool.host.runtime.snapshot.layout import DIVERTER
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -26,9 +26,9 @@ _IS_WAITING, _WAKE_ON_ONE_CPU = 0x40082102, 0x40082104
 _SIGCHLD, _NOT_FOR_STOPS = 17, 1
 _ADDRESS = 8  # of the caller, for a filter to load
 _JUMP = 0x05
-_MMAP, _SIGACTION = 9, 13
-_RESTART, _ALWAYS_RESTART = -512, -513  # results that the kernel acts on if the thread is about to stop
-_FIXED_NOREPLACE = 0x100000
+_SIGACTION = 13
+_ALWAYS_RESTART = -513  # a result that the kernel acts on if the thread is about to stop
+_ANY_THREAD = 0x40000000
 _NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH
 # These three are also in engine/edits/identity.toml.
 _ENGINE = 0x6F00_0000  # where it is linked
@@ -101,54 +101,32 @@ def listen(shim: Shim, watchers: "list[seccomp.Watcher]") -> "Callable[[Callable
 
 class Traps:
     def __init__(self, shim: Shim) -> None:
-        self._code = shim.code()
+        self._code, self._divert = shim.code(), ctypes.CDLL(DIVERTER).divert
+        self._divert.argtypes = [*[ctypes.c_ulong] * 5, ctypes.c_char_p, ctypes.c_long]
 
     def answer(self, listener: int, notification: "seccomp.Notification") -> None:
         call, thread, _, number, arguments = notification
         is_restored = number == _SIGACTION and arguments[0] == _RESTORED
-        while True:
-            try:
-                held = Held(thread)
-            except PermissionError:
-                if _answer_under_tracer(listener, call, thread):
-                    return
-            except ProcessLookupError:
+        way_in, code = CODE + WAYS_IN["from_restore" if is_restored else "from_trap"], self._code
+        while (result := self._divert(listener, call, thread, number, way_in, code, len(code))) < 0:
+            if result == -errno.ESRCH or _answer_under_tracer(listener, call, thread):
                 return
-            else:
-                break
-        try:
-            held.ask_to_stop()
-            seccomp.respond(listener, call, _ALWAYS_RESTART)
-            self._divert(held, number, CODE + WAYS_IN["from_restore" if is_restored else "from_trap"])
-        except OSError:
-            pass  # it was killed
-        finally:
-            held.release()
-
-    def _divert(self, held: Held, number: int, way_in: int) -> None:
-        registers = held.registers_once_stopped()
-        if registers[ORIG_RAX] != number or registers[RAX] not in (_RESTART, _ALWAYS_RESTART):
-            return  # before Linux 5.19 a signal can take it away meanwhile. It will be back.
-        if self._give_shim(held, registers[RIP] - 2):
-            registers[RAX], registers[RCX], registers[RIP] = number, registers[RIP], way_in
-        else:
-            registers[RAX] = -errno.ENOMEM
-        registers[ORIG_RAX] = -1
-        held.set_registers(registers)
-
-    def _give_shim(self, held: Held, instruction: int) -> bool:
-        if _transfer(seccomp.libc.process_vm_readv, held.thread, b"\0"):
-            return True
-        access = mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC
-        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _FIXED_NOREPLACE
-        at = held.call(instruction, _MMAP, CODE, CODE_SIZE, access, flags, -1, 0)
-        return at == CODE and _transfer(seccomp.libc.process_vm_writev, held.thread, self._code)
+        if result:
+            _pass_on_its_end(thread)
 
 
-def _transfer(call: "ctypes._NamedFuncPointer", thread: int, content: bytes) -> bool:
-    buffer = ctypes.create_string_buffer(content)
-    here, there = (struct.pack("2Q", at, len(content)) for at in (ctypes.addressof(buffer), CODE))
-    return bool(call(thread, here, 1, there, 1, 0) == len(content))
+def _pass_on_its_end(thread: int) -> None:
+    """A parent hears of a death only after the tracer. Our own children are left to the main thread."""
+    try:
+        facts = _status_of(thread)
+        if facts["PPid"] != str(os.getpid()) or facts["Tgid"] != facts["Pid"]:
+            os.waitid(os.P_PID, thread, os.WEXITED | _ANY_THREAD)
+    except OSError:
+        pass
+
+
+def _status_of(thread: int) -> dict[str, str]:
+    return fields(f"/proc/{thread}/status")
 
 
 def _has_gone(listener: int, call: int) -> bool:
@@ -158,9 +136,9 @@ def _has_gone(listener: int, call: int) -> bool:
 def _answer_under_tracer(listener: int, call: int, thread: int) -> bool:
     """False if it is worth trying again to hold the thread."""
     try:
-        if not (tracer := int(status_of(thread)["TracerPid"])):
+        if not (tracer := int(_status_of(thread)["TracerPid"])):
             return _has_gone(listener, call)
-        facts = status_of(tracer)
+        facts = _status_of(tracer)
     except OSError:
         return _has_gone(listener, call)
     if not int(facts["CapPrm"], 16):
