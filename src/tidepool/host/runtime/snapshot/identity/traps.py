@@ -57,7 +57,6 @@ def _rules() -> dict[int, bytes]:
     is_cpu_clock = step(IF_ANY_BIT, 1 << 31, 3) + step(IF_EQUAL, 2, 2) + step(IF_EQUAL, 3, 1)
     only_reads = step(IF_ANY_BIT, _NOT_PLAIN_READING, 0, 1) + ALLOW
     exceptions = {
-        **dict.fromkeys((4, 5, 6, 262, 332), b""),  # the stat calls
         **dict.fromkeys((78, 217), b""),  # getdents
         **dict.fromkeys((98, 100, _SIGACTION), b""),  # getrusage, times
         228: _argument(0) + is_cpu_clock + ALLOW,  # clock_gettime
@@ -67,6 +66,7 @@ def _rules() -> dict[int, bytes]:
         257: _argument(2) + only_reads,  # openat
         8: _passes_if(1, 0, equals=False) + _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW,  # lseek to the start
         17: _passes_if(3, 0, equals=False),  # pread from there
+        **dict.fromkeys((4, 6, 5, 332, 262), b""),  # the stat calls. The filter looks for the last first.
     }
     callers = _passes_from(CODE, CODE_SIZE) + _passes_from(_ENGINE, 1 << 22) + _passes_if(5, _ENGINE_COOKIE)
     rules: dict[int, bytes] = {}

@@ -39,6 +39,7 @@ _MISSING = {
     "mseal": 462,
 }
 _LAST_CALL = 468
+_STATS = (4, 6, 5, 332, 262)  # first, since after a restore the kernel runs every filter for them
 _SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's file system may not take
 _MADVISE, _LAST_ADVICE = 28, 25
 _SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
@@ -86,7 +87,7 @@ def install() -> None:
         _SOCKET: step(LOAD, ARGUMENTS + 16) + _if(_MULTIPATH_TCP, refusal(errno.EPROTONOSUPPORT)) + ALLOW,
         _SETSOCKOPT: _socket_options(),
     }
-    native = step(LOAD, NUMBER) + b"".join(_if(*rule) for rule in rules.items())
+    native = step(LOAD, NUMBER) + _if_any(_STATS, ALLOW) + b"".join(_if(*rule) for rule in rules.items())
     native += _if(_LAST_CALL, refusal(errno.ENOSYS), IF_ABOVE) + ALLOW
     code = step(LOAD, ARCHITECTURE) + step(IF_EQUAL, NATIVE, 1) + ALLOW + native
     steps = ctypes.create_string_buffer(code)
