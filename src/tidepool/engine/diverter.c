@@ -40,16 +40,22 @@ static int make_room(long thread, const long *trapped) {
     return !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && at[RAX] == CODE;
 }
 
+struct caller { long site; uint8_t before[sizeof((struct place){0}.before)]; };
+
 /* Returns a negative error if the thread cannot be traced, and 1 if it was killed while it was. */
-EXPORT long divert(long listener, long call, long thread, long number, long way_in, const char *shim, long size) {
+EXPORT long divert(long listener, long call, long thread, long number, long way_in, const char *shim, long size,
+                   struct caller *caller) {
     long at[REGISTERS], error = SYS(ptrace, PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD);
     char byte = 0;
+    caller->site = 0;
     if (error) return error;
     SYS(ptrace, PTRACE_INTERRUPT, thread);
     SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call, ALWAYS_RESTART}));
     /* Before Linux 5.19 a signal can take it away meanwhile. It will be back. */
     if (next_stop(thread) >= 0 && !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && at[ORIG_RAX] == number &&
         (at[RAX] == RESTART || at[RAX] == ALWAYS_RESTART)) {
+        caller->site = at[RIP] - 2;
+        transfer(__NR_process_vm_readv, thread, caller->before, caller->site - sizeof caller->before, sizeof caller->before);
         if (transfer(__NR_process_vm_readv, thread, &byte, CODE, 1) ||
             (make_room(thread, at) && transfer(__NR_process_vm_writev, thread, shim, CODE, size)))
             at[RAX] = number, at[RCX] = at[RIP], at[RIP] = way_in;

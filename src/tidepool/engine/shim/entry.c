@@ -52,7 +52,7 @@ static __attribute__((noinline)) long make(struct call *call) {
 static __attribute__((noinline)) long settle_and_make(struct call *call) {
     if (!STATE->has_table && map_table(TABLE_PATH)) return -ENOMEM;
     STATE->has_table = 1;
-    rewrite_site(call);
+    rewrite_sites(call);
     return make(call);
 }
 

@@ -21,7 +21,7 @@
 #define HANDLERS 128
 #define COUNT(array) (long)(sizeof(array) / sizeof *(array))
 
-/* These five are also in layout.py. */
+/* These six are also in layout.py. */
 struct identity { int64_t device, inode, changed, born, size, modified, blocks; uint32_t links, block_size; };
 struct entry {
     int64_t device, inode, changed, born; /* as this host has them */
@@ -34,6 +34,7 @@ struct mount { int64_t id, device, shown_id, shown_device, inode_offset; };
 struct spent { int64_t total, user, system; }; /* nanoseconds to add */
 struct task { int64_t id, parent, start, shown_start; struct spent process, thread, children; };
 struct table { int64_t restores, size, ticks, mounts, mount_count, tasks, task_count, entries, slots, slot_count; };
+struct place { uint32_t offset; uint16_t file, number; uint8_t before[24]; }; /* of a `syscall`. They follow the table. */
 
 /* Each process's own. */
 struct state {

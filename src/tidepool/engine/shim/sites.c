@@ -116,12 +116,15 @@ static uint8_t *in_copy(struct pages vdso, uint8_t *at) {
     return (STATE->vdso_copy = copy) + (at - vdso.start);
 }
 
-void rewrite_site(struct call *call) {
+/* It only tries to read there. */
+static int is_readable(uint8_t *site) { return SYS(rt_sigaction, 0, site - MOST_MOVED, 0, 8) != -EFAULT; }
+
+static void rewrite_site(struct call *call) {
     uint8_t *site = call->next - 2, *move, *by = NULL;
     struct pages vdso = {NULL, NULL};
     uint64_t all = -1, mask;
     if (call->number == __NR_clock_gettime && (vdso = vdso_around(site)).start) call->next = in_copy(vdso, call->next);
-    if (SYS(rt_sigaction, 0, site - MOST_MOVED, 0, 8) == -EFAULT) return; /* it only tries to read there */
+    if (!is_readable(site)) return;
     if (!(move = long_move(site, call->number)) && !(moves_register(move = site - 3) && (by = padding(site)))) return;
     SYS(rt_sigprocmask, 2, &all, &mask, 8);
     if (!__atomic_exchange_n(&STATE->is_rewriting, 1, __ATOMIC_ACQUIRE)) {
@@ -130,4 +133,25 @@ void rewrite_site(struct call *call) {
         __atomic_store_n(&STATE->is_rewriting, 0, __ATOMIC_RELEASE);
     }
     SYS(rt_sigprocmask, 2, &mask, 0, 8);
+}
+
+static int is_at(const struct place *place, uint8_t *site) {
+    return !((place->offset ^ (long)site) % PAGE) && is_readable(site) && is_same(site, "\x0f\x05", 2) &&
+           is_same(site - MOST_MOVED, place->before, MOST_MOVED);
+}
+
+/* With it go the places in the same library at which process 1 has often trapped the job's other programs. */
+void rewrite_sites(struct call *call) {
+    struct place *places = (void *)((char *)TABLE + TABLE->size), *end = places + PAGE / sizeof *places, own = {0};
+    uint8_t *site = call->next - 2;
+    for (struct place *each = places; each < end && each->file && !own.file; each++)
+        if (is_at(each, site)) own = *each;
+    rewrite_site(call);
+    if (!own.file || is_at(&own, site)) return; /* or one that cannot be rewritten would pay for this at each call */
+    for (struct place *each = places; each < end && each->file; each++) {
+        struct place other = *each;
+        uint8_t *its = site - own.offset + other.offset;
+        BARRIER();
+        if (other.file == own.file && is_at(&other, its)) rewrite_site(&(struct call){other.number, .next = its + 2});
+    }
 }

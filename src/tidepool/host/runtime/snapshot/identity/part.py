@@ -9,6 +9,7 @@ from contextlib import suppress
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.snapshot.identity import cursors, table, tasks, walking
 from tidepool.host.runtime.snapshot.identity.layout import PAGE
+from tidepool.host.runtime.snapshot.identity.places import Places
 from tidepool.host.runtime.snapshot.identity.records import Records
 from tidepool.host.runtime.snapshot.identity.saving import InUse, Saver
 from tidepool.host.runtime.snapshot.identity.shim import Shim
@@ -33,6 +34,7 @@ class Identity(Part):
 
     def __init__(self) -> None:
         self._restores, self._table, self._size = 0, -1, PAGE
+        self.places = Places(lambda content, at: os.pwrite(self._table, content, self._size + at))
         self._known = InUse()
         self._shim: Shim | None = None
         self._records: Records | None = None

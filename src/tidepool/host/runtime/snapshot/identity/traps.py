@@ -13,6 +13,7 @@ import time
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
 from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, WAYS_IN
+from tidepool.host.runtime.snapshot.identity.places import Places
 from tidepool.host.runtime.snapshot.identity.shim import Shim
 from tidepool.host.runtime.snapshot.identity.worker import Worker
 from tidepool.host.runtime.snapshot.init.job import fields
@@ -29,6 +30,7 @@ _JUMP = 0x05
 _SIGACTION = 13
 _ALWAYS_RESTART = -513  # a result that the kernel acts on if the thread is about to stop
 _ANY_THREAD = 0x40000000
+_CALLER = struct.Struct("q24s")  # also in engine/diverter.c
 _NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH
 # These three are also in engine/edits/identity.toml.
 _ENGINE = 0x6F00_0000  # where it is linked
@@ -77,7 +79,9 @@ def _rules() -> dict[int, bytes]:
     return dict(reversed(rules.items()))
 
 
-def listen(shim: Shim, watchers: "list[seccomp.Watcher]") -> "Callable[[Callable[[], int]], int]":
+def listen(
+    shim: Shim, places: Places, watchers: "list[seccomp.Watcher]"
+) -> "Callable[[Callable[[], int]], int]":
     """Returns what starts a process under the filter. The rest of process 1 stays free of it.
 
     No signal calls a handover off for good here, since the shim has every call restarted.
@@ -91,7 +95,7 @@ def listen(shim: Shim, watchers: "list[seccomp.Watcher]") -> "Callable[[Callable
                 seccomp.show(watchers, notification)
                 seccomp.respond(listener, notification[0])
 
-    traps, rules, filtered = Traps(shim), {seccomp.NATIVE: _rules()}, Worker()
+    traps, rules, filtered = Traps(shim, places), {seccomp.NATIVE: _rules()}, Worker()
     listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
     seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6
     seccomp.libc.syscall(_SIGACTION, _SIGCHLD, struct.pack("4Q", 0, _NOT_FOR_STOPS, 0, 0), None, 8)
@@ -100,19 +104,24 @@ def listen(shim: Shim, watchers: "list[seccomp.Watcher]") -> "Callable[[Callable
 
 
 class Traps:
-    def __init__(self, shim: Shim) -> None:
+    def __init__(self, shim: Shim, places: Places) -> None:
+        self._places, self._caller = places, ctypes.create_string_buffer(_CALLER.size)
         self._code, self._divert = shim.code(), ctypes.CDLL(DIVERTER).divert
-        self._divert.argtypes = [*[ctypes.c_ulong] * 5, ctypes.c_char_p, ctypes.c_long]
+        self._divert.argtypes = [*[ctypes.c_ulong] * 5, ctypes.c_char_p, ctypes.c_long, ctypes.c_void_p]
 
     def answer(self, listener: int, notification: "seccomp.Notification") -> None:
         call, thread, _, number, arguments = notification
         is_restored = number == _SIGACTION and arguments[0] == _RESTORED
         way_in, code = CODE + WAYS_IN["from_restore" if is_restored else "from_trap"], self._code
-        while (result := self._divert(listener, call, thread, number, way_in, code, len(code))) < 0:
+        order = (listener, call, thread, number, way_in, code, len(code), self._caller)
+        while (result := self._divert(*order)) < 0:
             if result == -errno.ESRCH or _answer_under_tracer(listener, call, thread):
                 return
+        site, before = _CALLER.unpack(self._caller)
         if result:
             _pass_on_its_end(thread)
+        elif site and not is_restored:
+            self._places.note(thread, number, site, before)
 
 
 def _pass_on_its_end(thread: int) -> None:

@@ -116,7 +116,7 @@ def main(
             start(command, environment, first_pid, oom_score, nice)
         else:
             init.withdraw()
-            snapshots.restore(traps.listen(identity.shim, watchers))
+            snapshots.restore(traps.listen(identity.shim, identity.places, watchers))
     except criu.Crashed as error:
         init.end(f"cannot_restore the engine ended with {error}")
     except Exception as error:
