@@ -1,7 +1,7 @@
 """Watches the records that the broker commits, and books each job's time. It also checks rule 3 and P2."""
 
 from collections.abc import Iterator
-from math import inf
+from math import inf, nextafter
 
 import numpy as np
 
@@ -77,6 +77,7 @@ class Observer:
 
     def book_waiting(self, now: float) -> None:
         """At the end of a run: the jobs that are not yet running again count as far as they have waited."""
+        last = nextafter(now, 0)  # in the hour that has just ended
         for job, run in self._official.items():
             record = self.records[job]
             if run.stopped_at <= now and run.stopped_by[0] != "pause" and not record.trial:
@@ -84,8 +85,8 @@ class Observer:
                 down, redone = now - run.stopped_at, run.work_at(now) - run.account.kept
                 if down:
                     self._accounts.restores.append(Restore(*run.stopped_by, down, redone, is_stranded, False))
-                self._accounts.lose(Part.STRANDED if is_stranded else Part.SLOT, down, now, run.account)
-                self._accounts.lose(Part.REDONE, redone, now, run.account)
+                self._accounts.lose(Part.STRANDED if is_stranded else Part.SLOT, down, last, run.account)
+                self._accounts.lose(Part.REDONE, redone, last, run.account)
         self._accounts.exposures += [(cause, since, now - since) for cause, since in self._exposed.values()]
 
     def running_on(self) -> Iterator[str]:

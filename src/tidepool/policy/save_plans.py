@@ -31,6 +31,7 @@ class Planner:
     longest: float  # interval, unless a budget demands more
     asked: float  # by its owner, which only links outrank
     oldest: float = inf  # that a save may get, unless its links could not carry even a draft so often
+    step: Delta | None = None  # from one draft to the next, if that is less than `delta`
 
     def saves_only(self) -> Plan:
         each_byte = self.sending + self.keeping
@@ -53,13 +54,13 @@ class Planner:
     def _with_drafts(
         self, taking: float, pressure: float, saving: float, crossing: float, exposure: float
     ) -> Plan:
-        delta, drafting = self.delta, self.sending + taking
-        best = delta.best_interval(self.capture, drafting, self.hazard * (1 - exposure))
-        every = max(min(best, self.asked), delta.affordable_interval(pressure))
+        delta, step, drafting = self.delta, self.step or self.delta, self.sending + taking
+        best = step.best_interval(self.capture, drafting, self.hazard * (1 - exposure))
+        every = max(min(best, self.asked), step.affordable_interval(pressure))
         interval = self._save_interval(0.0, saving, exposure)
         if interval <= every:
             return Plan(inf, interval)
-        loss = self.capture / every + (drafting + self._price(pressure)) * delta.rate(every)
+        loss = self.capture / every + (drafting + self._price(pressure)) * step.rate(every)
         loss += (saving + crossing + self._price(self.disk_pressure)) * delta.rate(interval)
         rescue = delta.size / self.rate
         loss += self.hazard * ((1 - exposure) * every / 2 + exposure * interval / 2 + rescue)

@@ -14,7 +14,7 @@ MESSAGES_SHARES = (0.03, 0.2)  # what the shares above leave for them; the most 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Pacing
-    link_fill: float = 0.85  # of a link's budget, for saves, drafts and the usual repairs
+    link_fill: float = 1.0  # of a link's budget, for saves, drafts and the usual repairs
     save_cost_seconds: float = 0.01  # what a save is taken to cost beyond what its host measures
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
@@ -26,7 +26,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Past that price of a write, in jobs' seconds, no whole copy is made that a save does not need.
     dear_seconds_a_gigabyte: float = 3.0
     usual_life_seconds: float = 16 * 3600.0  # of a job
-    early_save_share: float = 0.5  # of its interval, after which a save takes the place of a repair
+    early_save_share: float = 0.7  # of its interval, after which a save takes the place of a repair
     oldest_save_seconds: float = (
         5 * 3600.0
     )  # whatever disks and drafts say, so that one is done within six hours
@@ -35,7 +35,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     least_draft_gain: float = 0.0001  # of a job's time, which drafts must be expected to save
     new_peer_loss: float = 0.0002  # of its time, for the first copy that a neighbour needs
     far_exposure: float = 0.05  # the share of runners' losses that take a draft in another lab too
-    near_exposure: float = 0.22  # and one in their own
+    near_exposure: float = 0.3  # and one in their own
     # A job with drafts is saved no sooner than this many of the intervals that it would have without them.
     # It gains nothing, so it is off. The fault simulation sets it to get more drafts. See journal/pacing.md.
     earliest_save: float = 0.0

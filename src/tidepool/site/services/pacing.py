@@ -89,12 +89,12 @@ class Pacer:
             pace.weight, on_disks = weight_of(job.size), 0.0
         loads = [(link, pace.weight) for link in route] + [(disk, on_disks) for disk in disks]
         if pace.drafts_to and hops:
-            drafts = pace.delta.weight(pace.draft_interval, self._pressure(hops[0]))
+            drafts = pace.step.weight(pace.draft_interval, self._pressure(hops[0]))
             loads = [(link, max(drafts, load) if link in hops[0] else load) for link, load in loads]
             pace.weight = max(pace.weight, drafts)
         elif runner and pace.is_neighbour_far and pace.draft_interval and job.save.neighbour:
             way = self._state.reach.path(runner, job.save.neighbour)
-            loads += [(link, pace.delta.weight(pace.draft_interval, self._pressure(way))) for link in way]
+            loads += [(link, pace.step.weight(pace.draft_interval, self._pressure(way))) for link in way]
         if holders:
             copies = self._whole_copies(job) / len(holders)
             loads += [
@@ -217,6 +217,7 @@ class Pacer:
             rate=min((link.budget for link in pace.route), default=inf),
             longest=longest,
             asked=asked,
+            step=pace.step,
             oldest=tuning.oldest_save_seconds,
         )
 
