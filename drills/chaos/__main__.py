@@ -23,7 +23,8 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--crowd", is_flag=True, help="Instead, add queues, large and growing jobs, and cuts of pairs.")
 @click.option("--networks", is_flag=True, help="Also add NATs, firewalls, slow hosts and dying relays.")
 @click.option("--workflows", is_flag=True, help="Jobs also wait for others, which are rerun and removed.")
-@click.option("--snapshots", is_flag=True, help="Jobs are saved as snapshots, and not as files.")
+@click.option("--snapshots", is_flag=True, help="Most jobs take snapshots, on unlike hosts that change.")
+@click.option("--only-snapshots", is_flag=True, help="No job asks to be saved as files.")
 @click.option("--dear-writes", is_flag=True, help="Controllers act as if the budget for writes were spent.")
 def main(
     seeds: str,
@@ -37,6 +38,7 @@ def main(
     networks: bool,
     workflows: bool,
     snapshots: bool,
+    only_snapshots: bool,
     dear_writes: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
@@ -55,6 +57,7 @@ def main(
         networks=networks,
         workflows=workflows,
         snapshots=snapshots,
+        only_snapshots=only_snapshots,
         dear_writes=dear_writes,
     )
     if trace:

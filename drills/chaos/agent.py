@@ -3,9 +3,12 @@
 from math import inf
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from drills.chaos.disk import Key
 from drills.chaos.exports import Exports
 from drills.chaos.hardware import Hardware
+from drills.chaos.layout import Engine
 from drills.chaos.link import Link
 from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
@@ -48,6 +51,10 @@ class Agent(Shell):
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News | Prepare) and order.record:
             self.world.oracle.shown(order.record)
+        if isinstance(order, Prepare) and not order.stock_seconds:
+            self.world.oracle.ordered(self.machine, order)
+            if self.machine.desktop.engine is Engine.OF_0_4:
+                order = replace(order, spec=replace(order.spec, checkpoint="files"))
         if isinstance(order, News):
             self.witness(order.stamp)
         if isinstance(order, Prepare) and order.stock_seconds:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from drills.chaos.disk import Key
 from drills.chaos.machine import Machine
 from drills.chaos.process import sleep
+from drills.chaos.run import Run
 from drills.chaos.users import Users
 from drills.chaos.verdict import require
 from drills.chaos.world import World
@@ -54,13 +55,20 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
             found.append(f"{record.id} runs, and is said to be {record.state}")
         roomy = with_room(world, record.id, run.program.size)
         labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
-        can_save = run.program.safe_every and run.machine in roomy and len(labs) > 1
+        can_save = can_capture(world, run) and len(labs) > 1
         # A large copy may take that long to cross a thin uplink, but `status` must then say so.
         is_on_its_way = record.reason_code == Reason.SAVE_WAITS_FOR_LINK and record.id in crossing(world)
         is_due = can_save and not (run.program.grows_to and is_on_its_way)
         if is_due and len(world.oracle.output(record)) <= lines_then.get(run.ticket, 0):
             found.append(f"{record.id} runs, and is not saved")
     return found
+
+
+def can_capture(world: World, run: Run) -> bool:
+    """A snapshot needs no safe point, and has the disk that is set aside for its memory."""
+    if run.platform and world.layout.imitates_snapshots:
+        return not (run.machine.is_revoked or run.machine.trouble)
+    return bool(run.program.safe_every) and run.machine in with_room(world, run.job, run.program.size)
 
 
 def crossing(world: World) -> set[str]:

@@ -38,8 +38,9 @@ class Duties:
             require(now < since + SOON_SECONDS, "duty", f"for {now - since:.0f} s, {duty}")
 
     def _owed(self, leader: BrokerCore) -> Iterator[str]:
-        world, specs = self._world, self._users.specs
+        world = self._world
         active = [each for each in audit.records(world, self._users) if each.state not in FINAL_STATES]
+        specs = {each.id: world.oracle.lineage.spec_of(each.id) for each in active}
         drained = {view.name for view in leader.drainer.views()}
         hosts = [
             each
@@ -61,12 +62,12 @@ class Duties:
             if all(
                 _fits(host, each, specs[each.id])
                 for each in unplaced
-                if _suits(host, each, specs[each.id]) and _is_in_use(host)
+                if _suits(world, host, each, specs[each.id]) and _is_in_use(host)
             )
         ]
         # So may one for a job that must move, and whose save is still crossing an uplink.
         slow = [each for each in unplaced if runs[each.id] and each.id in audit.crossing(world)]
-        idle = [host for host in idle if not any(_suits(host, each, specs[each.id]) for each in slow)]
+        idle = [host for host in idle if not any(_suits(world, host, each, specs[each.id]) for each in slow)]
         for record in active:
             run = runs[record.id]
             if record in unplaced and not record.faults:
@@ -108,7 +109,8 @@ class Duties:
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
             is_better = run is None or not self._is_closing(host.node)
             if (
-                _suits(host, record, spec)
+                _suits(self._world, host, record, spec)
+                and not host.fails_restores
                 and _fits(host, record, spec)
                 and is_better
                 and (can_fetch or not record.saved)
@@ -140,9 +142,8 @@ class Duties:
             yield f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired"
 
     def _can_save(self, record: JobRecord, run: Run, hosts: list[Machine]) -> bool:
-        size = run.program.size
-        can_capture = run.program.safe_every and run.machine in audit.with_room(self._world, record.id, size)
-        return bool(can_capture) and len(self._labs_with_room(record, size, run, hosts)) > 1
+        labs = self._labs_with_room(record, run.program.size, run, hosts)
+        return audit.can_capture(self._world, run) and len(labs) > 1
 
     def _keepers(self, record: JobRecord) -> list[Machine]:
         key, machines = (record.id, record.checkpoint), self._world.machines.values()
@@ -160,8 +161,19 @@ class Duties:
         return {each.desktop.lab for each in roomy if each.is_dialable and not (run and each is run.machine)}
 
 
-def _suits(host: Machine, record: JobRecord, spec: JobSpec) -> bool:
-    return host.desktop.offer.suits(spec) and record.needs.within(host.desktop.offer.total)
+def could_take(world: World, host: Machine, record: JobRecord, spec: JobSpec) -> bool:
+    """With its copy, if the host had nothing else."""
+    disk = record.needs.disk + (record.saved.size if record.saved else 0)
+    return _suits(world, host, record, spec) and disk <= host.desktop.offer.total.disk
+
+
+def _suits(world: World, host: Machine, record: JobRecord, spec: JobSpec) -> bool:
+    offer = host.desktop.offer
+    return (
+        offer.suits(spec)
+        and record.needs.within(offer.total)
+        and world.oracle.can_start(record, host.desktop)
+    )
 
 
 def _is_in_use(host: Machine) -> bool:

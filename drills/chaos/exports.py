@@ -59,7 +59,7 @@ class Exports:
         grant = (await self._ask(order, opening)).grant
         assert grant is not None
         await self._ask(order, FinishInputs(grant.namespace))
-        return Origin(opening.bundle, order.checkpoint.number)
+        return Origin(opening.bundle, order.checkpoint.number, platform=state.platform)
 
     async def _ask(self, order: Export, question: Question) -> Answer:
         agent = self._agent

@@ -9,6 +9,7 @@ class Hardware:
     def __init__(self, desktop: Desktop, node: str) -> None:
         """`node` is its place on the network, which differs from its name only for a clone."""
         self.desktop = desktop
+        self.former_desktops: list[Desktop] = []
         self.node = node
         self.disk = Disk()
         self.port: object = None  # what answers its peers, while its agent runs
@@ -16,4 +17,5 @@ class Hardware:
         self.is_lent = True
         self.is_revoked = False
         self.trouble: Cause | None = None  # how every start on it fails
+        self.declines = self.fails_restores = False  # of snapshots
         self.has_been_broken = False  # so that it may be benched

@@ -1,21 +1,33 @@
 """A small pool: its machines, links and tuning."""
 
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from math import inf
 from random import Random
 
-from msgspec.structs import replace
-
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
-from tidepool.model.platforms import Cpu, Platform
-from tidepool.model.spec import FEATURES, Resources
+from tidepool.model.platforms import ANYWHERE, Cpu, Platform
+from tidepool.model.spec import CHECKPOINT, FEATURES, SNAPSHOTS, Resources
 from tidepool.policy.tuning import Tuning
 
 MIB = 1 << 20
 SLOT = Resources(256 * MIB, 128 * MIB, 1)
 PLATFORM = Platform("debian-12", Cpu(b"\x01", ""))
 MIDNIGHT = 20_000 * 86_400.0  # the wall clock when a run begins
+
+
+class Engine(Enum):
+    PROVEN = auto()
+    UNPROVEN = auto()
+    OF_0_4 = auto()  # none: it saves every job as files
+
+
+_FEATURES = {
+    Engine.PROVEN: FEATURES,
+    Engine.UNPROVEN: tuple(name for name in FEATURES if name != SNAPSHOTS),
+    Engine.OF_0_4: FEATURES[: FEATURES.index(CHECKPOINT)],
+}
 
 
 @dataclass(frozen=True)
@@ -31,14 +43,31 @@ class Desktop:
     network_rate: int | None = None
     daily_writes: int | None = None
     platform: Platform = PLATFORM
+    engine: Engine = Engine.PROVEN
 
     @property
     def offer(self) -> Offer:
         total = Resources(self.slots * SLOT.memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
-        offer = Offer(
-            self.slots, total, self.architecture, self.labels, features=FEATURES, platform=self.platform
+        return Offer(
+            self.slots,
+            total,
+            self.architecture,
+            self.labels,
+            network_rate=self.network_rate,
+            daily_writes=self.daily_writes,
+            features=_FEATURES[self.engine],
+            platform=self.platform if self.engine is Engine.PROVEN else None,
         )
-        return replace(offer, network_rate=self.network_rate, daily_writes=self.daily_writes)
+
+    def can_resume(self, saved: Platform | None) -> bool:
+        """Apart from the product's rule, so that a fault in that shows."""
+        if saved is None:
+            return True
+        if self.engine is not Engine.PROVEN:
+            return False
+        own = self.platform
+        is_alike = (own.os, own.cpu.registers) == (saved.os, saved.cpu.registers)
+        return saved == ANYWHERE or (is_alike and not saved.cpu.features[0] & ~own.cpu.features[0])
 
 
 @dataclass(frozen=True)
@@ -48,6 +77,7 @@ class Layout:
     brokers: int = 1
     tuning: Tuning = field(default_factory=Tuning)
     settings: Settings = field(default_factory=Settings)
+    imitates_snapshots: bool = False  # otherwise they too are taken at safe points, and need free disk
 
     @property
     def campuses(self) -> list[str]:

@@ -8,9 +8,10 @@ from drills.chaos.stage import Stage
 from tidepool.broker.core import Batch
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.schema import Submission, Table
-from tidepool.model.ids import JobId, submission_of
+from tidepool.model.ids import JobId, submission_of, task_of
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.parents import JobResults
+from tidepool.model.spec import JobSpec
 
 PROMISE = "dependencies"
 
@@ -21,6 +22,7 @@ class Lineage:
     ) -> None:
         self._world, self._records, self._require = world, records, require
         self._parents: dict[JobId, tuple[JobId, ...]] = {}  # by submission, like the next
+        self._submissions: dict[JobId, Submission] = {}
         self._jobs: dict[JobId, list[JobId]] = {}
         self._reruns: dict[JobId, list[JobId]] = {}
         self._seen: dict[tuple[JobId, JobId], Sequence[JobResults]] = {}
@@ -28,13 +30,19 @@ class Lineage:
     def written(self, batch: Batch) -> None:
         for key, value in batch.writes.items():
             table, _, number = key.partition("/")
-            if table == Table.SUBMISSION and value and number not in self._jobs:
-                family = Family.of(int(number), new := msgspec.msgpack.decode(value, type=Submission))
+            if table != Table.SUBMISSION or not value:
+                continue
+            self._submissions[number] = new = msgspec.msgpack.decode(value, type=Submission)
+            if number not in self._jobs:
+                family = Family.of(int(number), new)
                 self._parents[number] = new.spec.parents
                 self._jobs[number] = list(map(family.job_id, family.tasks))
                 for job in self._jobs[number] if new.rerun_of else ():
                     earlier = submission_of(new.rerun_of or "") + job.removeprefix(number)
                     self._reruns.setdefault(earlier, []).append(job)
+
+    def spec_of(self, job: JobId) -> JobSpec:
+        return self._submissions[submission_of(job)].spec_of(task_of(job))
 
     def runs_of(self, job: JobId) -> Iterator[JobId]:
         yield job

@@ -68,6 +68,14 @@ class Machine(Hardware):
         if self.agent:
             self.agent.process.run(self.agent.tell, events.Lending(lending))
 
+    def become(self, desktop: Desktop) -> None:
+        self.former_desktops.append(self.desktop)
+        self.desktop = desktop
+        if agent := self.agent:
+            agent.core.offer = desktop.offer
+            for visit in list(agent.link.visits):  # so that it greets again
+                agent.process.run(visit.end.abort)
+
     def corrupt(self, key: Key) -> None:
         self._world.oracle.before_damage(self, [key])
         self.disk.corrupt(key)

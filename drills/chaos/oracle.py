@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from drills.chaos.disk import Key
 from drills.chaos.hardware import Hardware
-from drills.chaos.layout import Desktop
+from drills.chaos.layout import Desktop, Engine
 from drills.chaos.lineage import Lineage
 from drills.chaos.program import Lines, State, digest_of
 from drills.chaos.run import Run
@@ -23,6 +23,7 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
+from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
 from tidepool.model.spec import Origin
@@ -80,6 +81,17 @@ class Oracle:
             m for m in machines if m.disk.written.get(key) == m.disk.synced.get(key) == self._captures[key][1]
         ]
 
+    def bound_to(self, record: JobRecord) -> Platform | None:
+        """Where the snapshot was really taken that the job would next start from."""
+        return self._taken_on(record.id, record.checkpoint)
+
+    def can_start(self, record: JobRecord, host: Desktop) -> bool:
+        """As far as snapshots go."""
+        spec = self.lineage.spec_of(record.id)
+        has_engine = not spec.snapshots if host.engine is Engine.UNPROVEN else True
+        can_read = host.engine is not Engine.OF_0_4 or spec.checkpoint is None
+        return has_engine and can_read and host.can_resume(self.bound_to(record))
+
     def before_damage(self, machine: Hardware, keys: list[Key]) -> None:
         """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""
         self._damaged |= {(machine.desktop.name, key) for key in keys if self._is_whole(machine, key)}
@@ -113,6 +125,8 @@ class Oracle:
         for job in kept:
             if origin := self._in_vault[job]:
                 self.exported(job, origin)
+                taken_on = self._taken_on(job, self._saved.get((job, origin.number)))
+                self._require(origin.platform == taken_on, "platform", f"the vault mistakes that of {job}")
 
     def exported(self, job: JobId, origin: Origin) -> None:
         checkpoint = self._saved.get((job, origin.number))
@@ -133,7 +147,9 @@ class Oracle:
         if isinstance(item, Welcome):
             self._welcomed[machines[receiver].desktop.name] = receiver
         if isinstance(item, TurnAway) and item.reason == CLONE:
-            twins = [each for each in machines.values() if each.desktop == machines[receiver].desktop]
+            twins = [
+                each for each in machines.values() if each.desktop.name == machines[receiver].desktop.name
+            ]
             require(len(twins) > 1, "blame", f"{receiver} was told that it is a clone")
         for line in item.hosts if isinstance(item, Directory) else ():
             if line.state is HostState.BENCHED:
@@ -148,6 +164,13 @@ class Oracle:
         self._require(
             durable, "rule 9", f"a host was shown a record of {record.id} that is not in the ledger"
         )
+
+    def ordered(self, machine: Hardware, order: Prepare) -> None:
+        """A controller may go by what a host was. The host must then refuse, which `starting` sees to."""
+        twins = [each for each in self._world.machines.values() if each.desktop.name == machine.desktop.name]
+        known = (desktop for each in twins for desktop in (each.desktop, *each.former_desktops))
+        suits = any(self.can_start(order.record, desktop) for desktop in known)
+        self._require(suits, "platform", f"{order.job} was given to {machine.node}, which never suited it")
 
     def preparing(self, run: Run, order: Prepare) -> None:
         self.runs[run.ticket], self._labels[run.job] = run, set(order.spec.labels)
@@ -170,6 +193,11 @@ class Oracle:
         self.lineage.starting(job)
         truth = self._captures[job, run.origin][1].lines if run.origin else ()
         require(run.began_with == truth, "P2", f"{job} started from a corrupt copy on {machine.node}")
+        if taken_on := self._taken_on(job, run.origin):
+            is_own = taken_on == machine.desktop.platform
+            self._world.note(f"a snapshot was restored on {'its own' if is_own else 'another'} platform")
+            suits = machine.desktop.can_resume(taken_on)
+            self._require(suits, "platform", f"{job} started on {machine.node}, which cannot resume it")
         require(executing <= machine.desktop.slots, "slots", f"{machine.node} runs more than it offers")
 
     def uploading(self, run: Run, epoch: int) -> None:
@@ -212,6 +240,11 @@ class Oracle:
                 host == run.machine.desktop.name and key[0] == run.job for host, key in self._damaged
             )
             self._require(rotten, "rule 11", f"{run.machine.node} stopped {run.job} while it was the runner")
+
+    def _taken_on(self, job: JobId, checkpoint: Checkpoint | None) -> Platform | None:
+        """That of an origin was checked when the vault took it."""
+        origin = self._captures[job, checkpoint][1] if checkpoint else self.lineage.spec_of(job).resume
+        return origin.platform if origin else None
 
     def _read(self, key: str, value: bytes | None) -> JobRecord | None:
         """A row that is deleted may have been packed into a volume."""
@@ -387,6 +420,7 @@ class Oracle:
                 and now > self._changed_at[other.id] + notice
             )
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
+            fits = fits and self.can_start(other, host)
             is_ahead = other.campus == host.campus or other.epoch > 0
             passed_over = fits and host.dialable and not other.faults and is_ahead
             require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
@@ -431,7 +465,12 @@ class Oracle:
     def _has_failed_in_several_labs(self, job: JobId) -> bool:
         """Or in the only one that could run it."""
         runs = [run for run in self.runs.values() if run.job == job and run.met_a_broken_host]
-        desktops = (each.desktop for each in self._world.machines.values() if not each.is_revoked)
+        desktops = (
+            each.desktop
+            for each in self._world.machines.values()
+            if not each.is_revoked
+            and all(self.can_start(self.records[job], its) for its in (each.desktop, *each.former_desktops))
+        )
         large = (each for each in desktops if self.records[job].needs.within(each.offer.total))
         possible = {each.lab for each in large if self._labels[job] <= set(each.labels)}
         failed = {run.machine.desktop.lab for run in runs}

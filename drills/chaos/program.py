@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from drills.chaos.layout import MIB, SLOT
 from tidepool.model.job import Outcome, Output
+from tidepool.model.platforms import Platform
 from tidepool.model.spec import Bundle, JobSpec
 
 Lines: TypeAlias = tuple[str, ...]
@@ -40,13 +41,14 @@ class Program(Struct, frozen=True):
         return msgspec.json.decode(spec.command[0], type=cls)
 
 
-class State(Struct, frozen=True):
+class State(Struct, frozen=True, omit_defaults=True):
     """What a checkpoint holds."""
 
     lines: Lines
     output: Output
     fate: Outcome | None
     size: int
+    platform: Platform | None = None  # on which its processes ran, if it is a snapshot
 
     @property
     def root(self) -> str:

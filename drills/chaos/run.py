@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from drills.chaos.hardware import Hardware
 from drills.chaos.program import Lines, Program
 from tidepool.model.job import Checkpoint, Outcome
+from tidepool.model.platforms import Platform
 
 
 @dataclass(eq=False)
@@ -22,4 +23,5 @@ class Run:
     is_executing: bool = False
     fate: Outcome | None = None  # how its command really ended
     mishap: str = ""  # what happened to it from outside
+    platform: Platform | None = None  # its host's at its start, if it is saved as snapshots
     met_a_broken_host: bool = False

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from drills.chaos.disk import SHARING, Key, is_intact
 from drills.chaos.hardware import Hardware
+from drills.chaos.layout import Engine
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.servers import Servers
@@ -24,6 +25,7 @@ class Shell(ABC):
         self.process = world.new_process(machine.node)
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
         self.streams = world.streaming_share > 0 and world.random.random() < world.streaming_share
+        self.streams |= world.layout.imitates_snapshots and machine.desktop.engine is not Engine.OF_0_4
         self.own_address: str | None = None
         self.upgrade_by_chance()
         self.in_memory: dict[Key, State] = {}

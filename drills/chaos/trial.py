@@ -11,10 +11,11 @@ from msgspec.structs import force_setattr
 from drills.chaos import audit, rollback
 from drills.chaos.crowd import WATCHED_SECONDS, Crowd, demanding_spec, with_late_closings
 from drills.chaos.damage import Damage, with_a_large_lab
-from drills.chaos.duties import Duties
+from drills.chaos.duties import SOON_SECONDS, Duties
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
+from drills.chaos.snapshots import SnapshotFaults, with_unlike_hosts
 from drills.chaos.upkeep import Upkeep
 from drills.chaos.usage import Usage
 from drills.chaos.users import Users
@@ -53,6 +54,7 @@ def run_seed(
     networks: bool = False,
     workflows: bool = False,
     snapshots: bool = False,
+    only_snapshots: bool = False,
     dear_writes: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
@@ -65,6 +67,8 @@ def run_seed(
     layout = random_layout(random, may_move_jobs=not only_servers)
     if crowd:
         only_servers, layout = False, with_late_closings(layout, random)
+    if snapshots:
+        layout = with_unlike_hosts(layout, random)
     if dear_writes:
         force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
@@ -80,7 +84,8 @@ def run_seed(
             users = (Workflows if workflows else Users)(
                 world, Random(random.random()), brings_software=mix is Upkeep
             )
-            users.uses_snapshots = snapshots
+            if snapshots or only_snapshots:
+                users.checkpoints = (None,) if only_snapshots else (None, None, None, "snapshot", "files")
             _run(
                 world,
                 random,
@@ -104,6 +109,8 @@ def _run(
     faults, usage = mix(world, Random(random.random())), Usage(world)
     kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
     kinds += network_faults(world, faults, random) if networks else []
+    of_snapshots = SnapshotFaults(world, faults, random) if world.layout.imitates_snapshots else None
+    kinds += of_snapshots.kinds if of_snapshots else []
     users.begin(FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)
     if old_ledger:
@@ -135,6 +142,9 @@ def _run(
         faults.drain_a_busy_host()
         world.run_until(duties.check, WATCHED_SECONDS, step=2.0)
         faults.end_that_drain()
+    if of_snapshots:
+        world.run_until(duties.check, SOON_SECONDS + 10, step=2.0)  # with only the hosts that it has
+        world.clients.spawn(of_snapshots.add_missing_hosts, users)
     world.jobs_linger = False
     world.clients.spawn(users.see_jobs_through)
     world.clients.spawn(audit.watch_for_stalls, world, users)
@@ -145,6 +155,8 @@ def _run(
     usage.check()
     if isinstance(faults, Damage):
         faults.mend_lab()
+    if of_snapshots:
+        of_snapshots.mend()
     if not world.run_until(lambda: not any(audit.leaks(world)), 60.0, step=2.0):
         world.note("something was left until the next resync", next(audit.leaks(world)))
     expect_none("leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)

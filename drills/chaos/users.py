@@ -28,7 +28,7 @@ AMPLE_QUOTA = 1 << 40
 class Users:
     def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
         self.new_spec: Callable[[Random, World], JobSpec] = random_spec
-        self.uses_snapshots = False
+        self.checkpoints: Sequence[str | None] = ("files",)  # one is drawn for each submission
         self.names: Sequence[str] = USERS  # of those who submit
         self.owners: dict[JobId, str] = {}  # of every acknowledged job that nobody has asked to remove
         self.specs: dict[JobId, JobSpec] = {}
@@ -38,6 +38,7 @@ class Users:
         self._brings_software = brings_software
         self._keys = 0
         self._rescuing = Random(str(random.getstate()))  # of its own, so that the rest draw as they did
+        self._choosing = Random(f"checkpoints {random.getstate()}")
         self._acknowledged: set[JobId] = set()
 
     def begin(self, seconds: float) -> None:
@@ -98,8 +99,7 @@ class Users:
     async def _submit(self) -> None:
         world, random = self._world, self._random
         user, spec = random.choice(self.names), self.new_spec(random, world)
-        if self.uses_snapshots:
-            spec = replace(spec, checkpoint=None)
+        spec = replace(spec, checkpoint=self._choosing.choice(self.checkpoints))
         if self._brings_software and random.random() < 0.5:
             spec = replace(spec, software=Bundle(digest_of(f"software {random.randrange(2)}"), 2 * MIB))
         self._keys += 1

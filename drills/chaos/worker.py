@@ -20,10 +20,12 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.platforms import ANYWHERE
 from tidepool.model.spec import Bundle
 
 PAUSE_SECONDS = 0.01
 PREPARE_SECONDS = (0.01, 0.05, 0.3, 2.0)
+TURN_SECONDS = (0.0, 0.0, 0.0, 5.0)
 
 
 class Worker:
@@ -37,7 +39,8 @@ class Worker:
         self._may_go_on: Reply[None] = Reply()
         self._uploaded = order.record.output
         self._receipts: list[SegmentReceipt] = []
-        self._is_uploading = self._is_prepared = False
+        self._is_uploading = self._is_prepared = self._is_due = self._is_up = False
+        self._answers_at_once = order.spec.snapshots and agent.world.layout.imitates_snapshots
         self.run = Run(*self._names, agent.machine, Program.of(order.spec), order.record.checkpoint)
         self._world.oracle.preparing(self.run, order)
         self._begin(self._prepare)
@@ -46,11 +49,17 @@ class Worker:
         match effect:
             case effects.Start():
                 self.run.epoch, self.run.is_executing = effect.epoch, True
+                self.run.platform = self.run.machine.desktop.platform if self._order.spec.snapshots else None
                 self._world.oracle.starting(self.run, self._agent.executing)
                 self._command = self._agent.jobs.spawn(self._execute)
+            case effects.SetDue():
+                self._is_due = True
+                self._answer_soon(effect.patience)
             case effects.Continue():
                 self._may_go_on.give(None)
+                self._answer_soon()
             case effects.Capture():
+                self._is_due = False
                 self._world.oracle.capturing(self.run, effect.epoch, effect.number)
                 self._begin(self._save, effect, self.run.lines)
                 self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
@@ -72,6 +81,17 @@ class Worker:
         if self.run.is_executing:
             self._halt()
             self._agent.process.after(0.0, self._agent.tell, events.Stopped(*self._names, outcome))
+
+    def _answer_soon(self, patience: float = 0.0) -> None:
+        """A snapshot waits for no safe point, but now and then for its turn."""
+
+        def answer() -> None:
+            if self._is_due and self._is_up and self.run.is_executing:
+                self._agent.tell(events.SafePoint(*self._names))
+
+        if self._answers_at_once and self._is_due:
+            turn = min(self._world.random.choice(TURN_SECONDS), patience)
+            self._agent.process.after(PAUSE_SECONDS + turn, answer)
 
     def _halt(self) -> None:
         self.run.is_executing = False
@@ -130,12 +150,16 @@ class Worker:
 
     async def _execute(self) -> None:
         agent, run, program, random = self._agent, self.run, self.run.program, self._world.random
-        if run.origin and agent.machine.trouble is Cause.CANNOT_RESTORE:
+        fails = agent.machine.fails_restores and self._world.oracle.bound_to(self._order.record)
+        if fails or (run.origin and agent.machine.trouble is Cause.CANNOT_RESTORE):
+            self._world.note("a restore failed")
             run.met_a_broken_host, run.mishap = True, "its host cannot restore it"
             return self.signal(Outcome(Cause.CANNOT_RESTORE, detail=run.mishap))
         if not program.starts or agent.machine.trouble is Cause.CANNOT_START:
             run.met_a_broken_host = program.starts
             return self._exit(Outcome(Cause.CANNOT_START))
+        self._is_up = True
+        self._answer_soon()
         while len(run.lines) < program.steps or (program.lingers and self._world.jobs_linger):
             await sleep(program.step_seconds)
             run.lines += (f"{run.ticket}:{len(run.lines)}",)
@@ -145,7 +169,7 @@ class Worker:
                 return self._exit(Outcome(Cause.MEMORY_LIMIT))
             if 2 * len(run.lines) > program.steps and program.grows_to:
                 run.program = replace(program, size=program.grows_to)
-            if program.safe_every and len(run.lines) % program.safe_every == 0:
+            if program.safe_every and len(run.lines) % program.safe_every == 0 and not self._answers_at_once:
                 self._may_go_on = Reply()
                 agent.process.run(agent.tell, events.SafePoint(*self._names))
                 await self._may_go_on
@@ -156,10 +180,14 @@ class Worker:
         if order.base and self._world.random.random() < 0.5:  # a capture reads only some of its base
             agent.read((run.job, order.base))
         overtaken = len(lines) * LINE_BYTES < self._uploaded.stdout.length
-        if overtaken or not agent.has_room_for(run.job, run.program.size):
+        if run.platform and agent.machine.declines and not order.end:
+            self._world.note("a snapshot was declined")
+            return agent.tell(events.CaptureFailed(*self._names, "It holds a device.", True, PAUSE_SECONDS))
+        if overtaken or not self._has_room_to_capture():
             return agent.tell(events.CaptureFailed(*self._names))
         output, receipts = await self._upload(order.epoch, lines, order.committed)
-        state = State(lines, output, run.fate if order.end else None, run.program.size)
+        platform = (ANYWHERE if self._answers_at_once else None) if order.end else run.platform
+        state = State(lines, output, run.fate if order.end else None, run.program.size, platform)
         checkpoint = Checkpoint(order.epoch, order.number, state.root)
         self._world.oracle.captured(run, checkpoint, state)
         delta_size = run.program.delta_size if order.base else state.size
@@ -173,10 +201,15 @@ class Worker:
             order.ran_seconds,
             order.end,
             base=(order.draft or order.base) if agent.streams else None,
-            platform=agent.core.offer.platform if self._order.spec.snapshots and not order.end else None,
+            platform=platform,
         )
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
         return None
+
+    def _has_room_to_capture(self) -> bool:
+        agent, size = self._agent, self.run.program.size
+        set_aside = agent.core.spare_disk[0] if self._answers_at_once and not agent.disk.is_full else 0
+        return size < set_aside or agent.has_room_for(self.run.job, size)
 
     async def _seal(self, proposal: Proposal, state: State) -> None:
         agent, key = self._agent, (self.run.job, proposal.checkpoint)
