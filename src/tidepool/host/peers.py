@@ -132,11 +132,11 @@ class HostPeers:
                 else:
                     await transfer.receive(store, order.job, order.checkpoint, pipe, bounds, bulk)
         except (TransferError, OSError) as error:
-            log.info("Job %s: the transfer with %s failed: %s", order.job, session.peer.name, error)
-            if not isinstance(error, TransferError):
-                return TransferFault.BROKEN
-            session.needs = error.needs
-            return error.fault
+            session.needs = error.needs if isinstance(error, TransferError) else 0
+            outgrew = f"outgrew its estimate of {order.size} bytes, and will resume for up to {session.needs}"
+            fate = outgrew if session.needs else f"failed: {error}"
+            log.info("Job %s: the transfer with %s %s", order.job, session.peer.name, fate)
+            return error.fault if isinstance(error, TransferError) else TransferFault.BROKEN
         except asyncio.CancelledError:
             self._end(session, TransferFault.BROKEN)  # the copy may have arrived just in time
             raise

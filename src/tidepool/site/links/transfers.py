@@ -75,6 +75,7 @@ class Shipment:
     sources: list[Host]  # from which its legs' were chosen
     legs: list[Leg] = field(default_factory=list)
     may_chain: bool = True  # its target may pass it on meanwhile
+    is_estimated: bool = True  # its size, until a target has said what it needs
 
     @property
     def rate(self) -> int:
@@ -154,6 +155,7 @@ class Transfers:
                 return True
             since = min(since, refusal.since)
         shipment = Shipment(job, shipping.checkpoint, target, shipping.in_memory, state.clock.now, sources)
+        shipment.is_estimated = job.id not in self._needs
         shipment.may_chain = target.streams and state.tuning.relays
         self._shipments.setdefault(job.id, {})[target] = shipment
         chosen = self._choose(job, shipping, sources, target)
@@ -222,6 +224,8 @@ class Transfers:
             state.links.limit(leg.flow, self._ceiling(job, leg))
             return
         self._close(shipment, [leg])
+        if failure.needs and shipment.is_estimated:
+            return  # which is no fault of either host
         if fault is TransferFault.UNREACHABLE and state.reach.failed(leg.way):
             return
         if fault is TransferFault.BUSY:
