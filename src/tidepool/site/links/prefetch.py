@@ -23,6 +23,7 @@ from tidepool.site.state import CampusState
 
 @dataclass
 class _Delivery:
+    epoch: int
     runner: Host
     holder: Host
     bundles: list[Bundle]
@@ -39,23 +40,19 @@ class Prefetch:
         self._state = state
         self._inputs = inputs
         self._deliveries: dict[Job, _Delivery] = {}
-        self._rest_until: dict[Job, float] = {}
+        # Until when, and in which epoch. Most failures are a runner's loss, which says nothing of the next.
+        self._rests: dict[Job, tuple[float, int]] = {}
 
     def step(self, job: Job, runner: Host | None) -> None:
         delivery = self._deliveries.get(job)
         if delivery is None:
-            if (
-                runner
-                and job.spec.mounted
-                and self._state.clock.now >= self._rest_until.get(job, self._state.clock.now)
-            ):
+            if runner and job.spec.mounted and not self._is_resting(job):
                 self._begin(job, runner)
         elif not (delivery.runner.in_touch and delivery.holder.in_touch):
             self.forget(job)
         elif delivery.flow.is_outdated:
             self._state.order(delivery.holder, Abort(job.id, STOCKING))
-            self.forget(job)
-            self._rest_until[job] = self._state.clock.now + self._state.tuning.retry_seconds
+            self._rest(job, delivery, self._state.tuning.retry_seconds)
         elif delivery.give_up_at is None:
             self._order_if_granted(job, delivery)
         elif self._state.clock.now < delivery.give_up_at:
@@ -76,13 +73,20 @@ class Prefetch:
             and delivery.rendezvous.token == token
             and self._state.reach.failed(delivery.way)
         ):
-            self.forget(job)
-            self._rest_until[job] = self._state.clock.now + self._state.tuning.retry_seconds
+            self._rest(job, delivery, self._state.tuning.retry_seconds)
 
     def forget(self, job: Job) -> None:
-        self._rest_until.pop(job, None)
+        self._rests.pop(job, None)
         if delivery := self._deliveries.pop(job, None):
             self._state.links.close(delivery.flow)
+
+    def _rest(self, job: Job, delivery: _Delivery, seconds: float) -> None:
+        self.forget(job)
+        self._rests[job] = self._state.clock.now + seconds, delivery.epoch
+
+    def _is_resting(self, job: Job) -> bool:
+        until, epoch = self._rests.get(job, (0.0, None))
+        return epoch == job.record.epoch and self._state.clock.now < until
 
     def _begin(self, job: Job, runner: Host) -> None:
         saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= UNGRANTED_RATE]
@@ -99,13 +103,16 @@ class Prefetch:
                 flow = Flow(reach.links(way), size, Priority.SPARE, now, granted)
                 flow.is_fixed = True
                 self._state.links.request(flow)
-                self._deliveries[job] = _Delivery(runner, holder, lacking, flow, way, reach.rendezvous(way))
+                self._deliveries[job] = _Delivery(
+                    job.record.epoch, runner, holder, lacking, flow, way, reach.rendezvous(way)
+                )
                 return
 
     def _order_if_granted(self, job: Job, delivery: _Delivery) -> None:
         state, runner, rate = self._state, delivery.runner, delivery.flow.rate
         if rate:
-            seconds = 2 * delivery.flow.size / rate + self._state.tuning.lease_seconds
+            unpacking = delivery.flow.size / state.tuning.slowest_disk
+            seconds = 2 * delivery.flow.size / rate + unpacking + state.tuning.lease_seconds
             order = Prepare(
                 job.id,
                 job.record,
@@ -132,4 +139,4 @@ class Prefetch:
                 self._inputs.remember(bundle.digest, delivery.holder)
             self._state.mark(job)
         else:
-            self._rest_until[job] = self._state.clock.now + self._state.tuning.longest_backoff_seconds
+            self._rest(job, delivery, self._state.tuning.longest_backoff_seconds)
