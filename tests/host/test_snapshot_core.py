@@ -71,3 +71,14 @@ def test_an_end_that_cannot_be_captured_is_not_tried_again_at_once_near_its_time
     host.now += 30
     assert host.tell(events.Wake()) == "Capture"
     assert host.step(events.CaptureFailed) == ""
+
+
+def test_a_snapshot_that_does_not_end_is_reported_until_it_does():
+    host = Script(spec=SPEC).run()
+    assert host.step(events.SafePoint) == "Capture"
+    host.wait(59)
+    assert not host.instance.trouble
+    host.wait(2)
+    assert "under way" in host.instance.trouble
+    host.captured(FIRST)
+    assert not host.instance.trouble

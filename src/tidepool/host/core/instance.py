@@ -21,6 +21,7 @@ from tidepool.host.core.effects import (
     UploadOutput,
 )
 from tidepool.host.core.events import CaptureFailed
+from tidepool.model.fleet import bound_platform
 from tidepool.model.host_messages import Due, InstanceReport, Phase, Prepare
 from tidepool.model.ids import Ticket
 from tidepool.model.job import (
@@ -56,6 +57,8 @@ LAST_SAVE_SECONDS = (
     30.0,
 )  # the least and the most ahead of a time limit, for a job that answers at once
 URGENT_TURN_SECONDS, LONGEST_TURN_SECONDS = 2.0, 120.0  # that a snapshot waits for the host's others
+SLOW_SNAPSHOT_SECONDS = 60.0
+SLOW_SNAPSHOT = "A snapshot has been under way for over a minute. The host may be too busy."
 
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
@@ -77,6 +80,7 @@ class Instance:
         self.spec = order.spec
         self.needs = record.needs
         self.origin = record.checkpoint
+        self.platform = bound_platform(record, order.spec)
         self.phase = Phase.PREPARING
         self.epoch = 0
         self.is_runner = False
@@ -339,6 +343,9 @@ class Instance:
                 self.abandon(_FAILED_TRIAL, now)
         elif self._move and self._may_move(now):
             self.abandon(self._move, now)
+        elif self._capturing and self.spec.snapshots:
+            if self._has_come(self._captured_at + SLOW_SNAPSHOT_SECONDS, now):
+                self.trouble, self._is_declined = SLOW_SNAPSHOT, False
         elif not self._due_shown and self._can_capture(now):
             self._due_shown = self._has_come(self._wanted_at(), now)
             if self._due_shown:
