@@ -5,8 +5,9 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.layout import PLATFORM, grid
+from drills.chaos.layout import PLATFORM, Engine, grid
 from tests.chaos.scripted import Pool
+from tidepool.host.core import HostCore
 from tidepool.model.job import Cause
 from tidepool.model.views import ReleaseRequest
 from tidepool.site.job import Job
@@ -104,6 +105,8 @@ def test_the_ledger_refuses_an_unlike_host_whatever_the_controller_thinks(monkey
     pool = Pool(labs(PLATFORM, OTHER, OTHER))
     job = saved_in(pool, "north-a")
     monkeypatch.setattr(Job, "platform", None)
+    monkeypatch.setattr(HostCore, "_refuse_snapshot", lambda *_: None)  # as a host of 0.4.0
+    monkeypatch.setattr(pool.oracle, "ordered", lambda *_: None)
     pool.runner(job).power_off()
     pool.run(60)
     assert len(pool.oracle.runs) > len(pool.starts(job)) == 1
@@ -151,3 +154,73 @@ def test_a_drain_names_the_jobs_that_would_lose_their_last_suitable_hosts():
     assert not drain(pool, "north-c").stranded
     pool.call(lambda core: core.control.cancel("ada", job))
     assert not any(view.stranded for view in pool.leader.drainer.views())
+
+
+def change(machine, **changes):
+    machine.become(dataclasses.replace(machine.desktop, **changes))
+
+
+def test_a_job_is_still_saved_while_no_host_could_resume_it():
+    pool = Pool(labs(PLATFORM, OTHER, OTHER))
+    job = saved_in(pool, "north-a")
+    change(pool.runner(job), engine=Engine.UNPROVEN)
+    pool.run(10)
+    pool.until_saved(job)
+
+
+@pytest.mark.parametrize("changes", [{"platform": UPGRADED}, {"engine": Engine.UNPROVEN}])
+def test_a_trial_takes_over_though_its_host_was_upgraded_under_it(changes):
+    pool = Pool()
+    job = pool.saved_job(checkpoint="snapshot", checkpoint_every=1000.0)
+    pool.until(lambda: pool.status(job).at_risk_seconds > 30, 1000)
+    pool.runner(job).power_off()
+    pool.until(lambda: len(pool.starts(job)) > 1)
+    assert pool.oracle.records[job].trial
+    change(pool.starts(job)[-1].machine, **changes)
+    pool.finish(job)
+    assert len(pool.starts(job)) == 2
+
+
+def test_a_host_that_has_changed_refuses_a_snapshot_before_the_servers_know():
+    pool = Pool(labs(PLATFORM, PLATFORM, OTHER))
+    job = saved_in(pool, "north-a")
+    pool.machines["north-b1"].agent.core.offer = labs(UPGRADED)[0].offer
+    pool.runner(job).kill()
+    pool.until(lambda: "the host lacks debian-12" in pool.status(job).reason)
+    assert len(pool.starts(job)) == 1
+
+
+def test_nor_does_it_start_one_that_it_had_prepared():
+    pool = Pool(labs(PLATFORM, PLATFORM, OTHER))
+    job, agent = saved_in(pool, "north-a"), pool.machines["north-b1"].agent
+    pool.runner(job).kill()
+    assert pool.run_until(lambda: agent.workers, 60, step=0.002)
+    agent.core.offer = labs(UPGRADED)[0].offer
+    pool.run(30)
+    assert len(pool.starts(job)) == 1
+
+
+def test_a_snapshot_that_only_hosts_of_0_4_hold_is_exported_by_another():
+    first, *old, last = labs(PLATFORM, PLATFORM, PLATFORM, OTHER)
+    pool = Pool((first, *(dataclasses.replace(each, engine=Engine.OF_0_4) for each in old), last))
+    pool.machines[last.name].kill()
+    job = pool.saved_job(checkpoint="snapshot")
+    pool.runner(job).power_off()
+    pool.machines[last.name].start()
+    pool.call(lambda core: core.control.cancel("ada", job))
+    pool.until(lambda: pool.reached["an ended job's checkpoint was kept"])
+
+
+def test_one_that_fails_on_every_campus_is_held_and_not_passed_to_and_fro():
+    pool = Pool((*grid("north", 3, 1), *grid("south", 3, 1)))
+    job = pool.saved_job(checkpoint="snapshot")
+    (runner := pool.runner(job)).kill()
+    runner.start()
+    for machine in pool.machines.values():
+        machine.fails_restores = True
+    pool.until_state(job, "held", 600)
+    assert len(pool.starts(job)) < 20
+    for machine in pool.machines.values():
+        machine.fails_restores = machine in pool.holders(job)[:2]
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.finish(job)

@@ -308,6 +308,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     gaps: tuple[Gap, ...] = ()  # in order, for each stream
     faults_until: float = 0.0  # a save clears `faults` only once its instance has run for so many seconds
     use: ResourceUse | None = None
+    failed_restores: tuple[HostName, ...] = ()  # of its snapshot, since it was last saved, or held for them
 
     @property
     def is_settled(self) -> bool:

@@ -256,16 +256,23 @@ class Job:
         self.refused_export: set[Host] = set()
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
 
+    def could_export(self, host: Host) -> bool:
+        """A host of 0.4.0 can hold a snapshot, but would export it as if it were files."""
+        is_snapshot = self.record.saved and self.record.saved.platform
+        return bool(host.state.is_lent and host.offer and not (is_snapshot and host.offer.predates_snapshots))
+
     def may_export(self, host: Host) -> bool:
-        return host.state.is_lent and host.cut_off_since == inf and host not in self.refused_export
+        return self.could_export(host) and host.cut_off_since == inf and host not in self.refused_export
+
+    @property
+    def is_new(self) -> bool:
+        """A recovered ledger may have a job's save, and no word of its ever having run."""
+        return self.record.epoch == 0 and self.record.saved is None
 
     @property
     def is_restore(self) -> bool:
-        """A recovered ledger may have a job's save, and no word of its ever having run.
-
-        A job that carries on from another's snapshot counts too, as the broker's queue knows no platforms.
-        """
-        return self.record.epoch > 0 or self.record.saved is not None or self.platform is not None
+        """A new job that starts from another's snapshot counts too: the broker's queue knows no platforms."""
+        return not self.is_new or self.platform is not None
 
     @property
     def platform(self) -> Platform | None:

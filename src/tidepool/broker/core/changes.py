@@ -120,6 +120,7 @@ class Changes:
             case End():
                 return self._end(record, spec, action)
             case Hold():
+                record = replace(record, failed_restores=())  # its release tries those hosts again
                 return transitions.held(record, action.reason, code=action.code[:MAX_CODE])
             case HandBack():
                 if record.runner or record.saved:
@@ -171,6 +172,7 @@ class Changes:
             output=proposal.output,
             use=_use_with(record, proposal.use),
             faults=record.faults if proposal.ran_seconds < record.faults_until else (),
+            failed_restores=(),
         )
         if growth and growth > self._storage.quota_left(record.user):
             return replace(_held_for(new, Outcome(Cause.OVER_QUOTA)), version=new.version)
@@ -180,11 +182,12 @@ class Changes:
         host = self._host(claim.host)
         if claim.origin != record.checkpoint:
             raise RefusedError("the candidate does not descend from the saved checkpoint")
-        if host.offer and not host.offer.suits(spec):
-            raise RefusedError(f"{host.name} does not suit the job")
-        if host.offer and (lack := host.offer.lacks(bound_platform(record, spec))):
-            raise RefusedError(f"{host.name} lacks {lack}")
         promotes = _names(record.trial, claim)
+        offer = None if promotes else host.offer  # a trial already runs, whatever its host has since become
+        if offer and not offer.suits(spec):
+            raise RefusedError(f"{host.name} does not suit the job")
+        if offer and (lack := offer.lacks(bound_platform(record, spec))):
+            raise RefusedError(f"{host.name} lacks {lack}")
         if _names(record.runner, claim) or (promotes and claim.on_trial):
             raise RefusedError("that ticket has already been granted an epoch")
         if self._directory.is_drained(host) and not promotes:  # it may have been called empty
@@ -240,6 +243,8 @@ class Changes:
             signal_after=max(record.signal_after, outcome.signal_after),
             footprint=max(record.footprint, outcome.footprint),
         )
+        if outcome.cause is Cause.CANNOT_RESTORE:
+            return replace(again, failed_restores=(*record.failed_restores, host)[-MAX_FAULTS_KEPT:])
         if verdict is Verdict.RETRY:
             return replace(again, failures=record.failures + 1, faults=())
         if verdict is Verdict.BLAME_HOST:

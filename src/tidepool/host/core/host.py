@@ -342,6 +342,8 @@ class HostCore:
     def _refuse(self, share: Share, record: JobRecord, candidate: Instance) -> Outcome | None:
         if self.reason:
             return Outcome(Cause.NO_ROOM, detail=self.reason)
+        if refusal := self._refuse_snapshot(candidate):
+            return refusal
         if record.saved and not self.would_write(record.saved.size):
             return Outcome(Cause.NO_ROOM, detail="the host may not write that much more today")
         wanted = (
@@ -356,6 +358,11 @@ class HostCore:
         if candidate.origin and not share.copies.is_on_disk(candidate.origin):
             return Outcome(Cause.BAD_COPY, detail="the host has no copy of the saved checkpoint")
         return None
+
+    def _refuse_snapshot(self, candidate: Instance) -> Outcome | None:
+        """The servers may not yet have heard that this host has changed."""
+        lack = self.offer.lacks(candidate.platform)
+        return Outcome(Cause.NO_ROOM, detail=f"the host lacks {lack}") if lack else None
 
     def _transfer(self, share: Share, order: Transfer) -> None:
         copies = share.copies
@@ -436,6 +443,9 @@ class HostCore:
         """Do what has become possible, and report what has changed."""
         for share in touched:
             self._wear.wind_down(share, now)
+            instance = share.instance
+            if instance and instance.phase is Phase.READY and (refusal := self._refuse_snapshot(instance)):
+                instance.abandon(refusal, now)
             share.advance(now)
             self._capacity.count(share)
         if self._capacity.must_evict:

@@ -95,10 +95,7 @@ class Exports:
             self._begin(job, effort, wanted, checkpoint)
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
-        lent = (host for host in self._state.holders(job, checkpoint) if host.state.is_lent)
-        # A host of 0.4.0 can hold a snapshot, but would export it as if it were files.
-        needed = ("checkpoint",) if job.record.saved and job.record.saved.platform else ()
-        able = [host for host in lent if host.offer and host.offer.has(needed)]
+        able = [host for host in self._state.holders(job, checkpoint) if job.could_export(host)]
         return [host for host in able if job.may_export(host)] or [h for h in able if h.cut_off_since == inf]
 
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:

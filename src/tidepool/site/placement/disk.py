@@ -49,13 +49,16 @@ def is_cramped_by_copy(job: Job, host: Host, holders: Sequence[Host], state: Cam
 
 
 def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) -> int:
-    """What a restore from that capture would need, or 0 if some host of the pool could make one."""
+    """What a restore from that capture would need, if the hosts that suit the job all lend less. Or 0."""
     needs, copy = job.record.needs, proposal.stored or proposal.size
     likeliest_first = chain([state.runner_of(job)], state.fleet.hosts.values())
-    hosts = (host for host in likeliest_first if host and not host.is_revoked)
-    if any(job.could_be_restored_on(host, copy) for host in hosts):
-        return 0
-    return disk_with_copy(needs.disk, copy, 0)
+    lacking = 0  # a job that suits no host for now is saved all the same, for when one does again
+    for host in likeliest_first:
+        if host and not host.is_revoked and job.could_run_on(host):
+            if job.could_be_restored_on(host, copy):
+                return 0
+            lacking = disk_with_copy(needs.disk, copy, 0)
+    return lacking
 
 
 def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:

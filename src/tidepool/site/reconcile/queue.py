@@ -72,7 +72,7 @@ class SlotQueue:
 
     def is_unripe(self, job: Job, host: Host) -> bool:
         """Of a host that has room for it. As the broker does for the jobs in its own queue (rule 13)."""
-        if job.is_restore or not (self.has(job) and self._state.fleet.other_labs):
+        if not (job.is_new and self.has(job) and self._state.fleet.other_labs):
             return False
         if not host.room_for(job.id).fits(job.room_on(host)):
             return True  # it is kept for another, and so hidden from other campuses
@@ -137,8 +137,8 @@ class SlotQueue:
         state, waiters = self._state, self._waiters
         ranked = sorted(waiters, key=lambda job: (not waiters[job].is_owed, -self.urgency(job)))
         restores, new = (
-            [job for job in ranked if job.is_restore],
-            [job for job in ranked if not job.is_restore],
+            [job for job in ranked if not job.is_new],
+            [job for job in ranked if job.is_new],
         )
         last_closing = state.fleet.last_closing
         movers = [job for job, mover in self._movers.items() if mover.open_past < last_closing]

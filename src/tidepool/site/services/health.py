@@ -212,6 +212,8 @@ class Health:
         known = self._of(job)
         if host in known.failures and known.failures[host].ticket == instance.ticket:
             return
+        if outcome.cause is Cause.CANNOT_RESTORE:
+            self._recall_restores(job, known, outcome)
         saved, last, ran = job.record.saved, self.last_failure(job), instance.ran_seconds
         own_save = saved if kind is Kind.EXIT and saved and saved.checkpoint.epoch == instance.epoch else None
         kept = own_save.ran_seconds if own_save else 0.0
@@ -256,8 +258,9 @@ class Health:
         return 2 * longest + self._tuning.proof_seconds
 
     def left_campus(self, job: Job) -> None:
-        """Another campus has set it up, and this one will hear no more of it."""
-        self._convict(job, (each for each in self._failures(job) if each.kind is Kind.SET_UP))
+        """Another campus has set it up, and this one will hear no more of it. Its restore may yet fail."""
+        failures = (each for each in self._failures(job) if each.outcome.cause is Cause.HOST_FAULT)
+        self._convict(job, failures)
 
     def doubts_end(self, job: Job, host: Host, outcome: Outcome) -> bool:
         """Whether that host's word is too little for the job to fail on. Call `failed` first."""
@@ -428,6 +431,16 @@ class Health:
         known.until[host] = self._clock.now + doubled(first, on_host, longest)
         if in_lab >= REPEATED:
             known.until[host.lab] = self._clock.now + doubled(first, in_lab, longest)
+
+    def _recall_restores(self, job: Job, known: _JobHealth, outcome: Outcome) -> None:
+        """A restore fails only once the job has gone to that host's campus, so no controller sees all."""
+        for name, times in Counter(job.record.failed_restores).items():
+            host = self._fleet.hosts[name]
+            for _ in range(times - known.counts.get(host, 0)):
+                known.failures[host] = Failure(
+                    job.record.user, host, "", Kind.SET_UP, outcome, -inf, 0, 0, False
+                )
+                self._count(known, host)
 
     def _recorded(self, job: Job, kind: Kind | None) -> list[Host]:
         """A host for each failure of that kind in the ledger, which outlasts controllers and moves."""
