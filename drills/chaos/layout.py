@@ -13,7 +13,7 @@ from tidepool.policy.tuning import Tuning
 
 MIB = 1 << 20
 SLOT = Resources(256 * MIB, 128 * MIB, 1)
-PLATFORM = Platform("debian-12", Cpu(b"\x01", ""))
+PLATFORM = Platform("debian-12", Cpu(b"\x01", "7"))
 MIDNIGHT = 20_000 * 86_400.0  # the wall clock when a run begins
 
 

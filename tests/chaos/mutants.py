@@ -7,11 +7,12 @@ the records' own methods, and the imitated shells.
 from msgspec.structs import replace
 
 from drills.chaos import disk, network, servers, shell, worker
-from tidepool.broker.core import Batch, BrokerCore
+from tidepool.broker.core import Batch, BrokerCore, transitions
 from tidepool.broker.vault.questions import WriteForJob
 from tidepool.host.core import HostCore, effects, events
 from tidepool.model.host_messages import Due, Holding, News
 from tidepool.model.job import FINAL_STATES, Cause, Ending, JobRecord, JobState, Outcome
+from tidepool.model.platforms import ANYWHERE, Cpu
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Change,
@@ -262,3 +263,28 @@ def a_waiting_restore_is_passed_over(patch):
         return [item]
 
     on_the_wire(patch, tamper)
+
+
+def any_cpu_will_do(patch):
+    patch(Cpu, "lacks", lambda *_: "")
+
+
+def saves_forget_their_platform(patch):
+    def forget(action, _):
+        return isinstance(action, Save) and replace(action, proposal=replace(action.proposal, platform=None))
+
+    controllers_ask(patch, forget)
+
+
+def only_the_same_cpu_will_do(patch):
+    patch(Cpu, "lacks", lambda own, other: "" if other in (own, ANYWHERE.cpu) else "that very CPU")
+
+
+def a_failed_restore_goes_back_to_the_inputs(patch):
+    closed = transitions.closed
+
+    def forget(*arguments, code="", **options):
+        record = closed(*arguments, code=code, **options)
+        return replace(record, saved=None, holders=()) if code == Cause.CANNOT_RESTORE else record
+
+    patch(transitions, "closed", forget)

@@ -2,7 +2,14 @@
 
 import pytest
 
+from drills.chaos.duties import Duties
+from drills.chaos.layout import PLATFORM
 from drills.chaos.trial import run_seed
+from drills.chaos.users import Users
+from drills.chaos.verdict import Broken
+from tests.chaos import mutants
+from tests.chaos.scripted import Pool
+from tests.site.test_site_platforms import NEWER, OTHER, labs, saved_in
 
 
 @pytest.mark.parametrize("mix", ["upkeep", "damage", "crowd", "networks", "workflows"])
@@ -10,3 +17,56 @@ from drills.chaos.trial import run_seed
 def test_the_promises_hold(mix, seed):
     result = run_seed(seed, streams=True, only_snapshots=True, **{mix: True})
     assert not result.promise, result.how
+
+
+@pytest.mark.parametrize(
+    ("mix", "seed"),
+    [
+        ("crowd", 26132),
+        ("crowd", 26161),
+        ("damage", 26217),
+        ("damage", 26278),
+        ("networks", 26301),
+        ("streams", 26442),
+    ],
+)
+def test_the_promises_hold_on_unlike_hosts(mix, seed):
+    result = run_seed(seed, snapshots=True, **{mix: True})
+    assert not result.promise, result.how
+
+
+@pytest.mark.parametrize(
+    ("mutant", "promise"),
+    [
+        (mutants.any_cpu_will_do, "platform"),
+        (mutants.saves_forget_their_platform, "platform"),
+    ],
+)
+def test_a_snapshot_that_goes_to_an_unlike_host_is_caught(monkeypatch, mutant, promise):
+    mutant(monkeypatch.setattr)
+    assert any(run_seed(seed, snapshots=True).promise == promise for seed in range(40))
+
+
+def test_a_failed_restore_that_falls_back_is_caught(monkeypatch):
+    mutants.a_failed_restore_goes_back_to_the_inputs(monkeypatch.setattr)
+    job = (pool := Pool()).saved_job()
+    for holder in pool.holders(job):
+        holder.fails_restores = True
+    pool.runner(job).kill()
+    with pytest.raises(Broken, match="lost its saved checkpoint"):
+        pool.run(60)
+
+
+def lose_a_job_that_only_a_newer_cpu_suits():
+    pool = Pool(labs(PLATFORM, NEWER, OTHER))
+    users, job = Users(pool, pool.random), saved_in(pool, "north-a")
+    users.owners[job] = "ada"
+    pool.runner(job).power_off()
+    pool.run_until(Duties(pool, users).check, 200, step=2.0)
+
+
+def test_a_suitable_host_that_is_left_idle_is_caught(monkeypatch):
+    lose_a_job_that_only_a_newer_cpu_suits()
+    mutants.only_the_same_cpu_will_do(monkeypatch.setattr)
+    with pytest.raises(Broken, match="could have been started on north-b1"):
+        lose_a_job_that_only_a_newer_cpu_suits()
