@@ -35,6 +35,12 @@ def test_the_promises_hold_on_unlike_hosts(mix, seed):
     assert not result.promise, result.how
 
 
+@pytest.mark.parametrize("seed", [26837, 26840])
+def test_restores_of_snapshots_get_their_turn_in_a_crowd(seed):
+    result = run_seed(seed, snapshots=True, crowd=True, streams=True)
+    assert not result.promise, result.how
+
+
 @pytest.mark.parametrize(
     ("mutant", "promise"),
     [

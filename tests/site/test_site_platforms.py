@@ -224,3 +224,12 @@ def test_one_that_fails_on_every_campus_is_held_and_not_passed_to_and_fro():
         machine.fails_restores = machine in pool.holders(job)[:2]
     pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
     pool.finish(job)
+
+
+def test_a_job_whose_host_was_upgraded_under_it_moves_by_the_platform_of_its_snapshots():
+    pool = Pool(labs(PLATFORM, PLATFORM, UPGRADED, UPGRADED))
+    job = saved_in(pool, "north-a")
+    change(pool.runner(job), platform=UPGRADED)
+    pool.run(10)
+    drain(pool, "north-a")
+    pool.until(lambda: pool.status(job).host == "north-b1")

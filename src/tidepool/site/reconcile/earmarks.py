@@ -159,10 +159,12 @@ class Earmarks:
         return (jobs[each] for each, holding in host.holdings.items() if holding.instance and each in jobs)
 
     def _disk_short(self, host: Host, wanted: Resources) -> int:
-        """Once its jobs have ended, beside those that it is kept for already. Its copies will stay."""
-        freed = sum(each.record.needs.disk + each.spec.extra_disk for each in self._running(host)) - sum(
-            each.disk for each in host.earmarks.values()
+        """Once its jobs have ended, beside those that it is kept for already. Others' copies will stay."""
+        freed = sum(
+            each.record.needs.disk + each.spec.extra_disk + host.holdings[each.id].disk
+            for each in self._running(host)
         )
+        freed -= sum(each.disk for each in host.earmarks.values())
         return wanted.disk - host.unbooked.free.disk - freed
 
 

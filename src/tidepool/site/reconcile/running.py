@@ -2,6 +2,7 @@
 
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
+from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.site_messages import End, Note
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -46,8 +47,8 @@ class Running:
         job.run.note_runner(runner, instance is not None, self._state.clock.now)
         job.run.platform = None
         if runner.in_touch and instance and not ending:
-            if job.spec.snapshots and runner.offer and instance.phase is not Phase.FINISHING:
-                job.run.platform = runner.offer.platform and job.spec.platform_on(runner.offer.platform)
+            if job.spec.snapshots and instance.phase is not Phase.FINISHING:
+                job.run.platform = _platform_of_next_save(job, placement, runner)
             self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None
@@ -171,6 +172,14 @@ class Running:
             state.note(job, job.record.state, *reasons.CUT_OFF)
         else:
             self._restoring.step(job, runner, is_dead=False)
+
+
+def _platform_of_next_save(job: Job, placement: Placement, runner: Host) -> Platform | None:
+    """An instance keeps the platform that it began with, even if its host is upgraded under it."""
+    saved, offered = job.record.saved, runner.offer.platform if runner.offer else None
+    if saved and saved.checkpoint.epoch == placement.epoch and saved.platform != ANYWHERE:
+        return saved.platform
+    return offered and job.spec.platform_on(offered)
 
 
 def _may_resume(outcome: Outcome) -> bool:
