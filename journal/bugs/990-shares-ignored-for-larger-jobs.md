@@ -27,6 +27,8 @@ Independent testing of the fix then found that a third user's job of middling si
 **Still open.** More testing showed what that costs: with any yet smaller job in the queue, she runs 4 jobs against 19 again. Counting only other users' smaller jobs would let a user's own small jobs starve her middling one,
 and would not help a pool with a third user. The campus would have to serve those that gather by their users' shares, which it does not know.
 
+Shares now count cores, or memory in units of 2 GB if that is more. So equal shares split the cores, where the table's second row has 24 to 8. That does not close the open case.
+
 **Weighed.** Giving nothing to users behind her would need no state, but would idle a whole pool for a job that may not fit for days.
 
 **Cost.** More slots stand idle while cores are gathered: 31 of 48 in one run, whose large jobs waited for long ones. She gains about four hosts on a campus in each lifetime of the others' jobs, so a large pool takes long to reach her share.

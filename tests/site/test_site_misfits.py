@@ -114,7 +114,7 @@ def test_and_when_the_other_has_queued_a_yet_smaller_job():
 
 def test_a_user_whose_jobs_are_large_gets_no_more_than_her_share():
     ada, bob = contest(1, cores=4)
-    assert min(ada, bob) >= 6
+    assert min(4 * ada, bob) >= 14  # of 36 cores
 
 
 def kept_off_by_a_needed_copy():

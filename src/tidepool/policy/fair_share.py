@@ -10,8 +10,14 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from tidepool.model.ids import UserName
+from tidepool.model.spec import Resources
 
 Kind = TypeVar("Kind", bound=Hashable)
+
+
+def slots_for(needs: Resources) -> int:
+    """What a job counts as: its cores, or its memory in jobs of the default size if that is more."""
+    return max(needs.cores, round(needs.memory / Resources().memory))
 
 
 class _Line:

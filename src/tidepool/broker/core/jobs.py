@@ -32,7 +32,7 @@ from tidepool.model.ids import (
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import JobNews
-from tidepool.policy.fair_share import FairQueue
+from tidepool.policy.fair_share import FairQueue, slots_for
 
 SUBMISSION_COUNTER = "submission"
 PURGES_PER_TICK = 2_000
@@ -379,7 +379,7 @@ class Jobs:
             if record.awaits_turn:
                 self._line_up(family, replace(family.demand(record.needs), home=campus), task, change)
             elif record.state not in (JobState.HELD, JobState.STRANDED, JobState.FINISHING, *FINAL_STATES):
-                self._queue.count_slots(record.user, change)
+                self._queue.count_slots(record.user, change * slots_for(record.needs))
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change)
         elif record.state in FINAL_STATES:
