@@ -13,7 +13,7 @@ import argparse
 import multiprocessing
 import random
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from math import inf
@@ -49,6 +49,7 @@ SLOTS_A_JOB = 1.25
 USER_PROCESSES = 4
 FOLLOWER_PROCESSES = 10
 LEAD_SECONDS = 4.0  # for the users' processes to start, and the hosts to see the signal
+PROGRESS_SECONDS = 40.0
 SETTLE_SECONDS = 10.0
 PROMISED_SECONDS = 5.0
 
@@ -74,10 +75,7 @@ class Bench:
             self._jobs = [each for each in client.submit_many(specs) if isinstance(each, str)]
         require(len(self._jobs) == len(specs), "every job was admitted")
         self._ends = list(zip(moments, self._jobs, strict=False))
-        seconds, _ = timed(self._wait_for_saves)
-        started, saved = (len(crowd.jobs_with(kind)) for kind in ("start", "save"))
-        show("Warming up", f"after {seconds:.0f} s, {started:,} jobs had started and {saved:,} had saved")
-        self.is_warm = saved >= len(specs)
+        self._wait_for_saves()
 
     def measure(self) -> None:
         options, start = self._options, time.time() + LEAD_SECONDS
@@ -171,13 +169,19 @@ class Bench:
         show("Busiest imitator" + when, f"{max(used[pid] for pid in self._crowd.pids):.0%}")
 
     def _wait_for_saves(self) -> None:
-        """A pool that cannot warm up in time is measured all the same, to show which process is full."""
+        """A job's second save soon follows its first, whatever its interval.
 
-        def seen() -> bool:
-            return bool(self._crowd.pids) and len(self._crowd.jobs_with("save")) >= len(self._jobs)
-
-        with suppress(TimeoutError):
-            wait_until("every job's save", seen, every=1, seconds=self._options.warm_up)
+        A pool that cannot warm up in time is measured all the same, to show which process is full.
+        """
+        crowd, began, shown = self._crowd, time.time(), 0.0
+        while crowd.pids and not self.is_warm and shown < self._options.warm_up:
+            time.sleep(1)
+            saves = Counter(each.job for each in crowd.sightings("save"))
+            twice, seconds = sum(count > 1 for count in saves.values()), time.time() - began
+            self.is_warm = twice >= len(self._jobs)
+            if self.is_warm or seconds >= min(shown + PROGRESS_SECONDS, self._options.warm_up):
+                counts = f"{len(crowd.jobs_with('start')):,} started, {len(saves):,} saved, {twice:,} twice"
+                show(f"After {(shown := seconds):.0f} s", counts)
 
     def _rate(self, kind: str, start: float) -> float:
         seconds: float = self._options.seconds
@@ -195,7 +199,7 @@ def main() -> None:
     parser = parser_of(__doc__)
     parser.add_argument("--jobs", type=int, default=2000, help="running at any time")
     parser.add_argument("--slots", type=int, default=1, help="of each host")
-    parser.add_argument("--warm-up", type=float, default=300, help="seconds to wait for every first save")
+    parser.add_argument("--warm-up", type=float, default=300, help="seconds to wait for two saves a job")
     parser.add_argument("--saves", type=float, default=400, help="a second")
     parser.add_argument("--ends", type=float, default=40, help="a second")
     parser.add_argument("--polls", type=float, default=200, help="a second")
@@ -218,7 +222,7 @@ def main() -> None:
             bench.measure()
             if options.pause:
                 bench.pause()
-            require(bench.is_warm, "every job had saved before the measurement")
+            require(bench.is_warm, "every job had saved twice before the measurement")
 
 
 if __name__ == "__main__":
