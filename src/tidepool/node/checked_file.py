@@ -23,16 +23,18 @@ def read_checked(path: Path, kind: type[T]) -> T:
 
 
 def encode_checked(value: object) -> bytes:
-    fields = msgspec.to_builtins(value)
-    return msgspec.json.encode({**fields, _FIELD: _checksum(fields)})
+    """`value` must encode as an object. It is encoded only once, as it may have megabytes."""
+    text = msgspec.json.encode(value)
+    last = msgspec.json.encode({_FIELD: _checksum(text)})
+    return last if text == b"{}" else b",".join((text[:-1], last[1:]))
 
 
 def decode_checked(content: bytes, kind: type[T]) -> T:
     fields = msgspec.json.decode(content, type=dict[str, Any])
-    if _FIELD in fields and fields.pop(_FIELD) != _checksum(fields):
+    if _FIELD in fields and fields.pop(_FIELD) != _checksum(msgspec.json.encode(fields)):
         raise ValueError("it does not match its checksum")
     return msgspec.convert(fields, kind, str_keys=True)
 
 
-def _checksum(fields: dict[str, Any]) -> str:
-    return blake3(msgspec.json.encode(fields)).hexdigest(16)
+def _checksum(text: bytes) -> str:
+    return blake3(text).hexdigest(16)
