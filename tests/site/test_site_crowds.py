@@ -2,7 +2,9 @@ import pytest
 
 from drills.chaos.agent import Agent
 from drills.chaos.layout import grid
+from drills.chaos.program import Program
 from tests.chaos.scripted import Pool
+from tidepool.site.campus import CampusCore, Mail
 from tidepool.site.controller import ControllerCore
 from tidepool.site.reconcile.reconciler import Reconciler
 
@@ -64,4 +66,59 @@ def test_a_controller_whose_every_turn_is_cut_short_still_does_everything(monkey
     lost = pool.runner(jobs[0])
     lost.kill()
     pool.until(lambda: pool.runner(jobs[0]) is not lost)
+    pool.finish(*jobs)
+
+
+@pytest.fixture
+def crowd(monkeypatch):
+    """Sixty jobs have made their first captures together, and their controller looks at ten jobs a second."""
+    pool = Pool(grid("north", 4, 20))
+    array = pool.submit(Program(steps=2, step_seconds=40, lingers=True), array=60, checkpoint_every=600)
+    jobs = [f"{array}.{task}" for task in range(60)]
+    pool.until(lambda: all(pool.starts(job) for job in jobs))
+    pool.run(2)
+    reconcile, drain, next_wake = Reconciler.reconcile, CampusCore.drain, CampusCore.next_wake.fget
+    looked_at, busy_until = [], {}
+
+    def count(reconciler, job):
+        looked_at.append(job)
+        return reconcile(reconciler, job)
+
+    def plod(campus, now, wall, _):
+        if now < busy_until.setdefault(campus, now + 60):
+            return Mail([], [])
+        looked_at.clear()
+        mail = drain(campus, now, wall, lambda: len(looked_at) >= 20)
+        busy_until[campus] = now + 0.1 * len(looked_at)
+        return mail
+
+    monkeypatch.setattr(Reconciler, "reconcile", count)
+    monkeypatch.setattr(CampusCore, "drain", plod)
+    wake = property(lambda campus: max(next_wake(campus), busy_until.get(campus, 0)))
+    monkeypatch.setattr(CampusCore, "next_wake", wake)
+    pool.run(60)
+    assert unsaved(pool, jobs) == jobs
+    return pool, jobs
+
+
+def unsaved(pool, jobs):
+    return [job for job in jobs if not pool.status(job).saved_checkpoint]
+
+
+def test_a_controller_that_is_behind_finishes_some_saves_before_it_begins_all(crowd):
+    pool, jobs = crowd
+    pool.run(12)  # too short to look at every job three times
+    assert len(unsaved(pool, jobs)) <= 50
+    pool.until(lambda: not unsaved(pool, jobs))
+    pool.finish(*jobs)
+
+
+def test_jobs_whose_saves_are_put_off_are_still_replaced_when_their_hosts_die(crowd):
+    pool, jobs = crowd
+    pool.run(6)
+    lost = unsaved(pool, jobs)[::10]
+    for job in lost:
+        pool.runner(job).kill()
+    pool.until(lambda: all(len(pool.starts(job)) > 1 for job in lost))
+    assert set(unsaved(pool, jobs)) - set(lost)
     pool.finish(*jobs)

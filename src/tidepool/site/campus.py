@@ -47,6 +47,7 @@ from tidepool.model.site_messages import (
 from tidepool.policy import links
 from tidepool.policy.timetable import closes_in, restarts_in
 from tidepool.policy.tuning import Tuning
+from tidepool.site.backlog import Backlog
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
 from tidepool.site.links.gauge import UplinkGauge
@@ -64,6 +65,7 @@ from tidepool.site.state import CampusState
 CHORES_SECONDS = 2.0
 RESYNC_SECONDS = 300.0
 MOST_ROUNDS = 200  # of reconciling, for one batch of events
+LEAST_FROM_BACKLOG = 4  # jobs a turn, however much else there is
 
 log = logging.getLogger(__name__)
 
@@ -91,6 +93,7 @@ class CampusCore:
         self.overruns = 0
         self.mishaps = Mishaps(state)
         self._is_settled = True  # or the last turn ran out of time
+        self._backlog = Backlog(state)
         self._jobs_seen = 0
         self._load: Load | None = None
         self._link_use: dict[str, float] = {}
@@ -103,9 +106,13 @@ class CampusCore:
 
     @property
     def next_wake(self) -> float:
-        if not self._is_settled:
+        if self._is_behind:
             return self.state.clock.now
         return min(self.state.next_deadline, self._chores_at, self._gauge.next_wake)
+
+    @property
+    def _is_behind(self) -> bool:
+        return not self._is_settled or bool(self._backlog)
 
     def host(self, name: HostName) -> Host | None:
         """One of this campus's own hosts, if the broker has told of it."""
@@ -216,33 +223,56 @@ class CampusCore:
         """Once `must_stop` says so, the rest is left for the next call. Each call does something."""
         state = self.state
         state.clock.now, state.clock.wall_offset = now, wall - now
-        state.mark_due()
+        for job in state.pop_due():
+            if not (self._is_behind and self._backlog.takes_timer(job)):
+                state.mark(job)
         if now >= self._chores_at:
             self._do_chores()
-        self._is_settled = self._settle(must_stop)
+        self._is_settled = self._work(must_stop)
         self._publish()
         mail = Mail(state.to_hosts, state.to_broker)
         state.to_hosts, state.to_broker = [], []
         return mail
 
-    def _settle(self, must_stop: Callable[[], bool]) -> bool:
-        state = self.state
+    def _work(self, must_stop: Callable[[], bool]) -> bool:
+        """Whether nothing is left but the backlog."""
+        if not self._take_from_backlog(must_stop):
+            return False
         if not self._is_settled:  # or no copy would set out for as long as there are jobs to look at
-            state.links.grant(must_stop)
+            self.state.links.grant(must_stop)
+        while self._settle(must_stop):
+            if not self._backlog or must_stop():
+                return True
+            if not self._take_from_backlog(must_stop):
+                break
+        return False
+
+    def _take_from_backlog(self, must_stop: Callable[[], bool]) -> bool:
+        """False if time ran out."""
+        if self._backlog:
+            self._offer_slots()
+        for _ in range(min(LEAST_FROM_BACKLOG, len(self._backlog))):
+            job = self._backlog.pop()
+            if self.state.jobs.get(job.id) is job:
+                self._reconcile(job)
+            if must_stop():
+                return False
+        return True
+
+    def _settle(self, must_stop: Callable[[], bool]) -> bool:
+        state, is_behind = self.state, self._is_behind
         for _ in range(MOST_ROUNDS):
             self._membership.review_quarantines()
             if not (state.dirty or state.has_free_slot):
                 is_granted = state.links.grant(must_stop)
                 if not (is_granted and state.dirty):
                     return is_granted
-            if state.has_free_slot:
-                state.has_free_slot = False
-                self._offer_slots()
+            self._offer_slots()
             self._exchange.call_off_needless()
             dirty, state.dirty = state.dirty, {}
             left = iter(sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty)
             for job in left:
-                if state.jobs.get(job.id) is job:
+                if state.jobs.get(job.id) is job and not (is_behind and self._backlog.takes_first_save(job)):
                     self._reconcile(job)
                 if must_stop():
                     state.dirty = dict.fromkeys(left) | state.dirty
@@ -257,6 +287,7 @@ class CampusCore:
         return True
 
     def _reconcile(self, job: Job) -> None:
+        self._backlog.discard(job)
         try:
             self.state.wake(job, self._reconciler.reconcile(job))
         except Exception as error:
@@ -265,6 +296,9 @@ class CampusCore:
     def _offer_slots(self) -> None:
         """Before any other job is looked at."""
         state = self.state
+        if not state.has_free_slot:
+            return
+        state.has_free_slot = False
         leaving = [job for job in state.dirty if job.run.leaves_for and state.jobs.get(job.id) is job]
         crossing = [state.jobs[job] for each in state.fleet.other_campuses.values() for job in each.expects]
         for job in leaving:

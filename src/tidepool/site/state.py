@@ -1,7 +1,7 @@
 """What a campus's core knows, the only ways in which it speaks, and its queue of jobs to reconcile."""
 
 import heapq
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from math import inf
 from random import Random
 
@@ -157,10 +157,10 @@ class CampusState:
     def next_deadline(self) -> float:
         return self._deadlines[0][0] if self._deadlines else inf
 
-    def mark_due(self) -> None:
+    def pop_due(self) -> Iterator[Job]:
         while self._deadlines and self._deadlines[0][0] <= self.clock.now:
             at, job_id = heapq.heappop(self._deadlines)
             job = self.jobs.get(job_id)
             if job and job.deadline == at:
                 job.deadline = inf
-                self.dirty[job] = None
+                yield job

@@ -1,0 +1,13 @@
+# 2620: when thousands of a campus's jobs started together, few were saved for minutes
+
+State: fixed.
+
+**Found by** the first emulated run of 32,000 jobs with output.
+
+**How it showed.** Of 8,183 jobs that had started on one campus, 372 were saved after a minute and 1,201 after two. Its controller was at 99% of a core.
+
+**Cause.** The controller looked at its jobs in turn, so each step of a save waited for a step of every other. Thousands of copies then queued for links, and the queues themselves took the time.
+
+**Fix.** A controller that is behind puts off first saves that have not begun, and the timers of undisturbed jobs (`site/backlog.py`). See [the figures](../leader-at-scale.md).
+
+**Test.** `test_a_controller_that_is_behind_finishes_some_saves_before_it_begins_all` in `tests/site/test_site_crowds.py`.
