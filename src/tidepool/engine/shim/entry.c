@@ -13,10 +13,7 @@ __asm__(".text\n"
         "push %rcx\n push %r9\n push %r8\n push %r10\n push %rdx\n push %rsi\n push %rdi\n push %rax\n"
         "mov %rsp, %rdi\n mov %rsp, %rbx\n and $-16, %rsp\n call *%r11\n mov %rbx, %rsp\n"
         "pop %rdi\n pop %rdi\n pop %rsi\n pop %rdx\n pop %r10\n pop %r8\n pop %r9\n pop %rcx\n"
-        "pop %rbx\n testb $4, 1(%rsp)\n jnz 2f\n" /* `popf` is slow, and only the flag of direction needs it */
-        "mov %rax, %r11\n movzwl (%rsp), %eax\n rol $8, %ax\n and $8, %al\n add $0x7f, %al\n sahf\n mov %r11, %rax\n"
-        "lea 136(%rsp), %rsp\n jmp *%rcx\n"
-        "2: popf\n lea 128(%rsp), %rsp\n jmp *%rcx\n");
+        "pop %rbx\n popf\n lea 128(%rsp), %rsp\n jmp *%rcx\n");
 
 /* It must hold for all that the filter in traps.py hands over. */
 static int is_ours(const struct call *call) {
