@@ -47,8 +47,38 @@ and a load of 140, so all ran under `chrt -r 1`. These are the median pairs, wit
 | A shell that only starts pipelines | 0.71 s | -0.7% (-4.6 to 2.3) | **+49.3%** (39.2 to 53.7) |
 
 An earlier run, which was stopped, gave -3.3% and -3.6% for the first, and +2.4% and +16.1% for `stat`. The targets are 1%, and 3% for a job that forks or calls `stat` all
-the time. The noise is too great to show that either is met, and after a restore the second is clearly missed. Each new program pays a trip to process 1 for each place
-that it calls from, about 0.4 ms in all. Nothing has been tuned. Rewriting the loader's and libc's known places in one trip is the first thing to try.
+the time. The noise is too great to show that either is met, and after a restore the second is clearly missed.
+
+### Tuning
+
+Each new program paid a trip to process 1 for each place that it calls from, about seven. `drills/bench/shim_floor.c` gives the kernel's own prices: 12.5 µs
+of CPU for a trip (23 between cores), 14 for mapping the shim, and 7 for rewriting a page. With a trip for the loader, one for libc, one to map the shim, and six
+places, the floor is 94 µs. The shell above spends 1,750 µs on each program, so that is 5%, and **this design cannot meet 3%**.
+
+These are that shell's CPU time after a restore against before, with process 1's. Each is the median and range of seven pairs, on a busy machine:
+
+| Change | Slowdown | Its own gain |
+|---|---|---|
+| None | +51% (38 to 60) | |
+| Process 1 diverts a thread in C, not through `ctypes` | +38% (35 to 47) | 13 points |
+| Both filters look for `stat` first | +47% (33 to 49) | None here. In a profile of the `stat` loop, the filters' share fell from 4.0% to 2.4%. |
+| Process 1 lists the places that it traps often, and a program rewrites a library's in one trip | +31% (28 to 38) | 7 to 16 points. Seven trips became two. |
+
+A profile blamed `popf` for a third of the shim's time. Doing without it left the shim's share of the `stat` loop at 6.5%, so that was undone. That loop is
+still 13% slower in CPU time (3 to 31).
+
+An idle machine is far worse in elapsed time than a busy one. These are the medians of three alternate runs of `slowdown --pairs 3` on an idle VM of 32 cores:
+
+| After a restore | Before tuning | After |
+|---|---|---|
+| The shell | +209, +192, +164% | +194, +105, +110% |
+| The `stat` loop | +14, +13, +15% | +14, +21, +17% |
+| Python that computes | +2, +2, +4% | -20, -5, +4% |
+
+Before any restore, the same runs gave -9 to +16%, which shows the noise. The likely cause of the shell's loss is that each of a program's eight or so
+handovers wakes an idle virtual core. Holding both threads on one core would avoid that, but could undo a parent's own pinning of its child. It was not tried.
+
+### Many files
 
 With 249,900 files in one half-read folder on ext4, every name came back once, in order and with its inode, through two restores. The records take 28 MB. The
 engine's part of a pause was 0.57 to 0.82 s, and 0.91 to 1.30 s after a restore. Restoring took 4.4 and 4.5 s once the files were there, and 187 MB in
