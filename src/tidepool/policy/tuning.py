@@ -26,7 +26,6 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # Past that price of a write, in jobs' seconds, no whole copy is made that a save does not need.
     dear_seconds_a_gigabyte: float = 3.0
     usual_life_seconds: float = 16 * 3600.0  # of a job
-    early_save_share: float = 0.7  # of its interval, after which a save takes the place of a repair
     oldest_save_seconds: float = (
         5 * 3600.0
     )  # whatever disks and drafts say, so that one is done within six hours

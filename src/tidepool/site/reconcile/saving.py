@@ -60,7 +60,6 @@ class Saving:
                 and not self._pacer.may_stay_draft(job, draft)
             )
             or self._state.clock.reached(self._pacer.save_due_at(job))
-            or self._replaces_repair(job, draft, runner)
         ):
             save.begin(draft, SavePhase.REPLICATING)
 
@@ -163,15 +162,6 @@ class Saving:
     def _has_lost_draft(self, job: Job, runner: Host) -> bool:
         draft = job.record.draft
         return draft is not None and all(host is runner for host in self._state.sources(job, draft))
-
-    def _replaces_repair(self, job: Job, draft: Capture, runner: Host) -> bool:
-        """A new holder needs a whole copy, which may as well be of newer work."""
-        return (
-            writes_are_dear(self._state)
-            and self._pacer.is_nearly_due(job, draft)
-            and self._copies.needs_repair(job, runner)
-            and not self._copies.is_sending(job)
-        )
 
     def _keep_as_draft(self, job: Job, capture: Capture, runner: Host) -> None:
         save, checkpoint = job.save, capture.proposal.checkpoint

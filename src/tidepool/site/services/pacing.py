@@ -179,9 +179,6 @@ class Pacer:
         pace = job.pace
         return pace.draft_interval > 0 and capture.at + pace.draft_interval / 2 < self._save_at(job)
 
-    def is_nearly_due(self, job: Job, draft: Capture) -> bool:
-        return draft.at > job.save.safe_at + self._state.tuning.early_save_share * job.pace.interval
-
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
         return self._save_at(job) + 2 * job.pace.draft_interval
