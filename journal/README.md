@@ -56,7 +56,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [controller](controller.md) | The controller's states and services |
 | | [one-queue](one-queue.md), [power-offs](power-offs.md), [rules](rules.md) | Full pools, replicas, correlated losses, and what each scheduling rule gains |
 | | [memory-in-snapshots](memory-in-snapshots.md), [snapshots-against-files](snapshots-against-files.md) | A job's memory as page deltas, and what that costs against saving itself |
-| | [placing-snapshots](placing-snapshots.md) | Where a job runs and is held, when it can resume only on like hosts |
+| | [placing-snapshots](placing-snapshots.md), [snapshots-under-faults](snapshots-under-faults.md) | Where a job runs and is held, when it can resume only on like hosts |
 | | [health](health.md) | Telling a broken host or lab from a broken job |
 | | [tails](tails.md) | The slowest saves and restores |
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md), [checking-0.4](checking-0.4.md) | How the promises are tested, and what that found |

@@ -31,4 +31,4 @@ It counts as a failure to set the job up, which [health](health.md) already know
 six labs, or all that suit it, the job is held with the engine's words. Nothing leads back to an older checkpoint or to the inputs.
 
 A rerun from another job's snapshot is a new job with a platform. The broker's queue has one demand for a whole array, whose tasks may have saved on
-different classes. So the campus that gets such a job treats it as a restore, and finds a host on any campus.
+different classes. So the campus that gets such a job treats it as a restore, and finds a host on any campus. It still waits behind the real restores.

@@ -36,7 +36,7 @@ All runs were on one 32-core virtual machine that other work kept at a load of 3
 
 Three of these are one kind, and the worst: CRIU saves what it cannot restore, and that is learnt only once the host has gone. So 28 more odd states were probed, of sessions, limits, sockets, permissions and deleted files. 24 came back, and 4 were declined. That does not show that none is left.
 
-**Not explained.** Ruby once went 150 s unsaved with no reason in `status`, at a load of 190, and not in the next two runs. PyTorch, with 1.1 GB of software, took 55 to 95 s from one start to the next, and its hosts logged that the software "was not fetched ahead". One of its transfers was refused as "larger than its order allows", and the job went on.
+**Not explained then**, but [looked into later](snapshots-under-faults.md#three-sightings-on-real-pools). Ruby once went 150 s unsaved with no reason in `status`, at a load of 190, and not in the next two runs. PyTorch, with 1.1 GB of software, took 55 to 95 s from one start to the next, and its hosts logged that the software "was not fetched ahead". One of its transfers was refused as "larger than its order allows", and the job went on.
 
 ## Programs
 

@@ -3,13 +3,13 @@
 import pytest
 
 from drills.chaos.duties import Duties
-from drills.chaos.layout import PLATFORM
+from drills.chaos.layout import MIB, PLATFORM, Desktop
 from drills.chaos.trial import run_seed
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos import mutants
 from tests.chaos.scripted import Pool
-from tests.site.test_site_platforms import NEWER, OTHER, labs, saved_in
+from tests.site.test_site_platforms import NEWER, OTHER, drain, labs, saved_in
 
 
 @pytest.mark.parametrize("mix", ["upkeep", "damage", "crowd", "networks", "workflows"])
@@ -76,3 +76,16 @@ def test_a_suitable_host_that_is_left_idle_is_caught(monkeypatch):
     mutants.only_the_same_cpu_will_do(monkeypatch.setattr)
     with pytest.raises(Broken, match="could have been started on north-b1"):
         lose_a_job_that_only_a_newer_cpu_suits()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2600: a small copy keeps a snapshot off")
+def test_a_small_copy_does_not_keep_a_restore_off_a_host_with_the_disk_for_its_files():
+    small = Desktop("small", "north", "north-s", spare_disk=80 * MIB)
+    pool = Pool((*labs(PLATFORM, OTHER), small))
+    job = saved_in(pool, "north-a")
+    drain(pool, "north-s")
+    pool.until_state(other := pool.submit(checkpoint="files"), "running")
+    drain(pool, "north-s", False)
+    pool.until_saved(other)
+    pool.runner(job).power_off()
+    pool.until(lambda: pool.status(job).host == "small", 300)
