@@ -11,7 +11,7 @@ until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do
     echo x; echo x >>count
     printf x >&$TIDEPOOL_FD; read -r _ <&$TIDEPOOL_FD; sleep 0.1
 done
-exit 3
+echo failing >&2; exit 3
 """
 
 

@@ -242,6 +242,7 @@ class Saved(Struct, frozen=True):
     cost: SaveCost | None = None
     mac: str = ""  # of the job, the checkpoint, its end and its output
     platform: Platform | None = None  # as in its proposal
+    output: Output | None = None  # at the safe point; set once the job's end has committed more
 
     @property
     def captured_at(self) -> float:
@@ -325,6 +326,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """The saved checkpoint, unless it is of an end that was a failure, whose files may be torn."""
         saved = self.saved
         return saved.checkpoint if saved and (saved.end is None or saved.end.is_success) else None
+
+    def committed(self, saved: Saved) -> CommittedSave:
+        output = saved.output or self.output
+        return CommittedSave(replace(saved, output=None), output, self.needs, self.time_limit)
 
     @property
     def checkpoint(self) -> Checkpoint | None:

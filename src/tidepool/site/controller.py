@@ -24,7 +24,7 @@ from tidepool.model.host_messages import (
     handshake_seconds,
 )
 from tidepool.model.ids import Address, CampusName, HostName, LabName
-from tidepool.model.job import CommittedSave, Stamp
+from tidepool.model.job import Stamp
 from tidepool.model.site_messages import (
     SITE_SILENCE_SECONDS,
     Assign,
@@ -126,7 +126,7 @@ class ControllerCore:
         return tuple(
             KnownSave(
                 each.id,
-                CommittedSave(each.saved, each.output, each.needs, each.time_limit),
+                each.committed(each.saved),
                 each.holders,
                 {host.name: (host.lab.campus, host.lab.name) for host in campus.state.named(each.holders)},
             )

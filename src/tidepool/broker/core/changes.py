@@ -260,6 +260,8 @@ class Changes:
             self._check_chain(record, beyond(record.output, ending.receipts), ending.output)
         if ending.results and not self._signer.made_results(record.id, ending.results):
             raise RefusedError("the vault has not vouched for the results")
+        if record.saved and ending.output not in (None, record.output):
+            record = replace(record, saved=replace(record.saved, output=record.output))
         return replace(
             record,
             output=ending.output or record.output,

@@ -25,7 +25,7 @@ def label_for(record: JobRecord, root: Digest, bundle: Bundle) -> bytes:
     """Empty unless `root` is that of the job's latest checkpoint. Older hosts name none."""
     if not (record.saved and record.campus and record.saved.checkpoint.root == root):
         return b""
-    save = CommittedSave(record.saved, record.output, record.needs, record.time_limit)
+    save = record.committed(record.saved)
     return msgspec.msgpack.encode(Label(record.id, record.campus, save, bundle))
 
 

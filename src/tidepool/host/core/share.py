@@ -94,7 +94,7 @@ class Share:
         if record and not self.instance:
             self._free_saved_draft(record)
         if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:
-            self.save = CommittedSave(record.saved, record.output, record.needs, record.time_limit)
+            self.save = record.committed(record.saved)
         if instance := self.instance:
             assert self.record is not None
             self._free_draft(instance, self.record)
