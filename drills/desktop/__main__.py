@@ -37,6 +37,7 @@ StandardOutput=file:/dev/ttyS1
 }
 WITH_GNOME = ("sleep", "shared")
 MOST_SECONDS = 3600
+TCG = "tcg,thread=single"  # with more, QEMU 7.2 makes Linux 6.12 panic
 CPU = "max,avx2=off"  # QEMU 7.2 gets a gather of AVX2 wrong, which crashes numpy's `argsort`
 
 
@@ -79,11 +80,11 @@ def main(scene: str, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         build(folder)
     program(), library()  # the desktop has no compiler
-    options = f"root=/dev/vda console=ttyS0 systemd.wants=drill.service gnome.is_vm=0 scene={scene}"
+    options = f"root=/dev/vda console=ttyS0 panic=-1 systemd.wants=drill.service gnome.is_vm=0 scene={scene}"
     with tempfile.NamedTemporaryFile(dir=folder) as code:
         run("tar", "-cf", code.name, "-C", CHECKOUT, "--exclude=__pycache__", "src", "drills")
         command = [
-            *("timeout", str(MOST_SECONDS), "qemu-system-x86_64", "-machine", "q35", "-accel", "tcg"),
+            *("timeout", str(MOST_SECONDS), "qemu-system-x86_64", "-machine", "q35", "-accel", TCG),
             *("-cpu", CPU, "-smp", "4", "-m", "6G", "-nic", "none", "-display", "none", "-no-reboot"),
             *("-kernel", f"{folder}/vmlinuz", "-initrd", f"{folder}/initrd.img"),
             *("-append", options if scene in WITH_GNOME else f"{options} systemd.mask=gdm.service"),
