@@ -52,13 +52,13 @@ Under emulation a step takes longer than the clock's tick allows, and a reading 
 `python -m drills.platforms` moves jobs between emulated hosts with Linux 6.1 and 6.12, or with five CPUs, as an ordinary user under Yama.
 One CPU was Haswell without FMA. OpenBLAS died on that before any snapshot, so it is now Ivy Bridge.
 
-Its last runs shared a machine with a load of 130, and were stopped after 15 minutes at most:
-
 | Case | Result |
 |---|---|
 | CPUs, `clocks` and `signals` | Right on every move that the rule allows |
-| CPUs, OpenBLAS, `mixed` and Java | Right on the 3, 2 and 1 moves that were reached |
-| Kernels, `clocks` and `signals` | No crash in at least 18 moves of the 50, and no verdict |
-| Kernels, `mixed` | Wrong at its first move, from the shim's fault above. After the fix, no crash in at least 7 moves, and no verdict. |
+| CPUs, OpenBLAS, `mixed` and Java | Each right on all 5 of those moves |
+| Kernels, `clocks` and `signals` | Each right through 50 moves. 3 and 14 snapshots were declined for a thread in the vDSO. |
+| Kernels, `mixed` | Right through 50 moves, with 1 such decline. An early run was wrong at its first move, from the shim's fault above, and another saved nothing, as the drill had not built the capture's library. |
+
+All of these ran before the shim was [tuned](snapshot-identity.md#tuning).
 
 No second real CPU was tried, and QEMU does not emulate AVX-512.
