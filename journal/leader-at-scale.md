@@ -114,3 +114,60 @@ At 1,400 hosts and 2,100 jobs (`--hosts 4000 --slots 3 --campuses 2 --queued 0 c
 |---|---|---|
 | The controller is killed | 2.1 s | 2.2 s |
 | All servers are paused for 40 s | 3.9 s | 2.5 s |
+
+## 32,000 jobs with output: not shown
+The aim: 32,000 jobs on 4,000 hosts, each saving with output every 2 minutes, beside 40 ends a second and 1,000 followers, with no process above 70% of a core.
+`python -m drills.bench.traffic --jobs 32000 --slots 10 --saves 267 --followers 1000` plays it. One quiet run of 5c17e608 was measured for 15 s, about 90 s after all jobs were submitted together.
+At 81 s, 26,915 had started and 19,791 had saved. **So these are figures of the rush, at 421 saves, 37 ends and 200 polls a second. The steady state has not been measured.**
+
+| Share of a core | Main | Vault | etcd |
+|---|--:|--:|--:|
+| The leader | **84%** | **75%** | 21% |
+| The followers | 27, 6% | 64, 57% | 22, 53% |
+| The controllers, biggest first | **100, 99, 100**, 32, 20, 10% | | |
+
+No link was lost, no job restarted, and all 600 ends were read back correctly. `status` took 35 ms (p99 209). Some followers had no answer, and their jobs may not have saved yet.
+A longer run, after the changes below, was cut off by a time limit and left no figures.
+
+### The profile
+By `py-spy --gil`, busy, so time outside the interpreter's lock is left out. "An eighth" is that row with every rate divided by eight, though it made 93 saves a second and not 33:
+a job's second save comes 20 s after its first, and that wave fell in the window. The benchmark now waits it out. "The rush" is the biggest campus alone, with one broker and
+no output: 1,400 hosts of ten slots get 11,200 jobs at once.
+
+| Process | Its samples |
+|---|---|
+| The leader, an eighth (30% of a core) | Writing HTTP 16%, and websockets 9%. Calls to etcd 7%. Calls into the core 8%, of which changes to jobs are 2%. Vaults' questions 4%. Looking for cold records 3% |
+| Its vault (22%) | Emptying the write log 11%, storing 10%, reading output 7%, checking for damage 5% |
+| The biggest controller (17%) | Reconciling 26%, writing to sockets 12%, the saves file 11%, granting links 4% |
+| A controller in the rush, in its first minute (99%) | Choosing holders 37%, of which `disk_for` is up to 16%. Sorting the jobs that wait, 2 to 5% |
+| In its second | Granting links 20%, and looking every 3 s for holders with shorter queues 9% |
+
+**What we had expected was not there.** We meant to replace each save's question to the leader by a signed grant, but questions already travel in batches, and are 4% of its samples.
+`Assign` is sent only when a link is lost, and none was. What failed first was the controller's order of work ([2620](bugs/2620-a-crowd-of-first-saves-stalls.md)).
+
+**The roofline,** as an estimate. A full controller makes about 130 first saves a second, or 200 of a mix in which over a third are first saves: 7.7 and 4.7 ms each, with beats.
+The biggest campus has 93 saves and 14 new jobs a second, and a new job saves twice. That is at most 44 + 17 = 61% of a core, before starts and ends. So there is little to spare.
+
+### Each change alone
+**A backlog.** Once a turn has run out of time, the campus puts off first saves that have not begun, and the timers of jobs that run undisturbed. It takes them up in order when it has
+nothing else to do, and at least four a turn. Restores, ends, and news of saves and moves under way are never put off, but the timeout of a stalled copy may come late. A controller that keeps up decides as before.
+
+| The rush, busy, three runs each, alternately | Every job in turn | A backlog |
+|---|---|---|
+| Jobs saved after 40 s | 250, 363, 402 | 2,622, 2,734, 3,050 |
+| Saves a second, in the last 10 s of those | 10, 10, 10 | 130, 150, 189 |
+| After 2 minutes, one run: started; saved | 8,183; 1,201 | 9,400; 8,487 |
+
+It has a price, since a job that is looked at sooner has gathered less news. In the test's pool of 60 jobs, where every look costs the same, first saves
+come from 9 s in place of 15, but the last at 39 s in place of 24. And a campus that is behind still takes few new jobs: 1,800 had not started after 2 minutes.
+
+**Encoding the saves file once.** It was turned into lists, and then encoded twice. With 3,653 jobs (1.9 MB) a write's encoding took 20 to 25 ms, and now takes 5.0 to 5.4, for the same bytes.
+Appending would save the rest, and the disk's writes, but needs a new format.
+
+### What is left, in order
+1. Measure the steady state, and a failover in it. Warming up takes several minutes.
+2. In a rush, look for shorter queues when a link eases, and not every 3 s for each job. Keep each band's sum in the link scheduler, where `_victims` sorts a link's flows at every grant.
+   Keep each host's awaited bytes, which `disk_for` adds up at every draw.
+3. The leader's samples are mostly sockets and HTTP. Let followers hold the waits for output, and pass reads on in batches. Then gather the messages to a controller over several commits.
+4. Append to the saves file, and look for cold records only among those that have changed.
+5. Make `Assign` incremental, if the failover shows a need.
