@@ -51,6 +51,7 @@ All simulated, with the policy of 0.4.0 and its budget of 330 GB, on one seed ea
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|
 | The twin | 7 to 11 | **2.70** | 0.07 | 0.41 | 1.64 | 0.11 | 0.21 | 0.20 | 263 |
 | The target pool, server with deltas | 7 to 21 | **3.03** | 0.05 | 0.57 | 1.63 | | 0.55 | 0.19 | 2 |
+| `small-whole`, with 5.25 more for write-back | 9 to 12 | **19.0** | 0.08 | 1.13 | 8.43 | 0.04 | 0.22 | 0.22 | 6,643 |
 | `small-whole`, the server | 9 to 12 | **4.40** | 0.06 | 2.45 | 0.56 | | 0.39 | 0.85 | 1 |
 
 Of the twin's 263 GB, deltas were 144 and captures that overflowed 8. The rest were whole copies: 46 for neighbours, spares and changes of holder, 30 for repairs, 25 for first saves, 9 for restores and 2 in the background.
@@ -58,3 +59,4 @@ Saves were 29 minutes old on average, and drafts 11.
 
 The server's settings were changed one at a time, on the twin with seed 101. None beat the 1.57% of those that it had: `cpu_weight` 0.2 and 0.5 gave 1.57 and 1.60, `fill` 0.7 and 1.2 gave 1.90 and 1.78,
 `queue_seconds` 15 and 80 gave 1.83 and 1.58, and random placement 2.32. Keeping room for the largest jobs gave 1.61, and was on for the full pool's run.
+Without it, and with `queue_seconds=80` and `cpu_weight=0.2`, the full pool lost 2.76%. Those are now its settings there.
