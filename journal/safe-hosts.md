@@ -16,5 +16,7 @@ A local pool's launcher sets `TIDEPOOL_UNSAFE_HOSTS=1` for its controllers.
 **Cost.** A benched host takes no new copies either. A host of 0.4.0 says nothing, and so is used until it is upgraded.
 
 **Tests.** `tests/host/test_safeguards.py` and `tests/site/test_site_unsafe_hosts.py`. `python -m drills.desktop guards` is for the real service, with cgroups.
-That scene has not yet passed. In its one run the service's host became ready with no allowance, and then the guest's kernel panicked, at an `int3` in `__schedule` while a `tidepool` process ran.
-That looks like the emulator running code that another CPU was patching, but it is not confirmed.
+That scene has not yet passed whole. In its best run a stranger's kill, a stop and a full disk each cost only the instance, and jobs of both kinds were held at their memory.
+Before its last part, about an ordinary user's agent, the guest's kernel panicked at an `int3` in `__schedule`, as it had once before.
+That looks like the emulator running code that another CPU was patching, so the scenes now use one thread.
+In another run, on a machine with a load of 90, the host offered no snapshots. Its log was lost, so the cause is unknown. A failed scene now prints it.

@@ -62,3 +62,5 @@ One CPU was Haswell without FMA. OpenBLAS died on that before any snapshot, so i
 All of these ran before the shim was [tuned](snapshot-identity.md#tuning).
 
 No second real CPU was tried, and QEMU does not emulate AVX-512.
+
+`python -m drills.desktop snapshots` has no verdict. Three services with cgroups proved a save and a restore, and a job was saved. The run was stopped after its first host was killed.
