@@ -27,6 +27,22 @@ Each figure is for that change alone, in CPU seconds a GB, as the median of thre
 The last still reads every opened file at every capture, so 10 GB of open data cost 3 s each time, and the disk's time if they are not cached.
 A file that was closed before the last check need not be read. But inotify merges equal events, so opens and closes cannot be counted, and a lease could make the job's own `open` fail. The engine's list of a frozen job's files would do, and is not used for this yet.
 
+## All of it together
+
+32e2e53f and ec5e10f4 took turns, three times, on a quiet VM of 32 cores. Six benchmarks ran side by side, each on cores of its own. The second commit also has [turns](admitting-captures.md), and the budget of 80 GB of writes a day.
+
+| | Before | After | Target |
+|---|--:|--:|--:|
+| Eight jobs' first pauses, s | 0.90; 0.76; 0.77 | 0.17; 0.17; 0.16 | |
+| Pause of 30 MiB | 0.061; 0.053; 0.059 | 0.056; 0.055; 0.056 | 0.05 |
+| Pause of 2,000 MiB with 150 changed | 0.33; 0.32; 0.33 | 0.27; 0.28; 0.32 | 0.25 |
+| The agents' CPU from one such save to the next, s | 5.8; 7.2; 7.5 | 8.8; 9.0; 9.3 | 1.5 |
+| An agent with two jobs that are a minute old, % of a core | 0.50; 0.52; 0.48 | 0.42; 0.41; 0.38 | 0.3 |
+| An empty job, ms | 151; 109; 106 | 119; 118; 98 | 80 |
+
+The idle agent's wakeups halved, since it no longer wakes a thread each second to look at a job's sessions. The CPU between saves is worse, and we do not know why: a draft may now fall between them.
+`drills.bench.saves heavy` cost 7.6 to 8.7 s a GB before, and afterwards did not end within the 75 s that it was given.
+
 ## What was not built
 
 | Idea | What it might gain | Why not |
