@@ -95,7 +95,7 @@ def main() -> None:
     if options.saves < 1 or options.lent < 2300 or not set(options.classes) <= set(CLASSES):
         parser.error(f"--saves is at least 1, --lent at least 2300, and the classes are {', '.join(CLASSES)}")
     fleet = regular_fleet(1, 3, 1)
-    (campus,) = fleet.campuses
+    campus = replace(fleet.campuses[0], daily_writes=2**50)  # or large saves would be hours apart
     labs = tuple(replace(lab, memory=options.lent * MIB) for lab in campus.labs)
     print(
         "| Class | Changed MiB | Pause s | CPU s: runner | Relaying holder | Last holder | All | Written MB "
