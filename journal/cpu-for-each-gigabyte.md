@@ -41,7 +41,7 @@ A file that was closed before the last check need not be read. But inotify merge
 | An empty job, ms | 151; 109; 106 | 119; 118; 98 | 80 |
 
 The idle agent's wakeups halved, since it no longer wakes a thread each second to look at a job's sessions. The CPU between saves is worse, and we do not know why: a draft may now fall between them.
-`drills.bench.saves heavy` cost 7.6 to 8.7 s a GB before, and afterwards did not end within the 75 s that it was given.
+`drills.bench.saves heavy` cost 7.6 to 8.7 s a GB before, and afterwards did not end within the 75 s that it was given. With the budget for writes lifted it ends again, and one run on a busy machine took 8.0 s a GB.
 
 ## What was not built
 
