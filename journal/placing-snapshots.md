@@ -32,3 +32,15 @@ six labs, or all that suit it, the job is held with the engine's words. Nothing 
 
 A rerun from another job's snapshot is a new job with a platform. The broker's queue has one demand for a whole array, whose tasks may have saved on
 different classes. So the campus that gets such a job treats it as a restore, and finds a host on any campus. It still waits behind the real restores.
+
+## Jobs that name no kind, while a pool is upgraded
+
+A host of 0.4.0 cannot take a snapshot, and upgrading thousands of desktops may take weeks. Three rules were weighed, and only the last was built.
+
+| Rule | Why not, or what it costs |
+|---|---|
+| Give every new job `checkpoint = "snapshot"` at admission | No new job would start until hosts were upgraded. |
+| Do so once two labs can take snapshots | A pilot in two labs would leave all other hosts idle. |
+| Let old hosts run such a job until it has a snapshot | There it is protected only as in 0.4.0. `status` says so, and naming the kind keeps a job off those hosts. |
+
+Servers of 0.4.0 drop a snapshot's platform, so a new host runs nothing under them. In `drills.upgrade --old e6ae0a1`, all 55 jobs were right.
