@@ -63,4 +63,5 @@ All of these ran before the shim was [tuned](snapshot-identity.md#tuning).
 
 No second real CPU was tried, and QEMU does not emulate AVX-512.
 
-`python -m drills.desktop snapshots` has no verdict. Three services with cgroups proved a save and a restore, and a job was saved. The run was stopped after its first host was killed.
+`python -m drills.desktop snapshots` passed after that tuning. A job moved among services with cgroups when one was killed and another stopped, and its 300 lines were
+those of an undisturbed run. Two earlier runs were stopped for lack of time.
