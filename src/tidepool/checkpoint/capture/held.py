@@ -61,8 +61,9 @@ class HeldPages:
         self._memory = mmap.mmap(-1, (_FIRST_SLOT + self._most) * PAGE, flags)
         self._memory.madvise(_MADV_WIPEONFORK)  # or starting a sandbox would make every page fault again
         self._memory.madvise(mmap.MADV_DONTDUMP)
-        with suppress(OSError):  # a kernel may have no huge pages, which cost a quarter as much to take
-            self._memory.madvise(mmap.MADV_HUGEPAGE, (_FIRST_SLOT + _SMALL_SLOTS) * PAGE)
+        if self._most > _SMALL_SLOTS:
+            with suppress(OSError):  # a kernel may have no huge pages, which cost a quarter as much to take
+                self._memory.madvise(mmap.MADV_HUGEPAGE, (_FIRST_SLOT + _SMALL_SLOTS) * PAGE)
         with tempfile.TemporaryFile(dir=folder) as file:
             self.pool = native.Pool(address(np.frombuffer(self._memory, np.uint8)), os.dup(file.fileno()))
         finalize(self, os.close, self.pool.file)
