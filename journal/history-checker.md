@@ -594,3 +594,15 @@ Under snapshots a job keeps its first epoch and prints no first line, so the che
 | A stale instance's commit | A line is dated outside the life of the instance whose part of the output it is in, or a saved copy's root covers another epoch. |
 
 `tests/history/` plants each in a record whose history looks sound. None has been planted in a running pool. [The twins' results](snapshots-against-files.md#in-the-drills).
+
+## First runs with snapshots as the default
+
+One run each, with fresh seeds, on a machine that was busy with other work.
+
+| Commit | Every check held | Broken |
+|---|---|---|
+| `dd2e05eb` | savers, drafts, mayhem, memory, resume, signals, holds, hosts, stale, last-copy, one-broker, upkeep | rescues, seed 13551: a lab carried 100% of its budget. rot, seed 1806: one broker kept blobs that a job never committed. |
+| `73e65821` | storm-snapshots, power-off-snapshots | |
+| `00d9df91` | neighbours, relays, workflows, wipes, decay | |
+
+Neither break lost anything, and neither has been traced or run again.
