@@ -39,6 +39,7 @@ _MISSING = {
     "mseal": 462,
 }
 _LAST_CALL = 468
+_SKIPPED = 0xFFFF_FFFF  # by a tracer, whose registers a refusal would overwrite
 _STATS = (4, 6, 5, 332, 262)  # first, since after a restore the kernel runs every filter for them
 _SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's file system may not take
 _MADVISE, _LAST_ADVICE = 28, 25
@@ -88,7 +89,7 @@ def install() -> None:
         _SETSOCKOPT: _socket_options(),
     }
     native = step(LOAD, NUMBER) + _if_any(_STATS, ALLOW) + b"".join(_if(*rule) for rule in rules.items())
-    native += _if(_LAST_CALL, refusal(errno.ENOSYS), IF_ABOVE) + ALLOW
+    native += _if(_SKIPPED, ALLOW) + _if(_LAST_CALL, refusal(errno.ENOSYS), IF_ABOVE) + ALLOW
     code = step(LOAD, ARCHITECTURE) + step(IF_EQUAL, NATIVE, 1) + ALLOW + native
     steps = ctypes.create_string_buffer(code)
     program = struct.pack("HP", len(code) // 8, ctypes.addressof(steps))
