@@ -603,6 +603,6 @@ One run each, with fresh seeds, on a machine that was busy with other work.
 |---|---|---|
 | `dd2e05eb` | savers, drafts, mayhem, memory, resume, signals, holds, hosts, stale, last-copy, one-broker, upkeep | rescues, seed 13551: a lab carried 100% of its budget. rot, seed 1806: one broker kept blobs that a job never committed. |
 | `73e65821` | storm-snapshots, power-off-snapshots | |
-| `00d9df91` | neighbours, relays, workflows, wipes, decay | |
+| `00d9df91` | neighbours, relays, workflows, wipes, decay, bases | |
 
 Neither break lost anything, and neither has been traced or run again.

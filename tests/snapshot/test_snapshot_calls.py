@@ -49,6 +49,7 @@ async def test_so_they_do_when_a_dump_finds_the_rest_of_one_about_to_begin(start
     monkeypatch.setattr("tidepool.host.runtime.leftovers.GRACE_SECONDS", 3.0)
     result = await asyncio.wait_for(job.finish(0.08, 0), 100)
     assert (result.outcome, result.stdout, result.stderr) == WELL
+    assert job.saves > 3
 
 
 async def test_so_they_do_when_every_snapshot_is_declined(start, program):
