@@ -61,7 +61,7 @@ class Exits:
         self._left_off: list[_LeftOff] = []
         self._leavings = Leavings()
         self._called_off: list[float] = []  # when; each may have been an exit
-        self._handling: set[str] = set()  # the processes that had a handler at the latest
+        self._handling: dict[str, str] = {}  # the signals that each process caught at the latest
         self._at = 0.0
         self._is_awaiting = False
 
@@ -84,12 +84,16 @@ class Exits:
     def called_off(self) -> None:
         with self._lock:
             self._called_off.append(time.monotonic())
-            self._handling = {pid for pid in live_pids() if status_of(pid, b"SigCgt").strip("0")}
+            self._handling = {pid: status_of(pid, b"SigCgt") for pid in live_pids()}
             self._tell(self.objection())
 
     def repeated(self, thread: int) -> None:
-        """Another call may have been the one called off, if its process was there and handles signals."""
-        if status_of(str(thread), b"Tgid") in self._handling:
+        """Another call may have been the one called off, if its process was there and handles signals.
+
+        A shell's child has the shell's handlers until it executes its program, so they must be the same.
+        """
+        caught = status_of(str(thread), b"SigCgt")
+        if caught.strip("0") and caught == self._handling.get(status_of(str(thread), b"Tgid")):
             self._excuse_call_offs()
 
     def _excuse_call_offs(self) -> None:
