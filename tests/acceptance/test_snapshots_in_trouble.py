@@ -36,10 +36,11 @@ def test_check_passes_an_unchanged_program_and_names_what_declines_another(tidep
     )
     (tmp_path / "job.py").write_text(counts)
     tidepool("check", job)
-    (tmp_path / "job.py").write_text(f"import time; time.sleep(0.3){WATCHES}{counts}")
-    declined = tidepool("check", job, check=False)
-    assert declined.returncode == 1
-    assert "watches for files being opened" in " ".join((declined.stdout + declined.stderr).split())
+    for ending in ("", "print(flush=True); libc.close(watcher); time.sleep(0.5)"):  # saved only at its end
+        (tmp_path / "job.py").write_text(f"import time; time.sleep(0.3){WATCHES}{counts}\n{ending}")
+        declined = tidepool("check", job, check=False)
+        assert declined.returncode == 1
+        assert "watches for files being opened" in " ".join((declined.stdout + declined.stderr).split())
 
 
 def test_a_restore_that_fails_is_tried_elsewhere_and_never_from_an_older_state(up):

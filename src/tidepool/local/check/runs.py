@@ -56,6 +56,7 @@ class Saved(NamedTuple):
     offers: int  # of safe points, up to this one
     heads: logs.Heads
     seconds: float  # of running, up to this one
+    declined: str  # why the attempt before it was, if it was
 
 
 class Restored(NamedTuple):
@@ -300,7 +301,8 @@ class Runner:
             snapshot, sealed = await in_thread(capture.seal, len(run.restores) + 1, len(run.saves) + 1)
             await in_thread(keep, store, JOB, snapshot)
             ran = run.all_seconds + paused_at - self._began
-            run.saves.append(Saved(sealed, positions, self._meter.taken(pause), offers, heads, ran))
+            cost = self._meter.taken(pause)
+            run.saves.append(Saved(sealed, positions, cost, offers, heads, ran, run.declined))
             run.declined = ""
 
     def _restore(self, store: CopyStore, directory: Path) -> None:

@@ -5,6 +5,7 @@ import re
 from collections.abc import Sequence
 from enum import Enum, auto
 from fnmatch import fnmatchcase
+from itertools import pairwise
 from pathlib import PurePath
 from typing import NamedTuple
 
@@ -105,15 +106,20 @@ def with_causes(verdict: Verdict, resumed: Run, spec: JobSpec) -> Verdict:
     locks = {path for each in resumed.restores for path in each.state if _LOCK.search(path)}
     if answer is Answer.BROKEN and locks:
         lines.append(f"A restore brings back {_named(sorted(locks))}. Keep lock and pid files in /tmp.")
-    if resumed.declined and resumed.saves:
-        if (
-            spec.snapshots
-            and answer is not Answer.BROKEN
-            and resumed.saves[-1].seconds < resumed.all_seconds / 2
-        ):
-            answer, lines = Answer.BROKEN, ["The job cannot be saved for most of its run."]
+    if spec.snapshots and answer is not Answer.BROKEN and (cause := _declined_for_most(resumed)):
+        answer, lines = Answer.BROKEN, ["The job cannot be saved for most of its run.", cause]
+    elif resumed.declined and resumed.saves:
         lines.append(f"Its later checkpoints were declined. {resumed.declined}")
     return Verdict(answer, lines)
+
+
+def _declined_for_most(run: Run) -> str:
+    """Why it went unsaved for over half of its run, even if it could be saved as it was ending."""
+    ends = [*((each.seconds, each.declined) for each in run.saves), (run.all_seconds, run.declined)]
+    for (began, _), (ended, cause) in pairwise([(0.0, ""), *ends]):
+        if ended - began > run.all_seconds / 2:
+            return cause
+    return ""
 
 
 def with_untried_logs(verdict: Verdict, plain: Run, resumed: Run, spec: JobSpec) -> Verdict:
