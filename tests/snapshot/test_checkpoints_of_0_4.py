@@ -1,6 +1,7 @@
 """A job that 0.4.0 saved starts again under snapshots, and no line of its listed logs is destroyed."""
 
 import os
+import subprocess
 from dataclasses import replace
 
 import pytest
@@ -94,12 +95,17 @@ async def test_no_path_on_the_list_leads_out_of_the_jobs_directory(resumed, tmp_
     assert (result.outcome, outside.read_text(), EARLIER in result.files) == (SUCCESS, "", False)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 2555: it is refilled only once it is closed"
-)
-async def test_a_finished_stages_log_has_its_size_when_the_script_tests_it_at_once(resumed):
-    result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; stat -c%s log >&2; }} >log")
-    assert result.outcome != SUCCESS or result.stderr == "4\n"
+async def test_a_script_that_sizes_the_log_it_has_just_emptied_sees_what_it_would_outside(resumed, tmp_path):
+    stage = "{ true; stat -c%s log >&2; } >log"
+    (tmp_path / "log").write_text("old\n")
+    outside = subprocess.run(["sh", "-c", stage], cwd=tmp_path, capture_output=True, text=True)
+    result = await resumed("seen 50 /work/log", f"{MOVE}; {stage}")
+    assert (result.outcome, result.stderr, result.files) == (SUCCESS, outside.stderr, {"log": b"old\n"})
+
+
+async def test_a_finished_stages_log_that_is_removed_and_made_again_gets_its_lines_back(resumed):
+    result = await resumed("seen 50 /work/log", f"{MOVE}; rm -f log; true >log")
+    assert (result.outcome, result.files) == (SUCCESS, {"log": b"old\n"})
 
 
 async def test_a_finished_stages_log_is_whole_when_the_script_reads_it_at_once(resumed, tmp_path):

@@ -12,6 +12,7 @@ _FS_IOC_FIEMAP = 0xC020660B
 _REQUEST, _EXTENT = struct.Struct("QQIII4x"), struct.Struct("QQQ32x")
 _MOST_EXTENTS = 64
 _AT_EMPTY_PATH, _STATX_DIOALIGN, _DIO_OFFSET_ALIGN = 0x1000, 0x2000, 39
+_STATX_BTIME, _BIRTH = 0x800, struct.Struct("80xqI")
 _libc = ctypes.CDLL(None)
 
 
@@ -27,10 +28,21 @@ def preallocates(path: Path) -> bool:
 
 def promises_direct_reads(descriptor: int) -> bool:
     """Otherwise `O_DIRECT` may quietly read the cache, as btrfs does for whatever it has compressed."""
+    answer = _statx(descriptor, _STATX_DIOALIGN)
+    return bool(answer[0] & _STATX_DIOALIGN and answer[_DIO_OFFSET_ALIGN])
+
+
+def birth_ns(descriptor: int) -> int:
+    """0 where the file system does not record it."""
+    seconds, nanoseconds = _BIRTH.unpack_from(_statx(descriptor, _STATX_BTIME))
+    return int(seconds * 10**9 + nanoseconds)
+
+
+def _statx(descriptor: int, wanted: int) -> "ctypes.Array[ctypes.c_uint32]":
     answer = (ctypes.c_uint32 * 64)()  # a `struct statx`, which stays zero where the kernel does not say
     if statx := getattr(_libc, "statx", None):
-        statx(descriptor, b"", _AT_EMPTY_PATH, _STATX_DIOALIGN, answer)
-    return bool(answer[0] & _STATX_DIOALIGN and answer[_DIO_OFFSET_ALIGN])
+        statx(descriptor, b"", _AT_EMPTY_PATH, wanted, answer)
+    return answer
 
 
 def bytes_past_end(descriptor: int) -> int:

@@ -11,6 +11,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import IO, NamedTuple
 
+from tidepool.checkpoint.file_systems import birth_ns
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.folders import open_under, unnoticed, walk
 from tidepool.model.job_paths import WORK
@@ -178,7 +179,8 @@ def _has_file(folder: Path, path: str) -> bool:
 
 def _was_read_empty(file: IO[bytes]) -> bool:
     status = os.fstat(file.fileno())
-    return status.st_atime_ns >= status.st_mtime_ns
+    is_as_created = status.st_atime_ns == birth_ns(file.fileno())
+    return status.st_atime_ns >= status.st_mtime_ns and not is_as_created
 
 
 def _begins_with(file: IO[bytes], copy: IO[bytes]) -> bool:
