@@ -85,6 +85,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--disk", type=SIZE, help="Default: 6GB.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")
 @click.option("--label", "--labels", "labels", multiple=True, help="Run only on hosts with this label.")
+@click.option("--campus", "--campuses", "campuses", multiple=True, help="Keep it and its data on these.")
 @click.option("--architecture", type=architecture_name, metavar="NAME", help=f"Default: {HOST_ARCHITECTURE}.")
 @click.option("--time-limit", type=DURATION, help="Of running, over all its instances.")
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
@@ -161,6 +162,7 @@ def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
         "results": tuple(map(_text, flags["results"])) or None,
         "restart_files": tuple(map(_text, flags["restart_files"])) or None,
         "labels": _listed(flags["labels"]) or None,
+        "campuses": _listed(flags["campuses"]) or None,
         "after": _listed(flags["after"]) or None,
         "success_codes": sum(flags["success_codes"], ()) or None,
     }

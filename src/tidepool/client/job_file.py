@@ -62,6 +62,7 @@ class JobFile(Struct, frozen=True):
     each: str | tuple[dict[str, str | int], ...] | None = None  # a table's path, or its rows
     after: tuple[object, ...] | None = None
     success_codes: tuple[int, ...] | None = None
+    campuses: tuple[str, ...] | None = None
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""
@@ -151,6 +152,10 @@ class CheckedJobFile(JobFile, frozen=True):
         for key in _FOLDERS:
             if getattr(self, key) == "":
                 raise BadValue((key,), f"`{key}` is empty. Name a folder, or leave the line out.")
+        if self.campuses == ():
+            raise BadValue(
+                ("campuses",), "`campuses` is empty. Name one, or leave the line out to allow all."
+            )
         if "" in self.data:
             raise BadValue(("data",), "a path in `data` is empty. Name a file or a folder.")
         if "" in self.inputs:

@@ -30,6 +30,7 @@ MAX_FILES = 250_000  # in a job's inputs, its directory, a checkpoint and its re
 MAX_RESULT_PATTERNS = 1_000
 MAX_RESTART_GLOBS = 32
 MAX_LABELS = 64
+MAX_CAMPUSES = 64
 MAX_DATA = 64
 MAX_VM_DATA = 16  # each is a drive, and so is its software
 MAX_EXCERPTS = 1_000
@@ -84,6 +85,9 @@ def check_spec(spec: JobSpec) -> None:
     check_name("architecture", spec.architecture)
     for label in spec.labels:
         check_name("label", label)
+    check_range("the number of campuses", len(spec.campuses), 0, MAX_CAMPUSES)
+    for campus in spec.campuses:
+        check_name("campus", campus)
     if spec.runtime == VM:
         check_range("a VM's memory, in bytes,", spec.memory, MIN_VM_MEMORY_BYTES, MAX_SIZE_BYTES)
         check_range("a VM's cores", spec.cores, 1, MAX_VM_CORES)

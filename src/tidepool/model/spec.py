@@ -2,6 +2,7 @@
 
 from msgspec import Struct, field
 
+from tidepool.model.campuses import Campuses
 from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.platforms import Platform
@@ -37,6 +38,7 @@ FEATURES = (
     "excerpts",
     "job_data",
     "container",
+    "campuses",
 )
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
@@ -129,6 +131,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     after: tuple[JobId, ...] = ()
     job_data: tuple[JobId, ...] = ()  # whose results it sees at /data/ID
     container: Bundle | str | None = None  # its read-only root. The client uploads a path or a name.
+    campuses: Campuses = ()  # whose hosts alone get its bytes. The broker narrows it to its parents'.
     # The broker sets these two for hosts. Their digests only tell sets of files apart, and name no blob.
     gathered: dict[JobId, Bundle] = {}  # the results of each of `read_jobs`
     excerpted: Bundle | None = None  # the most that this job's excerpts take

@@ -11,6 +11,7 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
+from tidepool.model.campuses import allows
 from tidepool.model.fleet import bound_platform, disk_to_start, disk_with_copy
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, InstanceReport
 from tidepool.model.ids import CampusName, Ticket
@@ -314,10 +315,14 @@ class Job:
         needs, lent = self.record.needs, host.offer.total.disk if host.offer else 0
         return replace(needs, disk=disk_to_start(self.record, self.spec, copy, lent) - copy)
 
+    def may_use(self, host: Host) -> bool:
+        """For anything at all. The broker would pass on no order that breaks this."""
+        return allows(self.spec.campuses, host.lab.campus)
+
     def could_run_on(self, host: Host) -> bool:
         """Once whatever is there has ended."""
         offer = host.offer
-        if offer is None or offer.lacks(self.platform):
+        if offer is None or offer.lacks(self.platform) or not self.may_use(host):
             return False
         return offer.suits(self.spec) and self.record.needs.within(offer.total)
 

@@ -16,6 +16,7 @@ from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.signer import Signer
+from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo, bound_platform
 from tidepool.model.ids import CampusName, HostName, task_of
 from tidepool.model.job import (
@@ -182,6 +183,8 @@ class Changes:
         host = self._host(claim.host)
         if claim.origin != record.checkpoint:
             raise RefusedError("the candidate does not descend from the saved checkpoint")
+        if not allows(spec.campuses, host.campus):  # which would then look after the job
+            raise RefusedError(f"{host.name} is outside the job's campuses")
         promotes = _names(record.trial, claim)
         offer = None if promotes else host.offer  # a trial already runs, whatever its host has since become
         if offer and not offer.suits(spec):

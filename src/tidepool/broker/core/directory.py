@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Submission, Table, is_oversized
+from tidepool.model.campuses import Campuses, allows
 from tidepool.model.flavours import Flavour
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.ids import CampusName, HostName, LabName
@@ -36,14 +37,14 @@ class Demand(Struct, frozen=True, cache_hash=True):
     features: tuple[str, ...] = ()
     data_disk: int = 0  # rounded up, since a user's queue has room for only so many different demands
     home: CampusName | None = None  # of a released job with a checkpoint, which only that campus can start
+    campuses: Campuses = ()
 
     @classmethod
     def of(cls, submission: Submission, needs: Resources) -> "Demand":
         spec = submission.spec
         data_disk = submission.data_disk + -submission.data_disk % DATA_STEP_BYTES
-        return cls(
-            needs, spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features, data_disk
-        )
+        asked = spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features
+        return cls(needs, *asked, data_disk, campuses=spec.campuses)
 
     def suited_by(self, offer: Offer) -> bool:
         return offer.can_run(self)
@@ -173,6 +174,17 @@ class Directory:
             self._outbox.put(Table.OFFER.key(line.name), line.offer)
         self._set(line)
         return line
+
+    def offers_on(self, campuses: Campuses) -> Counter[Offer]:
+        """As `offers`, for a job that is bound to those."""
+        if not campuses:
+            return self.offers
+        offers: Counter[Offer] = Counter()
+        for name, hosts in self.campuses.items():
+            for (offer, state, _), count in hosts.census.items() if allows(campuses, name) else ():
+                if offer and state is not HostState.REVOKED:
+                    offers[offer] += count
+        return offers
 
     def usable(self, host: HostName) -> HostInfo | None:
         """The host's line, if it is enrolled and not revoked."""

@@ -13,6 +13,7 @@ from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.transitions import waiting_state
+from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import CampusName, HostName, JobId
 from tidepool.model.job import JobState
@@ -161,7 +162,7 @@ class Dispatcher:
                 campus,
             )
             for campus, intake in self.intakes.items()
-            if self._allowance(intake) and demand not in intake.backoffs
+            if self._allowance(intake) and demand not in intake.backoffs and allows(demand.campuses, campus)
         )
         fitting = (campus for *_, campus in candidates if places.has(campus, demand))
         willing = (campus for *_, campus in candidates if self._would_make_room(campus, demand))

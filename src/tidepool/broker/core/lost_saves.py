@@ -15,6 +15,7 @@ from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.signer import Signer
+from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import CommittedSave, Gap, JobRecord, JobState, Output, Stream
@@ -64,6 +65,8 @@ class LostSaves:
         counted = old.saved.ran_seconds if old.saved and old.saved.checkpoint.epoch == _epoch(save) else 0.0
         ran = old.ran_seconds + save.saved.ran_seconds - counted
         campus = old.campus or (holders[0].campus if holders else campus)
+        if not allows(submission.spec.campuses, campus):  # the home of a controller that stood in
+            campus = submission.spec.campuses[0]
         new = replace(new, campus=campus, former_holders=(), faults=(), ran_seconds=ran)
         if not is_oversized(new):
             self._made.update(set(gaps).difference(old.gaps))

@@ -17,10 +17,11 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.trust import LedgerTrust
 from tidepool.model import site_messages
+from tidepool.model.campuses import allows
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import AskTail, Holding, News, Prepare, Tail, Transfer
-from tidepool.model.ids import CampusName, JobId, UserName
+from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import Stamp, Stream
 from tidepool.model.site_messages import (
     CampusRequest,
@@ -178,7 +179,7 @@ class Sites:
             case Tell():
                 self._pass_order(campus, item)
             case Invite():
-                if self._looks_after(campus, item.job):
+                if self._may_give(campus, item.job, item.host):
                     self._storage.invite(item.host, item.job)
             case Witness():
                 self.witness(item.stamp)
@@ -222,12 +223,18 @@ class Sites:
         host, order = self._directory.usable(tell.host), tell.order
         if host is None:
             return
-        if not isinstance(order, Prepare | Transfer) or self._looks_after(campus, order.job):
+        if not isinstance(order, Prepare | Transfer) or self._may_give(campus, order.job, host.name):
             self._outbox.send(host.campus, tell)
 
-    def _looks_after(self, campus: CampusName, job: JobId) -> bool:
-        record = self._storage.record(job)
-        return record is not None and looked_after_by(record) == campus
+    def _may_give(self, campus: CampusName, job: JobId, name: HostName) -> bool:
+        """Only through this does a controller reach another campus's host, or open the vault to any.
+
+        A host takes no byte that it has not been told to, so this keeps rule 16 whatever controllers choose.
+        """
+        found, host = self._jobs.find(job), self._directory.usable(name)
+        if not (found and host) or looked_after_by(found[1]) != campus:
+            return False
+        return allows(found[0].submission.spec.campuses, host.campus)
 
     def _close(self, link: LinkId) -> None:
         del self._names[link]

@@ -5,6 +5,7 @@ from collections import Counter
 from tidepool.broker.core.admission import why_too_much
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import UserName
 from tidepool.model.reasons import Reason
@@ -25,7 +26,7 @@ class Waits:
         if not self._directory.offers:
             enrolled = len(self._directory.lines)
             return Reason.NO_HOSTS, f"waiting for a host: {enrolled:,} enrolled, and none has connected yet"
-        if why := why_too_much(demand, self._directory.offers):
+        if why := why_too_much(demand, self._directory.offers_on(demand.campuses)):
             return Reason.NO_SUITABLE_HOST, f"waiting for a suitable host: {why}"
         hosts = self._survey(demand)
         listed = ", ".join(f"{count:,} {what}" for what, count in sorted(hosts.items()) if count)
@@ -59,7 +60,9 @@ class Waits:
             for (offer, state, is_drained), count in campus.census.items():
                 if state is HostState.REVOKED:
                     continue
-                if offer is None:
+                if not allows(demand.campuses, name):
+                    hosts["outside its campuses"] += count
+                elif offer is None:
                     hosts["never connected"] += count
                 elif not demand.met_by(offer):
                     hosts["too small" if demand.suited_by(offer) else "unsuitable"] += count

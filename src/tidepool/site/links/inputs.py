@@ -60,7 +60,7 @@ class Inputs:
             self._sharers[job] = sharer
             links, reach = [], self._state.reach
             if sharer:
-                links = reach.links(way := reach.way(sharer, host))
+                links = reach.links(way := reach.way(sharer, host, job.spec.campuses))
                 self._ways[job] = way, reach.rendezvous(way)
             if sharer and all(self.has(sharer, each.digest) for each in lacking):
                 self._relied_on[job] = [host, sharer]

@@ -99,7 +99,7 @@ class Prefetch:
                 size = sum(each.size for each in lacking)
                 now, granted = self._state.clock.now, partial(self._state.mark, job)
                 reach = self._state.reach
-                way = reach.way(runner, holder)
+                way = reach.way(runner, holder, job.spec.campuses)
                 flow = Flow(reach.links(way), size, Priority.SPARE, now, granted)
                 flow.is_fixed = True
                 self._state.links.request(flow)

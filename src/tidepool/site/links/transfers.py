@@ -161,7 +161,8 @@ class Transfers:
         chosen = self._choose(job, shipping, sources, target)
         for source in chosen:
             is_chained = not source.can_send(job.id, shipping.checkpoint)
-            name, way = f"{self._id_prefix}-{next(self._numbers)}", state.reach.way(source, target)
+            name = f"{self._id_prefix}-{next(self._numbers)}"
+            way = state.reach.way(source, target, job.spec.campuses)
             leg = Leg(name, source, is_chained, shipping.most_rate, way, state.reach.rendezvous(way))
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(state.reach.links(way), size, shipping.priority, since, granted)

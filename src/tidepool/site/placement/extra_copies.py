@@ -53,7 +53,7 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
         )
 
     def pressure(lab: Lab) -> float:
-        relay = state.reach.way(runner, lab.hosts[0]).relay
+        relay = state.reach.way(runner, lab.hosts[0], job.spec.campuses).relay
         return lab.link.inward.pressure_at(1.0) + (relay.link.pressure if relay else 0.0)
 
     labs = [lab for lab in state.fleet.home_labs if place_of(state, lab, runner) is Place.HOME]

@@ -203,7 +203,7 @@ class HolderPlacement:
         )
 
     def _relayed(self, job: Job, host: Host, *peers: Host | None) -> float:
-        relays = (self._state.reach.way(peer, host).relay for peer in peers if peer)
+        relays = (self._state.reach.way(peer, host, job.spec.campuses).relay for peer in peers if peer)
         chance = self._state.tuning.restore_chance
         return sum(RELAY_LOSS_SECONDS + chance * self._age_behind(job, each.link) for each in relays if each)
 

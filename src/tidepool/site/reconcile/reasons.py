@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from math import inf
 from typing import TypeAlias
 
+from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostState, describe_platform
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint
@@ -66,7 +67,7 @@ def why_no_holders(job: Job, state: CampusState) -> Why:
         return Reason.TOO_LARGE_TO_RESTORE, f"{_AT_RISK}: {lack}."
     if unreachable := state.health.unreachable(job):
         return _firewalled(unreachable)
-    why = f"{_AT_RISK}: no two hosts in different labs, other than its own host, can hold a copy."
+    why = f"{_AT_RISK}: no two hosts{_on(job)} in different labs, other than its own host, can hold a copy."
     if is_short_of_disk(job, state):
         why += " Some have too little of their lent disk left."
     return Reason.NO_SECOND_LAB, why
@@ -97,7 +98,7 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
             if not host.drained:
                 why = f"Waiting for a free slot{_bound_to(job)}."
                 why += f" On {fleet.campus} it goes before any new job."
-                if fleet.other_labs:
+                if any(allows(job.spec.campuses, each) for each in fleet.other_campuses):
                     why += " It moves to another campus only if its copy would get there sooner."
                 return Reason.RESTORE_WAITS_FOR_SLOT, why + _copies_in_the_way(job, state)
             lack = f"a suitable host that is not drained{_bound_to(job)}"
@@ -151,10 +152,15 @@ def fate_of(runner: Host) -> str:
 
 def _suitable_host(job: Job, state: CampusState) -> str:
     """For a job that no host in touch could run."""
-    offers = (host.offer for host in state.fleet.hosts.values() if host.in_touch and host.offer)
+    hosts = filter(job.may_use, state.fleet.hosts.values())
+    offers = (host.offer for host in hosts if host.in_touch and host.offer)
     lacks = {offer.lacks(job.platform) for offer in offers} - {""}
     others = f", and the hosts in touch lack {' or '.join(sorted(lacks)[:3])}" if lacks else ""
-    return f"a suitable host{_bound_to(job)}{others}"
+    return f"a suitable host{_on(job)}{_bound_to(job)}{others}"
+
+
+def _on(job: Job) -> str:
+    return f" on {' or '.join(job.spec.campuses)}" if job.spec.campuses else ""
 
 
 def _bound_to(job: Job) -> str:

@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeAlias
 
 from blake3 import blake3
 
+from tidepool.model.campuses import Campuses, allows
 from tidepool.model.host_messages import Rendezvous
 from tidepool.model.ids import Address, CampusName, LabName
 from tidepool.policy.links import Link, path
@@ -34,6 +35,7 @@ class Way(NamedTuple):
     source: Host
     target: Host
     relay: Relay | None
+    campuses: Campuses = ()  # of its job, and so of any relay that it may use
 
 
 class Reach:
@@ -63,20 +65,21 @@ class Reach:
         for relay in self._relays.values():
             relay.link.budget = self._fleet.server_budget(relay.campus)
 
-    def way(self, source: Host, target: Host) -> Way:
+    def way(self, source: Host, target: Host, campuses: Campuses) -> Way:
         """The likeliest that has not failed, or else the one that failed longest ago."""
-        if not (self._failed_at or self._blocked_at) or not (relays := self._relays_for(source, target)):
-            return Way(source, target, None)
+        direct = Way(source, target, None, campuses)
+        if not (self._failed_at or self._blocked_at) or not (relays := self._relays_for(direct)):
+            return direct
         failures = self._failed_at.get(frozenset((source, target)), {})
         choices = [*relays, None] if self._is_blocked(source, target) else [None, *relays]
-        return Way(source, target, min(choices, key=lambda each: failures.get(each, -inf)))
+        return direct._replace(relay=min(choices, key=lambda each: failures.get(each, -inf)))
 
     def as_ordered(self, source: Host, target: Host, rendezvous: Rendezvous | None) -> Way:
         named = (each for each in self._relays.values() if rendezvous and each.address == rendezvous.relay)
         return Way(source, target, next(named, None))
 
     def links(self, way: Way) -> list[Link]:
-        source, target, relay = way
+        source, target, relay, _ = way
         if relay is None:
             return path(source, target)
         (own, lab, out), (its_own, its_lab, into) = source.links, target.links
@@ -86,7 +89,7 @@ class Reach:
         return [own.outward, its_own.inward, lab.outward, its_lab.inward, *there, relay.link, *onward]
 
     def path(self, source: Host, target: Host) -> list[Link]:
-        return self.links(self.way(source, target))
+        return self.links(self.way(source, target, ()))
 
     def rendezvous(self, way: Way) -> Rendezvous | None:
         """A new one. None if either host is of 0.4.0."""
@@ -96,16 +99,16 @@ class Reach:
         return Rendezvous(self._tokens.hexdigest(16), way.relay.address if way.relay else None)
 
     def has_lost_relay(self, way: Way) -> bool:
-        return way.relay is not None and way.relay not in self._relays_for(way.source, way.target)
+        return way.relay is not None and way.relay not in self._relays_for(way)
 
     def failed(self, way: Way) -> bool:
         """Nothing answered. True if there is another way to try."""
         failures = self._failed_at.setdefault(frozenset((way.source, way.target)), {})
         failures[way.relay] = self._clock.now
-        return any(each not in failures for each in (None, *self._relays_for(way.source, way.target)))
+        return any(each not in failures for each in (None, *self._relays_for(way)))
 
     def worked(self, way: Way) -> None:
-        source, target, relay = way
+        source, target, relay, _ = way
         now, failures = self._clock.now, self._failed_at.get(frozenset((source, target)), {})
         failures.pop(relay, None)
         if relay is None:
@@ -141,12 +144,14 @@ class Reach:
             if not failures:
                 del self._failed_at[pair]
 
-    def _relays_for(self, source: Host, target: Host) -> list[Relay]:
+    def _relays_for(self, way: Way) -> list[Relay]:
         """Only a controller that passes the order to one of the two can grant it. Our own comes first."""
+        source, target = way.source, way.target
         if not (source.own_address and target.own_address):
             return []
         ends = (source, target) if source.local else (target, source)
-        return list(dict.fromkeys(filter(None, (self._relays.get(end.lab.campus) for end in ends))))
+        relays = dict.fromkeys(filter(None, (self._relays.get(end.lab.campus) for end in ends)))
+        return [each for each in relays if allows(way.campuses, each.campus)]
 
     def _is_blocked(self, source: Host, target: Host) -> bool:
         for pair in _places(source, target):
