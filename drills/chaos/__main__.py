@@ -26,6 +26,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--snapshots", is_flag=True, help="Most jobs take snapshots, on unlike hosts that change.")
 @click.option("--only-snapshots", is_flag=True, help="No job asks to be saved as files.")
 @click.option("--dear-writes", is_flag=True, help="Controllers act as if the budget for writes were spent.")
+@click.option("--restricted", is_flag=True, help="Most jobs are bound to some of the campuses.")
 def main(
     seeds: str,
     jobs: int,
@@ -40,6 +41,7 @@ def main(
     snapshots: bool,
     only_snapshots: bool,
     dear_writes: bool,
+    restricted: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -59,6 +61,7 @@ def main(
         snapshots=snapshots,
         only_snapshots=only_snapshots,
         dear_writes=dear_writes,
+        restricted=restricted,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

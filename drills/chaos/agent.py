@@ -28,6 +28,7 @@ from tidepool.model.host_messages import (
     SetResultRate,
     ShareInputs,
     Stocked,
+    Transfer,
     TransferFailed,
     Vitals,
 )
@@ -49,6 +50,11 @@ class Agent(Shell):
         return sum(worker.run.is_executing for worker in self.workers.values())
 
     def obey(self, order: JobOrder) -> None:
+        if isinstance(order, Prepare | Transfer):
+            lineage = self.world.oracle.lineage
+            lineage.receiving(order.job, self.machine.desktop.campus, self.machine.node)
+            if order.rendezvous and (relay := order.rendezvous.relay):
+                lineage.receiving(order.job, relay.removesuffix("-site"), f"the relay of {relay}")
         if isinstance(order, News | Prepare) and order.record:
             self.world.oracle.shown(order.record)
         if isinstance(order, Prepare) and not order.stock_seconds:

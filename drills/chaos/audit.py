@@ -136,7 +136,8 @@ def with_room(world: World, job: str, size: int) -> list[Machine]:
         return not world.oracle.records[key[0]].has_outlived(key[1])
 
     usable = (machine for machine in world.machines.values() if not (machine.is_revoked or machine.trouble))
-    return [each for each in usable if each.agent and each.agent.has_room_for(job, size, is_needed)]
+    allowed = (each for each in usable if world.oracle.lineage.admits(job, each.desktop.campus))
+    return [each for each in allowed if each.agent and each.agent.has_room_for(job, size, is_needed)]
 
 
 def _kept_by(campus: CampusCore) -> Iterator[str]:

@@ -1,4 +1,4 @@
-"""Holds a job that waits for others to the ledger's records of those, and of their reruns."""
+"""Holds a job to the ledger's records of those that it waits for or reads, and of their reruns."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
@@ -14,6 +14,7 @@ from tidepool.model.parents import JobResults
 from tidepool.model.spec import JobSpec
 
 PROMISE = "dependencies"
+CAMPUSES = "rule 16"
 
 
 class Lineage:
@@ -43,6 +44,20 @@ class Lineage:
 
     def spec_of(self, job: JobId) -> JobSpec:
         return self._submissions[submission_of(job)].spec_of(task_of(job))
+
+    def admits(self, job: JobId, campus: str) -> bool:
+        """Worked out afresh, so that a job which has not inherited its parents' campuses shows."""
+        if (submission := self._submissions.get(submission_of(job))) is None:
+            return True
+        spec = submission.spec
+        is_barred = bool(spec.campuses) and campus not in spec.campuses
+        return not is_barred and all(self.admits(parent, campus) for parent in spec.read_jobs)
+
+    def receiving(self, job: JobId, campus: str, who: str) -> None:
+        """A host or a relay is about to get the job's inputs, software or checkpoint."""
+        self._require(self.admits(job, campus), CAMPUSES, f"{who}, on {campus}, is given some of {job}")
+        if (submission := self._submissions.get(submission_of(job))) and submission.spec.campuses:
+            self._world.note(f"a restricted job's bytes went to a {'relay' if 'relay' in who else 'host'}")
 
     def runs_of(self, job: JobId) -> Iterator[JobId]:
         yield job

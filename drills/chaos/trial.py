@@ -15,6 +15,7 @@ from drills.chaos.duties import SOON_SECONDS, Duties
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
+from drills.chaos.restricted import cancel_homeless, restrict
 from drills.chaos.snapshots import SnapshotFaults, with_unlike_hosts
 from drills.chaos.upkeep import Upkeep
 from drills.chaos.usage import Usage
@@ -56,6 +57,7 @@ def run_seed(
     snapshots: bool = False,
     only_snapshots: bool = False,
     dear_writes: bool = False,
+    restricted: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -93,6 +95,7 @@ def run_seed(
                 mix,
                 old_ledger=seed % 10 == 9 and not (damage or crowd),
                 networks=networks,
+                restricted=restricted,
             )
     except Broken as broken:
         promise, how = broken.promise, str(broken)
@@ -102,10 +105,19 @@ def run_seed(
 
 
 def _run(
-    world: World, random: Random, users: Users, mix: type[Faults], *, old_ledger: bool, networks: bool
+    world: World,
+    random: Random,
+    users: Users,
+    mix: type[Faults],
+    *,
+    old_ledger: bool,
+    networks: bool,
+    restricted: bool,
 ) -> None:
     if mix is Crowd:
         users.new_spec = demanding_spec
+    if restricted:
+        restrict(users, Random(f"campuses {random.getstate()}"))
     faults, usage = mix(world, Random(random.random())), Usage(world)
     kinds = faults.server_faults + ([] if world.oracle.hosts_are_sound else faults.host_faults)
     kinds += network_faults(world, faults, random) if networks else []
@@ -145,6 +157,8 @@ def _run(
     if of_snapshots:
         world.run_until(duties.check, SOON_SECONDS + 10, step=2.0)  # with only the hosts that it has
         world.clients.spawn(of_snapshots.add_missing_hosts, users)
+    if restricted:
+        world.clients.spawn(cancel_homeless, world, users)
     world.jobs_linger = False
     world.clients.spawn(users.see_jobs_through)
     world.clients.spawn(audit.watch_for_stalls, world, users)
