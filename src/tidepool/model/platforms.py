@@ -1,5 +1,6 @@
 """What a snapshot is bound to: the OS release and the CPU of the host that took it."""
 
+from functools import lru_cache
 from zlib import crc32
 
 from msgspec import Struct
@@ -32,9 +33,14 @@ class Platform(Struct, frozen=True, array_like=True, cache_hash=True):
 
     def lacks(self, saved: "Platform") -> str:
         """What a host would need to resume a snapshot that is bound to `saved`. Empty if it can."""
-        if self.format < saved.format:
-            return "a later release of Tidepool"
-        return saved.os if saved.os not in ("", self.os) else self.cpu.lacks(saved.cpu)
+        return _lacks(self, saved)
+
+
+@lru_cache(1024)  # a pool has few platforms, and a controller asks for every host that it considers
+def _lacks(own: Platform, saved: Platform) -> str:
+    if own.format < saved.format:
+        return "a later release of Tidepool"
+    return saved.os if saved.os not in ("", own.os) else own.cpu.lacks(saved.cpu)
 
 
 ANYWHERE = Platform("", Cpu(b"", ""))  # of a snapshot that has only folders, as after exit 85

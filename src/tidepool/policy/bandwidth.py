@@ -10,10 +10,13 @@ A transfer that wants more waits at its bottleneck, and is looked at again only 
 """
 
 import heapq
+from bisect import bisect_left, bisect_right, insort
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from enum import IntEnum
 from itertools import count
 from math import inf, log
+from operator import attrgetter
 from typing import TypeAlias
 
 from tidepool.policy.links import Link
@@ -35,6 +38,9 @@ OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
 Rank: TypeAlias = tuple[Band, float, int]
+
+
+_rank = attrgetter("rank")
 
 
 def _nothing() -> None:
@@ -97,12 +103,40 @@ class Flow:
         return self.place[0] if self.place else None
 
 
+class _Traffic:
+    """The flows that have a rate on one link, with the sums that every grant needs."""
+
+    __slots__ = ("bands", "fixed", "flowing", "moving", "spare")
+
+    def __init__(self) -> None:
+        self.moving: dict[Flow, None] = {}
+        self.flowing: list[Flow] = []  # those that have more than a trickle, by rank
+        self.bands: dict[Band, int] = {}  # their rates
+        self.fixed = 0
+        self.spare = 0  # of that priority
+
+    def count(self, flow: Flow, before: int, after: int, trickle: int) -> None:
+        """A change of its rate."""
+        if flow.is_fixed:
+            self.fixed += after - before
+        if flow.priority is Priority.SPARE:
+            self.spare += after - before
+        before, after, band = before if before > trickle else 0, after if after > trickle else 0, flow.rank[0]
+        self.bands[band] = self.bands.get(band, 0) + after - before
+        if after and not before:
+            insort(self.flowing, flow, key=_rank)
+        elif before and not after:
+            del self.flowing[bisect_left(self.flowing, flow.rank, key=_rank)]
+
+
+_IDLE = _Traffic()
+
+
 class LinkScheduler:
     def __init__(self, tuning: Tuning) -> None:
         self._tuning = tuning
         self._weights = (tuning.restore_weight, tuning.repair_weight, tuning.first_save_weight, 1.0)
-        self._moving: dict[Link, dict[Flow, None]] = {}
-        self._flowing: dict[Link, dict[Flow, None]] = {}  # those of them that have more than a trickle
+        self._traffic: defaultdict[Link, _Traffic] = defaultdict(_Traffic)
         self._queues: dict[Link, dict[Band, list[tuple[Rank, int, Flow]]]] = {}
         self._unexamined: list[tuple[Rank, int, Flow]] = []
         self._eased: dict[Link, None] = {}
@@ -118,6 +152,7 @@ class LinkScheduler:
 
     def rerank(self, flow: Flow, priority: Priority, size: int) -> None:
         tuning = self._tuning
+        self._recount(flow, flow.rate, 0)
         flow.priority, flow.size = priority, size
         if priority is Priority.SPARE:
             level = 1 << 10
@@ -128,6 +163,7 @@ class LinkScheduler:
             turn += tuning.shortest_first_seconds * log(max(size, 1), tuning.band_ratio)
             turn = -inf if flow.is_half_done else turn
         flow.rank = ((level, int(priority)), turn, next(self._numbers))
+        self._recount(flow, 0, flow.rate)
         self._wait_at(flow, None)
         if flow.rate:
             self._eased.update(dict.fromkeys(flow.links))  # others may now be ahead of it
@@ -148,18 +184,17 @@ class LinkScheduler:
     def close(self, flow: Flow) -> None:
         flow.on_change = None
         self._wait_at(flow, None)
+        self._recount(flow, flow.rate, 0)
         for link in flow.links:
             link.owed_bytes -= flow.owed
             if flow.rate:
-                link.granted -= flow.rate
-                del self._moving[link][flow]
-                self._flowing[link].pop(flow, None)
+                del self._traffic[link].moving[flow]
                 self._eased[link] = None
 
     def refit(self) -> None:
         """Budgets have changed."""
-        for link, flows in self._moving.items():
-            kept = min(1.0, link.budget / max(1, link.granted))
+        for link, traffic in self._traffic.items():
+            flows, kept = traffic.moving, min(1.0, link.budget / max(1, link.granted))
             for flow in [flow for flow in flows if flow.is_fixed]:
                 if kept < 1 or min(each.budget for each in flow.links) > OUTGROWN * flow.top:
                     flow.is_outdated = True
@@ -169,7 +204,7 @@ class LinkScheduler:
         self._eased.update(dict.fromkeys(self._queues))
 
     def moving(self, link: Link) -> Iterable[Flow]:
-        return self._moving.get(link, ())
+        return self._traffic[link].moving if link in self._traffic else ()
 
     def grant(self, must_stop: Callable[[], bool] = lambda: False) -> bool:
         """Settles the rates, and calls back each flow whose rate has changed. False if it stopped early."""
@@ -203,7 +238,7 @@ class LinkScheduler:
         heapq.heappush(self._unexamined, (flow.rank, next(self._numbers), flow))
 
     def _examine_next(self, link: Link, band: Band) -> None:
-        queue = self._queues[link].get(band, [])
+        queue = self._queues[link].get(band)
         while queue and queue[0][2].place != (link, band, queue[0][1]):
             heapq.heappop(queue)
         if queue:
@@ -213,7 +248,7 @@ class LinkScheduler:
 
     def _wait_at(self, flow: Flow, link: Link | None) -> None:
         former, band = flow.place, flow.rank[0]
-        if link is flow.bottleneck:
+        if link is (former[0] if former else None):
             return
         flow.place = None
         if link:
@@ -226,9 +261,15 @@ class LinkScheduler:
         """Raise its rate, if that is worth a message to each host concerned."""
         if flow.on_change is None:
             return
-        tuning, top = self._tuning, min(link.budget for link in flow.links)
+        tuning, thinnest, queue = self._tuning, inf, 0.0
+        for link in flow.links:
+            if link.budget < thinnest:
+                thinnest = link.budget
+            if (seconds := (link.owed_bytes - flow.owed) / link.budget) > queue:
+                queue = seconds
+        top = thinnest
         if flow.is_small:
-            top = min(top, max(flow.size / self._least_seconds(flow), tuning.least_top_rate))
+            top = min(top, max(flow.size / self._least_seconds(flow, queue), tuning.least_top_rate))
         step = max(1, int(top * (tuning.least_fixed_share if flow.is_fixed else tuning.floor_share / 2)))
         gain = int(min(top, flow.ceiling)) - flow.rate
         if flow.ceiling < top or not flow.rate:  # a ceiling is met exactly, to show that it is what binds
@@ -237,16 +278,16 @@ class LinkScheduler:
             self._wait_at(flow, None)
             return
         bottleneck, preemptions = None, self._preemptions.get(flow, 0)
+        is_spare = flow.priority is Priority.SPARE
         for link in flow.links:
-            room = int(link.spare)
+            room, traffic = int(link.budget - link.granted), self._traffic.get(link, _IDLE)
             if room < gain and preemptions < MOST_PREEMPTIONS:
-                room += sum(rate for _, rate in self._victims(link, flow, gain))
+                for _, rate in self._victims(link, flow, gain):
+                    room += rate
             if flow.is_fixed:  # what they take cannot be taken back
-                fixed = sum(each.rate for each in self.moving(link) if each.is_fixed)
-                room = min(room, int(link.budget * (1 - tuning.floor_share)) - fixed)
-            if flow.priority is Priority.SPARE:  # the vaults go by what checkpoints leave
-                spare = sum(each.rate for each in self.moving(link) if each.priority is Priority.SPARE)
-                room = min(room, int(link.budget * tuning.spare_share) - spare)
+                room = min(room, int(link.budget * (1 - tuning.floor_share)) - traffic.fixed)
+            if is_spare:  # the vaults go by what checkpoints leave
+                room = min(room, int(link.budget * tuning.spare_share) - traffic.spare)
             if room < gain:
                 gain, bottleneck = room, link
                 if gain < step:
@@ -257,60 +298,58 @@ class LinkScheduler:
                 self._set_rate(victim, victim.rate - rate)
                 self._wait_at(victim, link)
                 self._preemptions[flow] = preemptions + 1
-        flow.top = min(link.budget for link in flow.links)
+        flow.top = thinnest
         self._set_rate(flow, flow.rate + gain)
         self._wait_at(flow, None if flow.is_fixed else bottleneck)
 
-    def _least_seconds(self, flow: Flow) -> float:
+    def _least_seconds(self, flow: Flow, queue: float) -> float:
         """A grant lies unused while the hosts connect, sync and report. In a queue, slow ones waste less."""
         tuning = self._tuning
         if flow.priority is Priority.RESTORE:
             return tuning.shortest_transfer_seconds
-        queue = max((link.owed_bytes - flow.owed) / link.budget for link in flow.links)
         return max(tuning.shortest_transfer_seconds, min(queue, tuning.brief_seconds))
 
     def _victims(self, link: Link, flow: Flow, wanted: int) -> list[tuple[Flow, int]]:
         """Who gives up how much, last in line first, for the flow to have that much more of the link."""
-        floor, band = int(link.budget * self._tuning.floor_share), flow.rank[0]
-        used: dict[Band, int] = {band: 0}
-        flowing = sorted(self._flowing.get(link, ()), key=_rank, reverse=True)
-        for each in flowing:
-            used[each.rank[0]] = used.get(each.rank[0], 0) + each.rate
-        found, victims = int(link.spare), []
-        below_floor = 0 if flow.priority is Priority.SPARE else floor - used[band] - found
-        brief = 0.0 if flow.priority is Priority.RESTORE else self._tuning.brief_seconds
-        for other in flowing:
-            its_band = other.rank[0]
-            if found >= wanted or (other.rank <= flow.rank and below_floor <= 0):
-                break
+        tuning, rank, traffic = self._tuning, flow.rank, self._traffic.get(link, _IDLE)
+        floor, band, used = int(link.budget * tuning.floor_share), rank[0], traffic.bands
+        found, victims = int(link.budget - link.granted), list[tuple[Flow, int]]()
+        below_floor = 0 if flow.priority is Priority.SPARE else floor - used.get(band, 0) - found
+        brief = 0.0 if flow.priority is Priority.RESTORE else tuning.brief_seconds
+        flowing, index = traffic.flowing, len(traffic.flowing)
+        ahead = bisect_right(flowing, rank, key=_rank)  # so many, which yield only to fill its band's floor
+        its_band, over_floor = band, 0
+        while index and found < wanted and (index > ahead or below_floor > 0):
+            other = flowing[index := index - 1]
             if other.is_fixed or (other.is_fresh and other.size < (other.rate + 1) * brief):
                 continue
-            rate = min(wanted - found, other.rate - self._tuning.trickle_rate)
+            if other.rank[0] != its_band:
+                its_band = other.rank[0]
+                over_floor = used[its_band] - floor
+            rate = min(wanted - found, other.rate - tuning.trickle_rate)
             if its_band != band and other.priority is not Priority.SPARE:
-                rate = min(rate, used[its_band] - floor)
-            if other.rank <= flow.rank:
+                rate = min(rate, over_floor)
+            if index < ahead:
                 rate = 0 if its_band == band else min(rate, below_floor)
             if rate > 0:
                 victims.append((other, rate))
                 found += rate
-                used[its_band] -= rate
+                over_floor -= rate
                 below_floor -= rate * (its_band != band)
+            elif its_band != band or index < ahead:  # the rest of its band has nothing to give either
+                index = bisect_left(flowing, (its_band,), hi=index, key=_rank)
         return victims
 
     def _set_rate(self, flow: Flow, rate: int) -> None:
+        self._recount(flow, flow.rate, rate)
         for link in flow.links:
-            link.granted += rate - flow.rate
-            self._moving.setdefault(link, {})[flow] = None
-            flowing = self._flowing.setdefault(link, {})
-            if rate > self._tuning.trickle_rate:
-                flowing[flow] = None
-            else:
-                flowing.pop(flow, None)
+            self._traffic[link].moving[flow] = None
             if rate < flow.rate:
                 self._eased[link] = None
         flow.rate = rate
         self._changed[flow] = None
 
-
-def _rank(flow: Flow) -> Rank:
-    return flow.rank
+    def _recount(self, flow: Flow, before: int, after: int) -> None:
+        for link in flow.links if before or after else ():
+            link.granted += after - before
+            self._traffic[link].count(flow, before, after, self._tuning.trickle_rate)
