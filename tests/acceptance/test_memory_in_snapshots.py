@@ -46,11 +46,15 @@ def test_a_draft_that_only_its_peer_had_is_made_again_on_another_and_resumed_fro
         before = count()
         world.until(lambda: count() > before + 1)
 
+    def peer_of_newest_draft():
+        logs = {host: (world.node(host) / LOG_FILE).read_text() for host in world.hosts}
+        kept = f"Job {job}: keeps draft (\\d+)"
+        return max((int(number), host) for host in logs for number in re.findall(kept, logs[host]))[1]
+
     await_capture_after_a_draft()
-    copies = world.node(runner).parent.glob(f"*near*/data/copies/jobs/{job}")
-    [peer] = {path.parents[3].name for path in copies} - {runner}
-    world.local("kill", peer)
+    world.local("kill", peer := peer_of_newest_draft())
     await_capture_after_a_draft()
+    assert peer_of_newest_draft() not in (peer, runner)
     world.local("start", peer)  # or the four jobs would be left three slots
     kill_runner_and_finish_from_draft(world, job)
 

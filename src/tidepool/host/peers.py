@@ -150,6 +150,8 @@ class HostPeers:
         copy = self._adapter.describe(order.job, order.checkpoint)
         has_come = self._adapter.will_keep(order.job, order.checkpoint) and copy.in_memory <= order.in_memory
         if has_come and not session.sending:
+            if copy.in_memory:
+                log.info("Job %s: keeps draft %d in memory", order.job, order.checkpoint.number)
             self._tell(TransferEnded(order.job, order.id, None, copy))
         elif current and fault is None and not session.sending:  # it came, and is already being deleted
             self._tell(TransferEnded(order.job, order.id, TransferFault.BROKEN))
