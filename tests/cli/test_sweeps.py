@@ -43,6 +43,26 @@ def test_rows_get_their_own_values_and_files_and_a_failure_is_mended_in_place(ru
     assert got == {f"out/{name}/{name}.out": f"good {name}\n" for name in "abc"}
 
 
+def test_a_second_rerun_goes_on_from_the_mended_inputs(run, submit, client, tmp_path):
+    def rerun(job, *flags):
+        client.wait(again := run("rerun", job, *flags).stdout.strip(), timeout=120)
+        return {view.row["n"]: b"".join(client.logs(view.id)) for view in client.tasks(again)}
+
+    write(tmp_path, {"t.csv": b"n\na\nb\nc", "a": b"bad", "b": b"bad", "c": b"bad"})
+    array = submit("--each", "t.csv", "-i", "{n}", "--", "sh", "-c", "cat $0; grep -q good $0", "{n}")
+    client.wait(array, timeout=120)
+    write(tmp_path, {"a": b"good", "b": b"better", "c": b"better"})
+    assert rerun(array, "-i", "{n}") == {"a": b"good", "b": b"better", "c": b"better"}
+    assert rerun(array, "--memory", "1GB") == {"b": b"better", "c": b"better"}
+    write(tmp_path, {"b": b"best"})
+    assert rerun(f"{array}.1", "-i", "{n}") == {"b": b"best"}
+    assert "different inputs" in run("rerun", array, check=False).stderr
+    write(tmp_path, {"b": b"good", "c": b"good"})
+    assert rerun(f"{array}.1", "-i", "{n}") == {"b": b"good"}
+    assert rerun(array, "-i", "{n}") == {"c": b"good"}
+    assert "has been rerun with other inputs" in run("rerun", array, check=False).stderr
+
+
 def test_a_rerun_replaces_one_shared_input_and_keeps_the_others(run, submit, client, tmp_path):
     write(tmp_path, {"lib/bad": b"", "kept": b"1"})
     job = submit("-i", "lib", "-i", "kept", "--", "sh", "-c", "find . -type f | sort; test ! -e lib/bad")

@@ -14,6 +14,7 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.family import Family, to_bitmap
 from tidepool.broker.core.jobs import Jobs
+from tidepool.broker.core.mending import still_failing
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.parents import UNSUCCESSFUL
 from tidepool.broker.core.schema import Submission
@@ -142,7 +143,6 @@ class Admission:
     def _start_over(
         self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest
     ) -> Submitted:
-        old = family.submission
         if only:
             failed = [task_of(only.id)] if only.state in UNSUCCESSFUL else []
         elif family.counts.get(JobState.CANCELLED) and not family.counts.get(JobState.FAILED):
@@ -157,6 +157,8 @@ class Admission:
             raise TidepoolError(
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
             )
+        family, failed = still_failing(self._jobs, family, failed)
+        old = family.submission
         limits.check_spec(spec := _as_asked(old.spec, request))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
         new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
