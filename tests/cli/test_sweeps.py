@@ -143,3 +143,15 @@ def test_the_example_is_fetched_in_one_request_and_only_by_its_owner(submit, cli
     client.admin.set_user("bob")
     with Client(client.admin.add_token("bob")) as bob, pytest.raises(TidepoolError, match="no job"):
         bob._transport.request("GET", path)
+
+
+def test_many_results_are_synced_on_a_system_without_syncfs(client, tmp_path, monkeypatch):
+    array = client.submit(JobSpec(("touch", "a", "b"), array=2))
+    client.wait(array, timeout=120)
+    for module in ("client.arrays", "files.syncing"):
+        monkeypatch.setattr(f"tidepool.{module}.MOST_SINGLY", 1)
+    monkeypatch.setattr("sys.platform", "darwin")
+    monkeypatch.setattr("tidepool.linux._libc", object)
+    monkeypatch.setattr("os.sync", sync := Mock())
+    assert len(client.fetch_array(array, tmp_path)) == len(client.fetch(f"{array}.0", tmp_path)) == 2
+    assert sync.call_count == 2

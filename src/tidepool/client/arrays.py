@@ -5,13 +5,12 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from tidepool import linux
 from tidepool.client.ahead import ahead
 from tidepool.client.downloads import Fetching, NotAllFetched, cannot_write
 from tidepool.client.inputs import as_file_name
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.table import Table
-from tidepool.files.syncing import MOST_SINGLY
+from tidepool.files.syncing import MOST_SINGLY, sync_disk_of
 from tidepool.files.wire import in_batches
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId, task_of
@@ -108,7 +107,7 @@ def fetch_each(
         disks = {folder.stat().st_dev: folder for _, folder, _ in wanted.values() if folder.exists()}
         for folder in disks.values():
             try:
-                linux.sync_file_system(folder)
+                sync_disk_of(folder)
             except OSError as error:
                 raise cannot_write(folder, error) from error
     if incomplete:

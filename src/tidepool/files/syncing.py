@@ -2,6 +2,7 @@
 
 import errno
 import os
+import sys
 from pathlib import Path
 
 from tidepool import durable, linux
@@ -22,7 +23,14 @@ def sync_unpacked(directory: Path, entries: list[Entry], made: int) -> None:
         except OSError as error:
             if error.errno not in (errno.EACCES, errno.EINVAL):
                 raise
-    return linux.sync_file_system(directory)
+    return sync_disk_of(directory)
+
+
+def sync_disk_of(directory: Path) -> None:
+    if sys.platform == "linux":
+        linux.sync_file_system(directory)
+    else:
+        os.sync()
 
 
 def _sync_each(directory: Path, entries: list[Entry], made: int) -> None:
