@@ -9,7 +9,7 @@ import pytest
 
 from drills.containers import images
 from tests.containers.small import layer, link
-from tidepool.client.containers import packed_container
+from tidepool.client.containers import packed_container, room
 from tidepool.files.bundle import Kind, read_index
 from tidepool.model.errors import TidepoolError
 
@@ -124,3 +124,34 @@ def test_what_is_no_usable_image_is_refused_with_the_reason(root, tmp_path):
         packed(images.oci_layout(tmp_path / "layout", [layer()], architecture="arm64"))
     with pytest.raises(TidepoolError, match=r"No such file.*docker://NAME"):
         packed("debian:13")
+
+
+@pytest.mark.parametrize("kind", ["layout", "zipped", "sif", "files", "past the limit"])
+def test_an_image_that_unpacks_without_end_is_stopped(kind, root, tmp_path, cache, mount, monkeypatch):
+    disk = mount(cache.parents[1], "-t", "tmpfs", "-o", "size=60m,nr_inodes=2000", "none")
+    monkeypatch.setattr(room, "SHARE_OF_FREE", 0.05)
+    if kind == "past the limit":
+        monkeypatch.setattr(room, "MOST_BYTES", 1 << 20)
+    if kind == "sif":
+        image = images.sif(
+            root, tmp_path / "a.sif", "-comp", "lz4", "-p", "big f 644 0 0 yes | head -c 20000000"
+        )
+    else:
+        files = [(str(n), b"") for n in range(1000)] if kind == "files" else [("big", b"x" * (20 << 20))]
+        image = images.oci_layout(tmp_path / "layout", [layer(None, *files)])
+    if kind == "zipped":
+        with tarfile.open(zipped := tmp_path / "a.tar.gz", "w:gz", compresslevel=1) as tar:
+            tar.add(image, ".")
+        image = zipped
+    with pytest.raises(TidepoolError, match="over 1 MB" if kind == "past the limit" else "has room for"):
+        packed(image)
+    assert [each.name for each in disk.rglob("*") if not each.is_dir()] == ["lock"]
+
+
+def test_only_linux_unpacks_an_image_but_any_system_sends_a_folder(root, tmp_path, monkeypatch):
+    sif = images.sif(root, tmp_path / "a.sif")
+    monkeypatch.setattr("sys.platform", "darwin")
+    monkeypatch.delattr("os.O_PATH")
+    assert "etc/marker" in packed(root)[1]
+    with pytest.raises(TidepoolError, match="needs Linux"):
+        packed(sif)

@@ -6,6 +6,7 @@ moment in a folder that nobody else may enter.
 
 import fcntl
 import os
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -43,6 +44,11 @@ def bundle_of(image: Image, architecture: str) -> Cached:
     folder = home / "tidepool" / "containers" / f"{image.hash}-{architecture}"
     with suppress(OSError, TidepoolError):
         return Cached(folder)
+    if sys.platform != "linux":  # its disks take `a` and `A` for one name, and would spoil the image unseen
+        raise TidepoolError(
+            Code.UNFIT_MACHINE,
+            "Unpacking an image needs Linux. Submit from there, or use the pool's default container.",
+        )
     try:
         with _alone_in(folder.parent) as scratch:
             with suppress(OSError, TidepoolError):
@@ -77,10 +83,14 @@ def _fill(folder: Path, image: Image, scratch: Path) -> None:
     variables = image.unpack(root := scratch / "root")
     if root.is_symlink() or not root.is_dir():
         raise TidepoolError(Code.INVALID, "The container's root is not a folder.")
-    with packed_root(root, variables, began) as packed:
-        for digest in (*packed.manifest.parts, packed.bundle.digest):
-            blobs.put_unsynced(digest, packed.blob(digest))
-    (folder / _DIGEST).write_text(packed.bundle.digest)
+    try:
+        with packed_root(root, variables, began) as packed:
+            for digest in (*packed.manifest.parts, packed.bundle.digest):
+                blobs.put_unsynced(digest, packed.blob(digest))
+        (folder / _DIGEST).write_text(packed.bundle.digest)
+    except BaseException:
+        remove_tree(folder)  # which may have filled the disk
+        raise
 
 
 def _drop_unused(cache: Path) -> None:

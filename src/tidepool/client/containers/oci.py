@@ -7,6 +7,7 @@ import tarfile
 import zlib
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from lzma import LZMAError
 from pathlib import Path
 
@@ -14,6 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from tidepool.client.containers import tools
+from tidepool.client.containers.room import MOST_FILES, Room
 from tidepool.client.containers.tools import Image, Settings
 from tidepool.model.errors import Code, TidepoolError
 
@@ -32,7 +34,7 @@ class _Configuration(Struct):
 def transport_of(archive: Path) -> str | None:
     """What skopeo calls such a file, if it is an image."""
     with suppress(*_DAMAGE), tarfile.open(archive) as tar:
-        for member in tar:
+        for member in islice(tar, MOST_FILES):
             if transport := {"manifest.json": "docker-archive", LAYOUT: "oci-archive"}.get(
                 member.name.removeprefix("./")
             ):
@@ -55,11 +57,14 @@ def _present(path: Path, source: Path) -> None:
             with tarfile.open(path) as tar:
                 if tar.fileobj and not isinstance(tar.fileobj, io.BufferedReader):
                     tar.fileobj.seek(0)
+                    room = Room(source.parent)
                     with source.open("wb") as plain:
-                        return plain.writelines(iter(partial(tar.fileobj.read, 1 << 20), b""))
+                        while plain.write(tar.fileobj.read(1 << 20)):
+                            room.require_some()
+                    return
         except _DAMAGE as error:
             raise TidepoolError(Code.INVALID, f"The container {str(path)!r} is damaged: {error}.") from None
-    return source.symlink_to(path)
+    source.symlink_to(path)
 
 
 def in_registry(name: str, architecture: str) -> Image:
@@ -78,7 +83,7 @@ def in_registry(name: str, architecture: str) -> Image:
 
 def _unpack(source: list[str], architecture: str, root: Path) -> list[str]:
     tools.require("skopeo", "umoci")
-    run = partial(tools.run, folder=root.parent)
+    run = partial(tools.run, room=Room(root.parent))
     platform = ("--override-os=linux", f"--override-arch={_GO_NAMES.get(architecture, architecture)}")
     options = ("--quiet", "--remove-signatures", "--dest-compress-format=gzip", "--dest-compress-level=1")
     run("skopeo", f"--tmpdir={root.parent}", *platform, "copy", *options, *source, "oci:layers:image")

@@ -10,6 +10,7 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 
 from tidepool.client.containers import tools
+from tidepool.client.containers.room import Room
 from tidepool.client.containers.tools import Image, Settings
 from tidepool.model.errors import Code, TidepoolError
 
@@ -48,7 +49,8 @@ def _unpack(path: Path, architecture: str, root: Path) -> list[str]:
         raise TidepoolError(Code.INVALID, f"The container {str(path)!r} is damaged: {error}.") from None
     tools.require("unsquashfs")
     options = ("-no-xattrs", "-no-progress", "-quiet", "-offset", str(offset), "-dest", root.name)
-    tools.run("unsquashfs", *options, str(path), folder=root.parent, harmless=b"not superuser")  # a device
+    room = Room(root.parent)
+    tools.run("unsquashfs", *options, str(path), room=room, harmless=b"not superuser")  # a device
     return variables
 
 

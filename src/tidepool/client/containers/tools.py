@@ -4,12 +4,14 @@ import os
 import shutil
 import subprocess
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 from msgspec import Struct
 
+from tidepool.client.containers.room import LOOK_SECONDS, Room
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import architecture_name
 
@@ -45,22 +47,35 @@ def require(*tools: str) -> None:
         )
 
 
-def run(*words: str, folder: Path | None = None, harmless: bytes | None = None) -> bytes:
+def run(*words: str, room: Room | None = None, harmless: bytes | None = None) -> bytes:
     """Its output. A failure is overlooked if each line of complaint says that `harmless` thing."""
-    done = subprocess.run(
+    with subprocess.Popen(
         words,
-        cwd=folder,
-        env=os.environ | ({"TMPDIR": str(folder)} if folder else {}),
+        cwd=room.folder if room else None,
+        env=os.environ | ({"TMPDIR": str(room.folder)} if room else {}),
         stdin=subprocess.DEVNULL,
-        capture_output=True,
-        check=False,
-    )
-    lines = [line for line in done.stderr.splitlines() if line.strip()]
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    ) as tool:
+        try:
+            stdout, stderr = _output_of(tool, room) if room else tool.communicate()
+        finally:
+            tool.kill()
+    lines = [line for line in stderr.splitlines() if line.strip()]
     complaints = [line for line in lines if not (harmless and harmless in line)]
-    if done.returncode and (complaints or not lines or done.returncode < 0):
-        why = b" ".join(complaints).decode(errors="replace")[-600:] or f"exit code {done.returncode}"
+    if tool.returncode and (complaints or not lines or tool.returncode < 0):
+        why = b" ".join(complaints).decode(errors="replace")[-600:] or f"exit code {tool.returncode}"
         raise TidepoolError(Code.INVALID, f"Cannot get the container's files. {words[0]} says: {why}")
-    return done.stdout
+    return stdout
+
+
+def _output_of(tool: "subprocess.Popen[bytes]", room: Room) -> tuple[bytes, bytes]:
+    output = None
+    while output is None:
+        with suppress(subprocess.TimeoutExpired):
+            output = tool.communicate(timeout=LOOK_SECONDS)
+        room.require_some()
+    return output
 
 
 def require_architecture(found: str, wanted: str) -> None:
