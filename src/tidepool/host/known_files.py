@@ -27,7 +27,12 @@ class KnownFiles:
         """Reads every byte of the large files, and leaves out those that are still as they were confirmed."""
         self._seen = {}
         with Cursor() as cursor:
-            return [entry for entry in entries if not self._is_as_before(cursor, entry)]
+            known = {entry.path for entry in entries if self._is_as_before(cursor, entry)}
+        return [
+            each
+            for each in entries
+            if (each.target if each.kind is Kind.HARD_LINK else each.path) not in known
+        ]
 
     def confirm(self) -> None:
         """Call once all that `unknown` returned has been found right."""
