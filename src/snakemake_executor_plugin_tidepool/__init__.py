@@ -19,6 +19,7 @@ from snakemake_executor_plugin_tidepool.reads import SnakefileReads
 from tidepool.client import Client, JobState, JobView, TidepoolError
 from tidepool.client.ahead import ahead
 from tidepool.client.session import Session, has_stopped
+from tidepool.model.spec import NO_CONTAINER
 
 SNAKEMAKE_MEGABYTES = 256  # of memory, for the copy of it that runs the rule
 GUESSED_DISK_MEGABYTES = 50_000  # its default for a rule with no inputs, which few desktops lend
@@ -77,7 +78,8 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         given = {key: value for key, value in vars(self.workflow.executor_settings).items() if value}
         try:
             with own_environment() as own:
-                return Session(Client(), "a Snakemake workflow", given or own)
+                has_another = "software" in given or given.get("container", NO_CONTAINER) != NO_CONTAINER
+                return Session(Client(), "a Snakemake workflow", given if has_another else own | given)
         except TidepoolError as error:
             raise WorkflowError(error.message) from None
 

@@ -6,6 +6,7 @@ from drills.containers import images
 from tests.containers.conftest import cache, root  # noqa: F401
 from tests.containers.small import layer
 from tidepool.client import Client
+from tidepool.client.session import Session
 from tidepool.model import routes
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec
@@ -61,6 +62,22 @@ def test_the_default_is_bound_to_a_job_for_good_and_lent_to_its_owner(run, clien
         for job in (inside, *outside, ada.submit(JobSpec(WHERE))):
             ada.wait(job, timeout=120)
             assert b"".join(ada.logs(job)) == (b"image\n" if job == inside else b"host\n")
+
+
+def test_a_session_keeps_out_of_the_default_if_it_opts_out_and_outlasts_its_change(run, client, layout):
+    client.admin.set_user("ada")
+    with Client(client.admin.add_token("ada")) as ada:
+        run("container", "default", layout)
+        try:
+            inside, outside = Session(ada, "a test", {}), Session(ada, "a test", {"container": "none"})
+            jobs = [each.submit("where", command=WHERE) for each in (inside, outside)]
+            failed = inside.submit("python", command=("python3",))
+        finally:
+            run("container", "default", "none")
+        jobs.append(inside.submit("where", command=WHERE))
+        assert "the pool's default container" in inside.failure(ada.wait(failed, timeout=120))
+        outputs = [b"".join(ada.logs(job, follow=True)) for job in jobs]
+        assert outputs == [b"image\n", b"host\n", b"host\n"]
 
 
 @pytest.mark.usefixtures("layout")

@@ -102,7 +102,7 @@ def ends(process, code=0):
 def test_the_example_leaves_nothing_in_the_pool(snakemake, client, tmp_path):
     shutil.copytree(Path(__file__).parents[2] / "examples" / "snakemake", tmp_path, dirs_exist_ok=True)
     before = [view.id for view in client.jobs()]
-    ends(snakemake(tmp_path))
+    ends(snakemake(tmp_path, "--tidepool-container", "none"))
     assert (tmp_path / "total.txt").read_text() == "9 words in 2 texts\n"
     assert "Nothing to be done" in ends(snakemake(tmp_path))
     assert [view.id for view in client.jobs()] == before

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from tidepool.client.client import Client
-from tidepool.client.inputs import Inputs
+from tidepool.client.inputs import Inputs, container_named
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState, Stream
@@ -24,7 +24,7 @@ Answer = TypeVar("Answer")
 RETRY_SECONDS = 2.0
 SHOWN_BYTES = 4000  # of a failed job's stderr
 _UPLOADED = ("inputs", "software", "data", "guest_software")
-_COMPLETED = ("inputs", "software", "data", "container", "excerpts", "job_data")
+_COMPLETED = ("inputs", "software", "data", "excerpts", "job_data")
 _PARSERS: dict[str, Callable[[str], float]] = {
     "memory": parse_size,
     "disk": parse_size,
@@ -52,6 +52,9 @@ class Session:
         client.cancel(self._keeper)
         complete = client.spec(self._keeper)
         self.spec = replace(spec, **{key: getattr(complete, key) for key in _COMPLETED})
+        if container_named(spec):  # the default is only lent, and "none" must be said each time
+            self.spec = replace(self.spec, container=complete.container)
+        self._has_default = bool(complete.container and not spec.container)
 
     def close(self) -> None:
         self.discard(self._keeper)
@@ -82,7 +85,9 @@ class Session:
             for piece in self.client.logs(view.id, Stream.STDERR):
                 stderr = (stderr + piece)[-SHOWN_BYTES:]
         state = "was held, and is now cancelled" if view.state is JobState.HELD else f"ended as {view.state}"
-        return f"Job {view.id} {state}. {view.reason}\n{stderr.decode(errors='replace')}".strip()
+        where = '\nIt ran in the pool\'s default container. To run outside it, name the container "none".'
+        story = f"Job {view.id} {state}. {view.reason}\n{stderr.decode(errors='replace')}".strip()
+        return story + where * self._has_default
 
     def discard(self, job: JobId) -> None:
         try:
