@@ -171,7 +171,6 @@ def _suits(world: World, host: Machine, record: JobRecord, spec: JobSpec) -> boo
     offer = host.desktop.offer
     return (
         offer.suits(spec)
-        and world.oracle.lineage.admits(record.id, host.desktop.campus)
         and record.needs.within(offer.total)
         and world.oracle.can_start(record, host.desktop)
     )

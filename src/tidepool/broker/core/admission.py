@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
+from tidepool.broker.core.campuses import confined
 from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.exports import Exports
@@ -21,6 +22,7 @@ from tidepool.broker.core.schema import Submission
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.storage import Storage
 from tidepool.model import limits
+from tidepool.model.campuses import allows
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
@@ -82,9 +84,10 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
 
 
 def require_offered(demand: Demand, directory: Directory) -> None:
-    if why := why_too_much(demand, directory.offers):
+    if why := why_too_much(demand, directory.offers_on(demand.campuses)):
+        where = f" on {' or '.join(demand.campuses)}" if demand.campuses else ""
         raise TidepoolError(
-            Code.INVALID, f"This pool cannot run it: {why}. `tidepool hosts` shows what is on offer."
+            Code.INVALID, f"This pool cannot run it{where}: {why}. `tidepool hosts` shows what is on offer."
         )
 
 
@@ -216,13 +219,14 @@ class Admission:
 
     def _admit(self, submission: Submission, count: int, rerun_of: Family | None = None) -> Submitted:
         self._outbox.refuse_if(self._outbox.doubt.explain())
-        submission = self._bound(submission)
+        if rerun_of:
+            self._dependencies.require_unchanged(rerun_of.submission.gathered, submission.spec)
+        submission = self._bound(confined(submission, self._jobs, self._directory))
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)
         self._accounts.get(user)
         if rerun_of:
             limits.check_range("the number of its reruns", len(rerun_of.submission.reruns) + 1, 1, MAX_RERUNS)
-            self._dependencies.require_unchanged(rerun_of.submission.gathered, spec)
             if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed
                 spec = replace(spec, after=())
         self._dependencies.require_parents(user, spec)
@@ -285,7 +289,7 @@ class Admission:
     def _flavour_for(self, demand: Demand) -> Flavour:
         require_offered(demand, self._directory)
         hosts: Counter[Flavour] = Counter()
-        for offer, count in self._directory.offers.items():
+        for offer, count in self._directory.offers_on(demand.campuses).items():
             if demand.met_by(offer):
                 hosts.update(dict.fromkeys(offer.flavours, count))
         if not hosts:
@@ -297,7 +301,7 @@ class Admission:
             (line.campus, line.lab)
             for line in self._directory.lines.values()
             if line.offer and flavour in line.offer.flavours and demand.met_by(line.offer)
-            if line.state is not HostState.REVOKED
+            if line.state is not HostState.REVOKED and allows(demand.campuses, line.campus)
         )
         first = next(labs, None)
         return any(lab != first for lab in labs)
@@ -366,6 +370,8 @@ def _is_repeated_by(first: Submission, again: Submission) -> bool:
     if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
         return True
     spec = replace(again.spec, flavour=first.spec.flavour)
+    if spec.read_jobs and all(allows(spec.campuses, each) for each in first.spec.campuses):
+        spec = replace(spec, campuses=first.spec.campuses or spec.campuses)
     if first.lender and spec.runtime == VM:
         spec = replace(spec, software=spec.software or first.spec.software)
     elif first.lender:
