@@ -8,10 +8,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import click
 
-from drills.computing import machines, measure, report
+from drills.computing import machines, measure, pinned, report
 from drills.computing.programs import PROGRAMS, build
 from drills.computing.steal import StealMeter
 
@@ -51,15 +52,27 @@ def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float
             for name in names
             if outside
         }
-        runs = [measure.submit(name, label, binary) for name, label in wanted]
         since = time.time() + warm_up
         until = since + seconds
-        measure.watch(runs, since, until)
+        runs = [measure.submit(name, label, binary, until) for name, label in wanted]
+        measure.watch(runs, until)
         measure.restore_and_cancel(runs)
         for each in runs:
             figures = each.figures(since, until, shares[each.program].result() if outside else None)
             click.echo(json.dumps(figures | {"since": since, "until": until}))
     sys.exit(any(each.restored != "exact" for each in runs if PROGRAMS[each.program].verifies_itself))
+
+
+@main.command("pinned")
+@click.argument("rows", metavar="ROW...", nargs=-1, required=True, type=click.Choice(list(pinned.ROWS)))
+@click.option("--files", is_flag=True, help="Programs that save themselves, as 0.4.0 needs.")
+@click.option("--daily-writes", metavar="SIZE", help="In place of the default budget.")
+@click.option("--warm-up", default=240.0, show_default=True)
+@click.option("--seconds", default=900.0, show_default=True)
+@click.option("--outside", default=60.0, show_default=True)
+def run_pinned(rows: tuple[str, ...], **options: Any) -> None:
+    """Run a pool for each row, side by side, with each host on cores of its own. Print one table."""
+    click.echo(pinned.run_rows(rows, pinned.Options(**options)))
 
 
 @main.command("outside")

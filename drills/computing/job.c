@@ -3,6 +3,7 @@
  * It works in steps of 10 ms, rewrites random pages of its working set, and looks for TIDEPOOL_DUE after each.
  *   mapped  Its state is a mapped file, so a safe point needs no work.
  *   dumps   It works for SAVE_SECONDS, and then writes its memory to a new file.
+ *   plain   It has no checkpoint code. As it cannot tell a restore, it checks its state once VERIFY_AT has passed.
  *   exits   It dumps and exits with 85, and works for START_SECONDS before it loads.
  * `useful` counts the steps' user time alone, so faults and the kernel's work on its pages count as lost.
  * A restored job checks every byte of its state. It ends after USEFUL_SECONDS, or never.
@@ -145,7 +146,8 @@ int main(int count, char **arguments) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (count > 2 && !strcmp(arguments[1], "watch")) return watch(arguments + 2);
     need(count == 7 || count == 8, "six or seven arguments");
-    const char *style = arguments[1], *due = getenv("TIDEPOOL_DUE");
+    const char *style = arguments[1], *due = strcmp(style, "plain") ? getenv("TIDEPOOL_DUE") : NULL;
+    long verify_at = number_in("VERIFY_AT");
     int is_mapped = !strcmp(style, "mapped"), exits = !strcmp(style, "exits");
     page_count = atol(arguments[2]) * PAGES_A_MIB;
     size = (page_count + 1) * PAGE;
@@ -180,6 +182,7 @@ int main(int count, char **arguments) {
         if (!is_due) {
             reported_at = now();
             printf("progress at=%.4f useful=%.4f\n", reported_at, header->useful);
+            if (verify_at && reported_at > verify_at) verify(), printf("verified at=%.3f\n", reported_at);
             continue;
         }
         header->due_at = now();

@@ -12,29 +12,27 @@ from pathlib import Path
 
 from drills.computing.measure import tidepool
 from drills.computing.steal import StealMeter
+from tidepool.process_tree import read_fields
 
 CAMPUS = "north"
 REPORT_SECONDS = 10.0
-_SECTOR_BYTES = 512
 
 
 def prepare(kit: Path, address: str) -> None:
-    listen = f"0.0.0.0:{address.rpartition(':')[2]}"
-    tidepool("init", str(kit), f"--listen={listen}", f"--advertise={address}", "--campus", CAMPUS)
+    tidepool("init", str(kit), _listen(address), f"--advertise={address}", "--campus", CAMPUS)
 
 
 def serve(kit: Path, folder: Path, address: str) -> None:
     shutil.copytree(kit, folder / "broker")
     with _running("broker", folder / "broker") as broker:
-        listen = f"0.0.0.0:{address.rpartition(':')[2]}"
         token = _token(kit, "site")
-        tidepool("site", "join", str(folder / "site"), token, f"--listen={listen}", f"--advertise={address}")
+        tidepool("site", "join", str(folder / "site"), token, _listen(address), f"--advertise={address}")
         with _running("site", folder / "site"):
             broker.wait()
 
 
 def lend(kit: Path, folder: Path, lab: str, flags: Sequence[str]) -> None:
-    """Prints the agent's CPU seconds, the seconds stolen and the bytes written to disks, as they grow."""
+    """Prints the agent's CPU seconds, the bytes that it writes and the seconds stolen, as they grow."""
     token = _token(kit, "host", "--lab", lab)
     tidepool(
         "host",
@@ -55,10 +53,15 @@ def lend(kit: Path, folder: Path, lab: str, flags: Sequence[str]) -> None:
                 "at": time.time(),
                 "agent_cpu": _cpu_seconds(agent.pid),
                 "stolen": steal.seconds(),
-                "written": _written(),
+                "written": _written(agent.pid),
             }
             print(json.dumps(sample), flush=True)
             time.sleep(REPORT_SECONDS)
+
+
+def _listen(address: str) -> str:
+    host, _, port = address.rpartition(":")
+    return f"--listen={host if host.startswith('127.') else '0.0.0.0'}:{port}"
 
 
 def _token(kit: Path, *arguments: str) -> str:
@@ -81,6 +84,5 @@ def _cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def _written() -> int:
-    disks = (device.parent / "stat" for device in Path("/sys/block").glob("*/device"))
-    return _SECTOR_BYTES * sum(int(stat.read_text().split()[6]) for stat in disks)
+def _written(pid: int) -> int:
+    return int(read_fields(f"/proc/{pid}/io")["write_bytes"])

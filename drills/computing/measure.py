@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 from typing import Any
@@ -16,7 +17,9 @@ from drills.computing.transcript import lines_of, useful_share
 
 HAZARD = 0.073 / 3600  # of losing a host, on the reference pool
 RESTORES_AND_PAUSES = 0.0005
+JOB_SECONDS = 16 * 3600  # over which the first saves' cost is spread
 POLL_SECONDS = 2.0
+CAPTURES_APART_SECONDS = 3.0  # more than the error of an age
 LOADING_SECONDS = 20.0  # not measured, outside
 _SOURCE = Path(__file__).parents[2] / "src"  # for tidepool.guest
 RESTORE_SECONDS = 240.0
@@ -34,22 +37,32 @@ def expected_lost(useful: float, outside: float, mean_age: float) -> float:
 class Run:
     program: str
     job: str
-    ages: list[float] = field(default_factory=list)
-    first_saved_at: float | None = None
+    ages: list[tuple[float, float]] = field(default_factory=list)  # when, and of what a restore would use
+    first_saved_at: float | None = None  # when that was seen
     status: dict[str, Any] = field(default_factory=dict)
     output: str = ""
     restored: str = "not tried"
 
-    def see(self, status: dict[str, Any], is_measured: bool) -> None:
-        self.status = status
-        self.first_saved_at = self.first_saved_at or status["saved_at"]
-        if is_measured:
-            self.ages.append(status.get("draft_age_seconds") or status["at_risk_seconds"])
+    def see(self, status: dict[str, Any]) -> None:
+        self.status, now = status, time.time()
+        self.first_saved_at = self.first_saved_at or (now if status["saved_at"] else None)
+        self.ages.append((now, status.get("draft_age_seconds") or status["at_risk_seconds"]))
 
     def figures(self, since: float, until: float, outside: float | None) -> dict[str, Any]:
-        useful, age = useful_share(self.output, since, until), fmean(self.ages)
-        pauses = [line["took"] for line in lines_of(self.output, "saved") if since <= line["at"] <= until]
-        first_due = next((line["at"] for line in lines_of(self.output, "due")), None)
+        """Over whole cycles from one checkpoint to the next, if the window has any."""
+        arrivals = [
+            (at - age, at)
+            for (was_at, was), (at, age) in pairwise(self.ages)
+            if at - age > max(since, was_at - was + CAPTURES_APART_SECONDS)
+        ]
+        (began, first_seen), (ended, last_seen) = (
+            (arrivals[0], arrivals[-1]) if len(arrivals) > 1 else ((since, since), (until, until))
+        )
+        useful = useful_share(self.output, began, ended)
+        age = fmean(age for at, age in self.ages if first_seen <= at < last_seen)
+        started = lines_of(self.output, "progress")[0]["at"]
+        warming_up = max(0, useful - useful_share(self.output, started, since)) * (since - started)
+        useful -= warming_up / JOB_SECONDS
         return {
             "program": self.program,
             "host": self.status["host"],
@@ -58,26 +71,26 @@ class Run:
             "useful": useful,
             "useful_outside": outside,
             "mean_age": age,
-            "checkpoints": len(pauses),
-            "mean_pause": fmean(pauses) if pauses else None,
+            "cycles": max(0, len(arrivals) - 1),
             "reported": self.status.get("save_cost"),
-            "first_save": self.first_saved_at and first_due and self.first_saved_at - first_due,
+            "first_save": self.first_saved_at and self.first_saved_at - started,
             "restored": self.restored,
         }
 
 
-def submit(name: str, label: str, binary: Path) -> Run:
+def submit(name: str, label: str, binary: Path, until: float) -> Run:
     program = PROGRAMS[name]
     inputs = [f"--input={path}" for path in (binary, *program.inputs)]
     flags = ["--name", name, *inputs, *program.flags(), *(["--label", label] if label else [])]
+    flags.append(f"--env=VERIFY_AT={until + 1:.0f}")
     return Run(name, tidepool("submit", *flags, "--", *program.command()).strip())
 
 
-def watch(runs: list[Run], since: float, until: float) -> None:
+def watch(runs: list[Run], until: float) -> None:
     while (now := time.time()) < until:
         statuses = {status["id"]: status for status in json.loads(tidepool("status", "--json"))}
         for run in runs:
-            run.see(statuses[run.job], now >= since)
+            run.see(statuses[run.job])
         time.sleep(max(0, now + POLL_SECONDS - time.time()))
     for run in runs:
         run.output = tidepool("logs", "--live", run.job)
@@ -88,15 +101,19 @@ def restore_and_cancel(runs: list[Run]) -> None:
     waiting = [
         run for run in runs if run.status["saved_checkpoint"] and PROGRAMS[run.program].verifies_itself
     ]
-    began = time.time()
+    deadline, released = time.time() + RESTORE_SECONDS, {}
     for run in waiting:
         tidepool("hold", run.job)
-        tidepool("release", run.job)
         run.restored = "too slow"
-    while waiting and time.time() < began + RESTORE_SECONDS:
+    while waiting and time.time() < deadline:
         for run in list(waiting):
+            if run.job not in released:
+                if json.loads(tidepool("status", "--json", run.job))["state"] == "held":
+                    released[run.job] = time.time()
+                    tidepool("release", run.job)
+                continue
             output = tidepool("logs", "--live", run.job)
-            is_exact = any(line["at"] > began for line in lines_of(output, "verified"))
+            is_exact = any(line["at"] > released[run.job] for line in lines_of(output, "verified"))
             if is_exact or lines_of(output, "wrong"):
                 run.restored = "exact" if is_exact else "WRONG"
                 waiting.remove(run)

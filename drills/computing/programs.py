@@ -27,6 +27,8 @@ class Program:
 
     def flags(self) -> list[str]:
         """A dump is in memory once, and in the directory twice while it replaces the last."""
+        if self.style == "plain":
+            return [f"--memory={2 * self.state_mib + 100}MB", "--disk=100MB"]
         versions = 1 if self.style == "mapped" else 2
         return [
             "--checkpoint=files",
@@ -61,6 +63,8 @@ PROGRAMS: dict[str, Program | Example] = {
     "dumps-1.3": Program("dumps", save_seconds=1.3),
     "dumps-5": Program("dumps", save_seconds=5),
     "exits": Program("exits", save_seconds=1.3, start_seconds=5),
+    "small-plain": Program("plain"),
+    **{f"{name}-plain": Program("plain", 2000, *change) for name, change in _CLASSES.items()},
     **{name: Program("mapped", 2000, *change) for name, change in _CLASSES.items()},
     **{f"{name}-dumps": Program("dumps", 2000, *change) for name, change in _CLASSES.items()},
     **{f"{name}-exits": Program("exits", 2000, *change, 0, 3) for name, change in _CLASSES.items()},

@@ -8,7 +8,7 @@ from drills.computing.measure import expected_lost
 Line = dict[str, Any]
 _HEADINGS = (
     *("Program", "Host", "Expected lost %", "Without steal %", "Lost %", "Lost outside %", "Age s"),
-    *("Checkpoints", "Pause s", "Reported s", "First save s", "Agent CPU %", "GB a day", "Restore"),
+    *("Cycles", "Reported s", "First save s", "Agent CPU %", "GB a day", "Restore"),
 )
 
 
@@ -36,8 +36,7 @@ def _row(run: Line, lines: list[Line]) -> tuple[str, ...]:
         (100 * (1 - run["useful"] / outside), 2),
         (100 * (1 - outside), 2),
         (run["mean_age"], 0),
-        (run["checkpoints"], 0),
-        (run["mean_pause"], 3),
+        (run["cycles"], 0),
         (reported, 3),
         (run["first_save"], 0),
         (100 * _rate(samples, "agent_cpu") if samples else None, 1),

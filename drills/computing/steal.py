@@ -21,5 +21,6 @@ class StealMeter:
 
 
 def _ticks() -> list[list[int]]:
-    lines = Path("/proc/stat").read_text().splitlines()[1:]
-    return [[int(word) for word in line.split()[1:]] for line in lines if line.startswith("cpu")]
+    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    return [[int(word) for word in words[1:]] for words in lines if words[0] in ours]
