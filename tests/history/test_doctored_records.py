@@ -102,7 +102,6 @@ INNOCENT = {
     "a machine with a broker and a controller": ONE_MACHINE,
     "a runner that was given up while it was paused": runner_had(Action.PAUSE, at=15, lasts=5.5),
     "damage since the save before": SECOND_SAVE_ROTTEN | decayed("b1", at=1.6),
-    "a burst on a thin uplink": carried("north", 1.5, since=20, budget=1e6),
     "a holder that was replaced while a status was on its way": held_by("c1", "d1") | on_disk(at=10),
     "a damaged copy, struck off": called("promises-decay") | decayed("b1") | on_disk(DAMAGED) | held_by("c1"),
     "a held job": called("promises-holds") | held(status(12, 2, state="held"), status(14, 2, state="held")),

@@ -57,6 +57,7 @@ from tidepool.model.spec import GIB, JobSpec
 from tidepool.net.channel import SMALL_FRAME_BYTES, accept
 from tidepool.net.http import client_session, serve
 from tidepool.net.identity import Identity, Role, tls_name
+from tidepool.net.pacer import Pacer
 from tidepool.net.tls import client_context, server_context
 from tidepool.node.authority import public_key_of
 from tidepool.node.create import certify, complete, found_pool, node_key
@@ -330,9 +331,19 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
     site, spec = await pool.controller(), replace(SPEC, inputs=packed.bundle)
     first, invited, uninvited, rationed, called = [await pool.start(name, site) for name in "abcde"]
 
+    rate, paced, admit = 123_456, [], Pacer.admit
+
+    async def noted(pacer, size):
+        paced.append((pacer.rate, size))
+        await admit(pacer, size)
+
+    monkeypatch.setattr(Pacer, "admit", noted)
+
     async def vault_requests(host, nearby, rendezvous=None):
         from_vault.clear()
-        host.channel.send(Prepare("7", QUEUED, spec, nearby, rendezvous=rendezvous))
+        host.channel.send(
+            Prepare("7", QUEUED, spec, nearby, rate if rendezvous else None, rendezvous=rendezvous)
+        )
         ticket = (await host.reaches(Phase.READY)).ticket
         assert (pool.path / host.peer.name / "data/work" / ticket / "state/data").read_text() == "given"
         return len(from_vault)
@@ -344,6 +355,7 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
     place = Rendezvous("0" * 32)  # to which only the sharer can dial
     first.channel.send(ShareInputs("7", packed.bundle.digest, "e", called.peer, place))
     assert await vault_requests(called, (replace(first.peer, address=None),), place) == 0
+    assert sum(size for at, size in paced if at == rate) >= len(packed.blob(packed.bundle.digest))
 
     from_vault.clear()
     monkeypatch.setattr("tidepool.host.inputs.UNGRANTED_RATE", 1)

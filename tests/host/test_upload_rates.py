@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
 from tidepool.host import link
 from tidepool.host.instance import uploads
+from tidepool.host.instance.worker import Worker
 from tidepool.host.vault_line import VaultLine
 from tidepool.model.host_messages import ANY_RATE, Due, Holding, SetResultRate, TurnAway
 
@@ -86,18 +87,44 @@ async def test_output_is_paced_by_what_it_packs_into(pool, monkeypatch):  # noqa
     assert await is_sent_without_a_grant(pool, monkeypatch, "yes | head -c 1M")
 
 
-async def test_output_that_nears_the_jobs_disk_goes_at_once(pool, monkeypatch):  # noqa: F811
-    assert await is_sent_without_a_grant(pool, monkeypatch, "head -c 10M /dev/urandom", disk=20 << 20)
+@pytest.mark.parametrize("files", [0, 14])
+async def test_a_job_whose_output_nears_its_disk_waits_for_the_upload(pool, monkeypatch, files):  # noqa: F811
+    """Whose rate holds all the same. The job has no safe point left to wait at."""
+    sent, refused, may_print = asyncio.Event(), asyncio.Event(), Worker._may_print
+    loop = asyncio.get_running_loop()
+
+    async def request(self, method, path, body=None):
+        sent.set()
+        await asyncio.sleep(600)
+
+    def watched(worker):
+        if not (answer := may_print(worker)):
+            loop.call_soon_threadsafe(refused.set)
+        return answer
+
+    monkeypatch.setattr(VaultLine, "request", request)
+    monkeypatch.setattr(Worker, "_may_print", watched)
+    monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1)
+    script = f"head -c {files}M /dev/zero > table; until [ -e $TIDEPOOL_DUE ]; do sleep 0.05; done; "
+    script += "head -c 100000 /dev/urandom; cat $TIDEPOOL_SAFE_POINT > /dev/null; "
+    script += "while :; do head -c 300K /dev/urandom; sleep 0.05; done"
+    host = await pool.start("a", await pool.controller())
+    record = replace(QUEUED, needs=replace(QUEUED.needs, disk=20 << 20))
+    await host.run(record, replace(SPEC, command=("sh", "-c", script), disk=20 << 20))
+    host.channel.send(Due("7", 1, 1, 0.0, 3600.0))
+    await asyncio.wait_for(refused.wait(), 30)
+    assert not sent.is_set()
+    host.channel.send(SetResultRate("7", ANY_RATE))
+    await asyncio.wait_for(sent.wait(), 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 942: nothing else would hold the job back")
-async def test_and_yet_keeps_to_its_rate(pool, monkeypatch):  # noqa: F811
-    assert not await is_sent_without_a_grant(pool, monkeypatch, "head -c 10M /dev/urandom", disk=20 << 20)
-
-
-async def test_output_goes_at_once_sooner_if_files_take_most_of_the_disk(pool, monkeypatch):  # noqa: F811
-    script = "head -c 15M /dev/zero > table; head -c 3M /dev/urandom"
-    assert await is_sent_without_a_grant(pool, monkeypatch, script, disk=20 << 20)
+async def test_small_uploads_are_booked_once_they_pass_their_allowance():
+    announced = []
+    each_one = uploads.Uploads(announced.append, lone_rate=100_000)
+    for _ in range(3):
+        with each_one.of(8000) as pacer:
+            await pacer.pay(8000)
+    assert announced == [8000, 0]
 
 
 async def test_an_upload_that_nobody_paces_keeps_to_its_part_of_the_labs_budget():

@@ -5,10 +5,14 @@ from dataclasses import replace as replace_desktop
 from msgspec.structs import force_setattr, replace
 
 from drills.chaos.layout import MIB, grid
+from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tidepool.broker.core.uplinks import Way
 from tidepool.host.core import events
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.reasons import Reason
+from tidepool.model.views import Member, Role
+from tidepool.policy.links import left_for_vaults
 
 LARGE = replace(LONG, size=36 * MIB, delta_size=MIB // 8)
 COPY_SECONDS = 10.0  # over a lab's link
@@ -201,3 +205,36 @@ def test_a_save_that_waits_for_its_output_names_the_link():
     agent.tell(events.Uploading(job, ticket, 0))
     pool.run(1)
     assert pool.oracle.records[job].reason == ""
+
+
+def test_saves_that_fill_an_uplink_make_way_for_results():
+    plans = (CampusPlan("north", uplink=2 * MIB), CampusPlan("south"))
+    pool = Pool((*grid("north", 1, 2), *grid("south", 2, 1)), plans, brokers=3)
+    for name in ("south-a1", "south-b1"):
+        pool.machines[name].lend(False)
+    pool.run(5)
+    pool.leader.members.add(Member("broker4", Role.BROKER, "south", address="broker3"))
+    pool.run(1)
+    jobs = [
+        pool.submit(program)
+        for program in (replace(LONG, size=100 * MIB), Program(30, safe_every=0, results_seconds=200))
+    ]
+    pool.until_state(jobs[0], "running")
+    pool.until_state(jobs[1], "running")
+    for name in ("south-a1", "south-b1"):
+        pool.machines[name].lend(True)
+    pool.until_state(jobs[1], "finishing")
+    pool.run(10)
+    way = Way("north", inward=False)
+    rate = dict(pool.leader.uplinks.share("broker1", (way,)).rates)[way]
+    assert rate > left_for_vaults(plans[0], 0) / 4
+
+
+def test_a_thin_lab_keeps_room_for_its_hosts_messages():
+    """Four hosts whose jobs save every second were seen to send 21 kB/s, beside 2% in headers."""
+    plan = CampusPlan("north", labs=(LabPlan("north-a", 500_000),))
+    pool = Pool(grid("north", 3, 4), (plan,))
+    pool.run(5)
+    [controller] = pool.controllers.values()
+    link = controller.core._campuses["north"].state.fleet.labs["north-a"].link.outward
+    assert 0.75 * 250_000 < 1.02 * link.budget + 21_000 < 0.95 * 250_000

@@ -21,7 +21,7 @@ from tidepool.files.wire import UNPACED_BYTES
 from tidepool.host import vault as host_vault
 from tidepool.host import vault_line
 from tidepool.model.views import Member, Role
-from tidepool.net.pacer import Pieces
+from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
 
 SIZE = 1 << 20
 DATA = random.Random(0).randbytes(SIZE)
@@ -274,3 +274,31 @@ async def test_inputs_come_in_pieces_at_the_rate_that_their_host_was_granted(one
     )
     assert sum(size for _, size in admitted) >= SIZE
     assert all(paced_at == rate and size < rate for paced_at, size in admitted)
+
+
+@pytest.mark.parametrize("keeper", ["its controller", "the vault"])
+async def test_results_leave_their_host_piece_by_piece(one, monkeypatch, tmp_path, keeper):
+    """No piece leaves before it is paid for, at the host's rate and on the uplinks."""
+    paid, left, unpaid, pieces = Counter(), [], [], Pieces.__aiter__
+
+    async def admit(pacer, size):
+        await asyncio.sleep(0.002 if (pacer is granted) == (keeper == "its controller") else 0)
+        paid[pacer] += size
+
+    async def watched(body):
+        async for piece in pieces(body):
+            left.append(len(piece))
+            unpaid.append(sum(left) - min(paid.values()))
+            yield piece
+
+    monkeypatch.setattr(Pacer, "admit", admit)
+    monkeypatch.setattr(Pieces, "__aiter__", watched)
+    place(one, b1="south")
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/data").write_bytes(DATA)
+    granted = Pacer(1)
+    assert await one.host().upload_results(
+        one.run_job(), 1, pack_results(tmp_path / "job").packed, pacer=granted
+    )
+    assert sum(left) > SIZE and max(left) == PIECE_BYTES
+    assert len(paid) == 3 and max(unpaid) <= UNPACED_BYTES

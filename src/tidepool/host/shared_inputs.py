@@ -1,11 +1,18 @@
-"""Inputs on their way between two hosts. The guest asks for a blob, and gets it or an empty message."""
+"""Inputs on their way between two hosts. The guest asks for a blob at the rate that it was granted.
+
+The answer is the blob in pieces, if the host has it, and then an empty message.
+"""
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+import msgspec
+
+from tidepool.checkpoint.transfer import MIN_PIECE_BYTES, PIECE_SECONDS
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.meetings import Meetings, Unreachable
@@ -24,10 +31,16 @@ from tidepool.model.ids import Digest
 from tidepool.net.pacer import Pacer
 
 IDLE_SECONDS = 600.0  # a guest may unpack one bundle for long before it asks for the next
-BLOB_SECONDS = 120.0
+SILENCE_SECONDS = 120.0
 _MAX_QUESTION_BYTES = 256
 
 log = logging.getLogger(__name__)
+
+
+class _Question(NamedTuple):
+    bundle: Digest
+    blob: Digest
+    rate: int
 
 
 @dataclass
@@ -69,9 +82,7 @@ class SharedInputs:
         async with visit.turn:
             try:
                 with suppress(OSError):
-                    async with asyncio.timeout(BLOB_SECONDS):
-                        await stream.send(f"{bundle} {blob}".encode())
-                        answer = await stream.receive()
+                    answer = await _ask(stream, _Question(bundle, blob, order.input_rate or ANY_RATE))
             finally:
                 if answer is None:  # it would be taken for the next question's
                     stream.abort()
@@ -86,15 +97,20 @@ class SharedInputs:
         self, guest: Peer, rendezvous: Rendezvous, read: Callable[[Digest, Digest], Awaitable[bytes]]
     ) -> None:
         try:
-            with suppress(OSError):  # which is also how a guest says that it is done
+            with suppress(OSError, msgspec.DecodeError):  # the first is also how a guest says that it is done
                 line = await self._meetings.meet(guest, rendezvous, leads=False)
-                async with open_stream(line, Pacer(ANY_RATE), self._throttle, _MAX_QUESTION_BYTES) as stream:
+                pacer = Pacer(ANY_RATE)
+                async with open_stream(line, pacer, self._throttle, _MAX_QUESTION_BYTES) as stream:
                     while True:
                         async with asyncio.timeout(IDLE_SECONDS):
-                            bundle, _, blob = (await stream.receive()).decode(errors="replace").partition(" ")
-                        await stream.send(
-                            await read(bundle, blob) if bundle in self._shared[rendezvous] else b""
-                        )
+                            bundle, digest, pacer.rate = msgspec.msgpack.decode(
+                                await stream.receive(), type=_Question
+                            )
+                        blob = await read(bundle, digest) if bundle in self._shared[rendezvous] else b""
+                        step = max(int(pacer.rate * PIECE_SECONDS), MIN_PIECE_BYTES)
+                        for start in range(0, len(blob), step):
+                            await stream.send(blob[start : start + step])
+                        await stream.send(b"")  # once the last piece has had its time
         finally:
             del self._shared[rendezvous]
 
@@ -116,3 +132,15 @@ class SharedInputs:
             del self._visits[rendezvous]
             if not visit.stream.done():
                 visit.stream.set_result(None)
+
+
+async def _ask(stream: Stream, question: _Question) -> bytes:
+    blob = bytearray()
+    async with asyncio.timeout(SILENCE_SECONDS) as silence:
+        await stream.send(msgspec.msgpack.encode(question))
+        while piece := await stream.receive():
+            silence.reschedule(asyncio.get_running_loop().time() + SILENCE_SECONDS)
+            blob += piece
+            if len(blob) > MAX_BLOB_BYTES:
+                raise ConnectionError("it sent more than a blob")
+    return bytes(blob)

@@ -4,7 +4,7 @@ import asyncio
 import os
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import TypeAlias, TypeVar
 
@@ -23,7 +23,7 @@ from tidepool.model.job import Head, Output, ResultsReceipt, SegmentReceipt, Str
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.parents import JobResults
 from tidepool.model.spec import Bundle
-from tidepool.net.pacer import Pacer
+from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
 
 PATIENCE_SECONDS = 30.0
 
@@ -67,10 +67,8 @@ class VaultClient:
         for offset in range(start, end, segments.SEGMENT_BYTES):
             length = min(segments.SEGMENT_BYTES, end - offset)
             before, blob = await asyncio.to_thread(_segment, before, file, offset, length, seen)
-            if pacer:
-                await pacer.admit(len(blob))
             path = f"/vault/jobs/{job}/output/{stream}/{before.digest}?epoch={epoch}&other={other.length}"
-            receipts.append(wire.parse(await self.line.request("PUT", path, blob), SegmentReceipt))
+            receipts.append(wire.parse(await self._put(path, blob, pacer), SegmentReceipt))
         return receipts
 
     async def upload_results(
@@ -87,12 +85,8 @@ class VaultClient:
         query = f"?epoch={epoch}&output={uploaded.stdout.length + uploaded.stderr.length}"
         if wire.fits_one_request(packed.manifest):
             message = await asyncio.to_thread(_whole, packed)
-            if pacer:
-                await pacer.admit(len(message))
             try:
-                answer = await self.line.request(
-                    "PUT", f"/vault/jobs/{job}/small-results/{digest}{query}", message
-                )
+                answer = await self._put(f"/vault/jobs/{job}/small-results/{digest}{query}", message, pacer)
                 return wire.parse(answer, ResultsReceipt)
             except TidepoolError as error:
                 if error.code is not Code.NOT_FOUND:  # as a broker of 0.3.0 says
@@ -108,19 +102,39 @@ class VaultClient:
 
     async def _upload(self, path: str, query: str, packed: Packed, pacer: Pacer | None) -> wire.Wanted:
         manifest = await asyncio.to_thread(packed.blob, packed.bundle.digest)
+        turn = asyncio.Lock()
 
         async def send(part: Digest) -> None:
             blob = await asyncio.to_thread(packed.blob, part)
-            if pacer:
-                await pacer.admit(len(blob))
-            await self.line.request("PUT", f"{path}/{part}{query}", blob)
+            await self._put(f"{path}/{part}{query}", blob, pacer, turn)
 
         for _ in range(wire.MAX_OFFERS):
-            wanted = wire.parse(await self.line.request("PUT", path + query, manifest), wire.Wanted)
+            wanted = wire.parse(await self._put(path + query, manifest, pacer), wire.Wanted)
             if not wanted.parts:
                 return wanted
             await for_each(wanted.parts, send)
         raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the upload.")
+
+    async def _put(
+        self, path: str, blob: bytes, pacer: Pacer | None, turn: asyncio.Lock | None = None
+    ) -> bytes:
+        """Blobs that share a `turn` are sent one at a time, and the next while the brokers store the last."""
+        if pacer is None:
+            return await self.line.request("PUT", path, blob)
+        paid, left = min(len(blob), PIECE_BYTES), len(blob)
+
+        async def admit(size: int) -> None:
+            nonlocal paid, left
+            await pacer.pay(size - paid)
+            paid, left = 0, left - size
+            if left <= 0:
+                await sending.aclose()
+
+        async with AsyncExitStack() as sending:
+            if turn and left > paid:
+                await sending.enter_async_context(turn)
+            await pacer.pay(paid)  # so that no request is open while the upload waits for its grant
+            return await self.line.request("PUT", path, Pieces(blob, admit) if left > paid else blob)
 
     async def download_inputs(
         self,

@@ -5,7 +5,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
-from typing import Any, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import aiohttp
 
@@ -17,6 +17,7 @@ from tidepool.model.ids import Address
 from tidepool.net import ping
 from tidepool.net.brokers import exchange
 from tidepool.net.identity import Role, tls_name
+from tidepool.net.pacer import Pieces
 
 REQUEST_SECONDS = 300.0
 PING_AFTER_SECONDS = 0.5
@@ -35,6 +36,7 @@ KEY_RETRY_SECONDS = 60.0  # a broker before 0.4.0 has no key for pings
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
 T = TypeVar("T")
+Body: TypeAlias = bytes | Pieces | None
 
 
 class VaultLine:
@@ -76,14 +78,14 @@ class VaultLine:
                 self._overdue.clear()
             await asyncio.sleep(PING_SECONDS)
 
-    async def request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    async def request(self, method: str, path: str, body: Body = None) -> bytes:
         alarm = asyncio.get_running_loop().call_later(OVERDUE_SECONDS, self._overdue.set)
         try:
             return await self._request(method, path, body)
         finally:
             alarm.cancel()
 
-    async def _request(self, method: str, path: str, body: bytes | None) -> bytes:
+    async def _request(self, method: str, path: str, body: Body) -> bytes:
         give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
         failed: set[Address] = set()
         first_failure = None
@@ -177,7 +179,7 @@ class VaultLine:
                 return other
         return None
 
-    async def _attempt(self, address: Address, method: str, path: str, body: bytes | None) -> bytes:
+    async def _attempt(self, address: Address, method: str, path: str, body: Body) -> bytes:
         request = asyncio.create_task(self._exchange(address, method, path, body, REQUEST_SECONDS))
         ping_seconds = HASTY_PING_SECONDS if _is_small(body) else PING_SECONDS
         watch = asyncio.create_task(self._until_another_is_livelier(address, ping_seconds))
@@ -237,9 +239,7 @@ class VaultLine:
                 answer = await self._exchange(address, "GET", ping.KEY_PATH, None, LAST_PING_SECONDS)
                 self._ping_key = wire.parse(answer, ping.Key)
 
-    async def _exchange(
-        self, address: Address, method: str, path: str, body: bytes | None, seconds: float
-    ) -> bytes:
+    async def _exchange(self, address: Address, method: str, path: str, body: Body, seconds: float) -> bytes:
         name, is_paced = (
             tls_name(Role.BROKER),
             len(body or b"") > wire.UNPACED_BYTES and address not in self._near(),
@@ -249,7 +249,7 @@ class VaultLine:
         )
 
 
-def _is_small(body: bytes | None) -> bool:
+def _is_small(body: Body) -> bool:
     return body is not None and len(body) <= wire.UNPACED_BYTES
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import io
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 
 import aiohttp
 import msgspec
@@ -12,6 +12,8 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.problem import Problem
 from tidepool.net.pacer import PIECE_BYTES, Pieces
+
+LEAVE_PATH = "/vault/leave"  # its answer is a byte for each piece, as the uplinks have room for it
 
 
 async def exchange(
@@ -29,7 +31,7 @@ async def exchange(
     """The answer's body. A refusal is raised as it came, and any other failure as UNAVAILABLE.
 
     `seconds` begin anew with each piece of a paced body or a long answer, which may take any time in all.
-    With `asks_leave`, the body is not sent until the broker says that there is room for it.
+    With `asks_leave`, neither a body nor a piece is sent until the broker says that there is room for it.
     """
     url, deadline = f"https://{address}{path}", asyncio.timeout(seconds)
 
@@ -37,18 +39,26 @@ async def exchange(
         with suppress(RuntimeError):  # the exchange is over
             deadline.reschedule(asyncio.get_running_loop().time() + seconds)
 
-    data: Pieces | io.BytesIO | None
-    if isinstance(body, Pieces):
-        data, headers = body.telling(renew), {"Content-Length": str(len(body))}
-    else:
-        data, headers = io.BytesIO(body) if body else None, None
+    async def renew_for(size: int) -> None:
+        renew()
+
     try:
-        async with (
-            deadline,
-            session.request(
-                method, url, data=data, headers=headers, server_hostname=server_name, expect100=asks_leave
-            ) as response,
-        ):
+        async with deadline, AsyncExitStack() as stack:
+            data: Pieces | io.BytesIO | None
+            if isinstance(body, Pieces):
+                if asks_leave:
+                    asking = f"https://{address}{LEAVE_PATH}?size={len(body)}"
+                    leave = await stack.enter_async_context(session.get(asking, server_hostname=server_name))
+                    if leave.status != 404:  # as a broker of 0.4.0 says
+                        body, asks_leave = await _with_leave(body, leave), False
+                data, headers = body.then(renew_for), {"Content-Length": str(len(body))}
+            else:
+                data, headers = io.BytesIO(body) if body else None, None
+            response = await stack.enter_async_context(
+                session.request(
+                    method, url, data=data, headers=headers, server_hostname=server_name, expect100=asks_leave
+                )
+            )
             if response.content_length is None or response.content_length > most_bytes:
                 raise aiohttp.ClientPayloadError("its answer is too long")
             answer = await (
@@ -61,6 +71,21 @@ async def exchange(
         why = str(error) or type(error).__name__
         raise TidepoolError(Code.UNAVAILABLE, f"The broker at {address} did not answer: {why}.") from None
     raise problem.error()
+
+
+async def _with_leave(body: Pieces, leave: aiohttp.ClientResponse) -> Pieces:
+    """Returns once its first piece may go, so that no request is open while it waits its turn."""
+    pieces = 0
+
+    async def admit(size: int) -> None:
+        nonlocal pieces
+        pieces = pieces or len(await leave.content.readany())
+        if not (pieces and leave.ok):
+            raise aiohttp.ClientPayloadError("the uplinks have no room")
+        pieces -= size > 0
+
+    await admit(0)
+    return body.then(admit)
 
 
 async def _read_long(response: aiohttp.ClientResponse, moved: Callable[[], None]) -> bytes:

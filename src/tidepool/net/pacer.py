@@ -31,6 +31,11 @@ class Pacer:
         while seconds := self.try_admit(size):
             await asyncio.sleep(seconds)
 
+    async def pay(self, size: int) -> None:
+        """Waits until these bytes have had their time too, so that a booking never ends before its bytes."""
+        await self.admit(size)
+        await self.admit(0)
+
     def try_admit(self, size: int) -> float:
         """0 if it is admitted, and otherwise the seconds after which to try again."""
         now, rate = time.monotonic(), max(self.rate, 1)
@@ -52,10 +57,10 @@ class Pieces:
     def __len__(self) -> int:
         return len(self._body)
 
-    def telling(self, moved: Callable[[], None]) -> "Pieces":
+    def then(self, also: Callable[[int], Awaitable[None]]) -> "Pieces":
         async def admit(size: int) -> None:
             await self._admit(size)
-            moved()
+            await also(size)
 
         return Pieces(self._body, admit)
 

@@ -7,6 +7,7 @@ from typing import Protocol
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.ids import CampusName, LabName
 from tidepool.policy.tuning import (
+    HOST_MESSAGES_RATE,
     LEDGER_SHARE,
     MESSAGES_RATE,
     MESSAGES_SHARES,
@@ -86,10 +87,13 @@ def path(source: Endpoint, target: Endpoint) -> list[Link]:
     return crossed
 
 
-def _without_messages(plan: CampusPlan) -> float:
-    budget = plan.uplink * plan.share
+def _less_messages(budget: float, rate: float) -> float:
     left, most = (share * budget for share in MESSAGES_SHARES)
-    return budget - min(max(MESSAGES_RATE - left, 0), most) * plan.links_brokers
+    return budget - min(max(rate - left, 0), most)
+
+
+def _without_messages(plan: CampusPlan) -> float:
+    return _less_messages(plan.uplink * plan.share, MESSAGES_RATE * plan.links_brokers)
 
 
 def left_for_vaults(plan: CampusPlan, granted: float) -> float:
@@ -118,5 +122,6 @@ class Plans:
     def uplink_budget(self, campus: CampusName) -> float:
         return _without_messages(self.campus(campus)) * PAYLOAD_SHARE
 
-    def lab_budget(self, campus: CampusName, lab: LabName) -> float:
-        return self.lab(lab).link * self.campus(campus).share * PAYLOAD_SHARE
+    def lab_budget(self, campus: CampusName, lab: LabName, hosts: int = 0) -> float:
+        budget = self.lab(lab).link * self.campus(campus).share
+        return _less_messages(budget, hosts * HOST_MESSAGES_RATE) * PAYLOAD_SHARE

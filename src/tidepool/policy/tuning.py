@@ -7,8 +7,9 @@ PAYLOAD_SHARE = 0.9  # is granted; the rest is for headers, acknowledgements, be
 VAULTS_SHARE = 0.8  # of an uplink, with checkpoints; the rest is for headers, bursts and late news
 VAULTS_LEAST_SHARE = 0.05  # their floor, out of what is never granted
 LEDGER_SHARE = 0.4  # of the thinnest uplink that has a broker, while one of them catches up
-# Brokers' messages to each other are not paced. So a thin uplink between them sets some of its budget aside.
-MESSAGES_RATE = 600e3  # bytes a second. See journal/uplinks.md.
+# Messages must not wait, so a thin link sets their bytes aside before it grants any. See journal/uplinks.md.
+MESSAGES_RATE = 600e3  # bytes a second, on an uplink between brokers
+HOST_MESSAGES_RATE = 10e3  # on a lab's link, for each host
 MESSAGES_SHARES = (0.03, 0.2)  # what the shares above leave for them; the most that is set aside
 
 
@@ -75,7 +76,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     quick_retry_seconds: float = 0.4  # for an order to another campus, while it is new
     unpaced_results_seconds: float = 0.3  # most results are small, and have arrived by then
     usual_results: int = 16 << 20
-    crowding_seconds: float = 0.5  # small inputs are shared, if one for each job fills the uplink this long
+    crowding_seconds: float = 0.5  # small inputs are shared, if one for each job fills a link this long
     least_shared_bytes: int = 16 << 10  # less costs no more than the messages about it
     longest_export_backoff_seconds: float = 6 * 3600.0  # each try writes the whole checkpoint out
 

@@ -335,7 +335,7 @@ class Fleet:
     def _set_lab_budget(self, lab: Lab) -> None:
         """A few hosts cannot fill a fast link, which would otherwise draw every job's copies to them."""
         hosts = len(lab.hosts) * self.plans.campus(lab.campus).host_link
-        lab.link.set_budget(min(self.plans.lab_budget(lab.campus, lab.name), hosts))
+        lab.link.set_budget(min(self.plans.lab_budget(lab.campus, lab.name, len(lab.hosts)), hosts))
 
     def _set_budgets(self, host: Host) -> None:
         offer, link = host.offer, self.plans.campus(host.lab.campus).host_link

@@ -256,6 +256,7 @@ class Sites:
                     self._close(controller.link)
                     self._assignments.leave(member.name)
             case Role.BROKER:
+                self._send_plans()  # which say whose uplinks lie between brokers
                 self._assignments.review(announce=True)
 
     def _send_plans(self) -> None:

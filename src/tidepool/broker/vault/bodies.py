@@ -20,14 +20,14 @@ PACED_STALL_SECONDS = 60.0
 async def send_blob(
     vault: Reach[Vault], request: web.Request, blob: bytes, rate: int = 0
 ) -> web.StreamResponse:
-    """`rate` is what the receiver's controller has granted. A blob that takes under a second is no burst."""
-    pacer = Pacer(max(rate, LEAST_RATE)) if 0 < rate < len(blob) else None
+    """`rate` is what the receiver's controller has granted."""
+    pacer = Pacer(max(rate, LEAST_RATE)) if rate else None
     response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
     response.content_length, member = len(blob), peer_identity(request)
 
     async def admit(size: int) -> None:
         if pacer:
-            await pacer.admit(size)
+            await pacer.pay(size)
         if member:  # a user's campus is not known
             await vault(Vault.await_room_to_send, member.campus, size)
 
@@ -51,7 +51,7 @@ def length_of(request: web.Request) -> int:
 
 
 async def body_of(request: web.Request, *, paced: bool = False) -> bytes:
-    """Another broker's may be `paced`, and then takes as long as the uplinks make it."""
+    """A member's may be `paced`, and then takes as long as the links make it."""
     chunks, left = [], length_of(request)
     try:
         if request.content.is_eof():  # as a small one is, and then it needs no timers

@@ -40,6 +40,7 @@ from tidepool.model.limits import check_job_id, check_range
 from tidepool.model.lru import LruCache
 from tidepool.model.problem import Problem
 from tidepool.net import ping
+from tidepool.net.brokers import LEAVE_PATH
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response, peer_identity, require_member
 from tidepool.net.identity import Role
@@ -47,7 +48,7 @@ from tidepool.net.pacer import PIECE_BYTES
 
 LARGE_UPLOADS = 64
 DOWNLOADS = 128
-TURNS_A_CAMPUS = 32  # of each of those. Its hosts' may be long, and must not hold up users or other campuses.
+TURNS_A_CAMPUS = 64  # of each of those. Its hosts' may be long, and must not hold up users or other campuses.
 RECENT_INPUTS_BYTES = 32 << 20  # kept as they were verified, since an array's jobs all ask for the same
 REASSURE_SECONDS = 1.5
 LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
@@ -69,6 +70,7 @@ def routes(
             expect_handler=public.give_leave,
         ),
         web.get(ping.PATH, partial(_ping, time.monotonic())),  # for a host that has no key yet
+        web.get(LEAVE_PATH, public.give_leave_in_pieces, allow_head=False),
         web.get(ping.KEY_PATH, public.get_ping_key),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
@@ -115,6 +117,8 @@ class _Public:
         self._vault = vault
         self._uploads = _Turns(LARGE_UPLOADS)
         self._downloads = _Turns(DOWNLOADS)
+        # A crowd of blobs that took turns piece by piece would all crawl. Large and small ones queue apart.
+        self._queues: dict[tuple[str, bool], asyncio.Lock] = defaultdict(asyncio.Lock)
         self._inputs = LruCache[tuple[Namespace, Digest], bytes](RECENT_INPUTS_BYTES)
 
     async def get_ping_key(self, request: web.Request) -> web.Response:
@@ -221,6 +225,21 @@ class _Public:
         await _say_continue(request)
         return None
 
+    async def give_leave_in_pieces(self, request: web.Request) -> web.StreamResponse:
+        """For a blob that is to come in another request. One that gets no turn gets too short an answer."""
+        campus, size = require_member(request, Role.HOST).campus, _number(request, "size")
+        check_range("size", size, 1, MAX_BLOB_BYTES)
+        response = web.StreamResponse()
+        with suppress(ConnectionError, TimeoutError, TidepoolError):
+            await response.prepare(request)
+            queue = self._queues[campus, size > wire.LARGE_BLOB_BYTES]
+            async with asyncio.timeout(LEAVE_SECONDS) as waiting, queue:
+                waiting.reschedule(None)
+                for start in range(0, size, PIECE_BYTES):
+                    await self._vault(Vault.await_room_to_receive, campus, min(PIECE_BYTES, size - start))
+                    await response.write(b".")
+        return response
+
     async def put_segment(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)
         stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
@@ -259,7 +278,7 @@ class _Public:
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:
         async with self._uploads.of(request) if length_of(request) > wire.LARGE_BLOB_BYTES else nullcontext():
-            yield await body_of(request)
+            yield await body_of(request, paced=peer_identity(request) is not None)
 
     async def _download(self, request: web.Request, question: Question) -> web.StreamResponse:
         grant, _ = await self._vault(Vault.grant, question)

@@ -1,31 +1,56 @@
-"""Keeps an instance's large uploads, of output or results, to the rate that its controller grants."""
+"""Keeps an instance's uploads, of output or results, to the rate that its controller grants."""
 
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from tidepool.model.host_messages import UNGRANTED_RATE
 from tidepool.net.pacer import Pacer
 
-UNBOOKED_BYTES = 32 << 10  # so little goes at once, in the tenth of a link that is never granted
+# A little goes without a booking, in the part of a link that is never granted.
+UNBOOKED_SHARE = 0.02  # of the slot's part of its lab's budget, saved up for ten seconds at most
+UNBOOKED_BYTES = (4 << 10, 32 << 10)  # the least and the most that it may save up
 
 
-class _Paced(Pacer):
-    def __init__(self, is_urgent: Callable[[], bool], is_alone: Callable[[], bool], lone_rate: int) -> None:
+class _Allowance:
+    def __init__(self, lone_rate: int) -> None:
+        self._rate = UNBOOKED_SHARE * lone_rate if lone_rate else UNGRANTED_RATE
+        self._left = self._most = min(max(10 * self._rate, UNBOOKED_BYTES[0]), UNBOOKED_BYTES[1])
+        self._counted_at = time.monotonic()
+
+    def take(self, size: int) -> bool:
+        now = time.monotonic()
+        self._left = min(self._left + (now - self._counted_at) * self._rate, self._most)
+        self._counted_at, fits = now, size <= self._left
+        self._left -= size * fits
+        return fits
+
+
+class _Upload(Pacer):
+    def __init__(
+        self, allowance: _Allowance, book: Callable[[], None], is_alone: Callable[[], bool], lone_rate: int
+    ) -> None:
         self._lone_rate = lone_rate
         super().__init__(self._ungranted_rate)
-        self._is_urgent, self._is_alone, self._has_paid = is_urgent, is_alone, False
+        self._allowance, self._book, self._is_alone = allowance, book, is_alone
+        self.is_booked = False
 
     @property
     def _ungranted_rate(self) -> int:
         return min(self._lone_rate or UNGRANTED_RATE, UNGRANTED_RATE)
 
+    async def pay(self, size: int) -> None:
+        if not self.is_booked:
+            if self._allowance.take(size):
+                return
+            self.is_booked = True
+            self._book()
+        await super().pay(size)
+
     def try_admit(self, size: int) -> float:
-        if size > UNBOOKED_BYTES and not self._has_paid:
-            self._has_paid = True
-            self.charge(size)  # or the first blob, which may be all, would go before any grant
-        if self._is_alone():  # nobody is left to say that its turn has come
-            self.rate = max(self.rate, self._ungranted_rate)
-        return 0.0 if self._is_urgent() else super().try_admit(size)
+        if self._is_alone():  # whatever it was granted has lapsed, and nobody will grant it more
+            self.rate = self._ungranted_rate
+        return super().try_admit(size)
 
 
 class Uploads:
@@ -40,22 +65,25 @@ class Uploads:
         self._announce = announce
         self._is_alone = is_alone
         self._lone_rate = lone_rate
-        self._pacer: Pacer | None = None
-        self.is_urgent = False  # so much output waits that the job might be held for its disk
+        self._allowance = _Allowance(lone_rate)
+        self._upload: _Upload | None = None
+
+    @property
+    def is_under_way(self) -> bool:
+        """May be asked on any thread."""
+        return self._upload is not None
 
     def set_rate(self, rate: int) -> None:
-        if self._pacer:
-            self._pacer.rate = rate
+        if self._upload:
+            self._upload.rate = rate
 
     @contextmanager
-    def of(self, size: int) -> Iterator[Pacer | None]:
-        if size <= UNBOOKED_BYTES:
-            yield None
-            return
-        self._pacer = pacer = _Paced(lambda: self.is_urgent, self._is_alone, self._lone_rate)
-        self._announce(size)
+    def of(self, size: int) -> Iterator[Pacer]:
+        upload = _Upload(self._allowance, lambda: self._announce(size), self._is_alone, self._lone_rate)
+        self._upload = upload
         try:
-            yield pacer
+            yield upload
         finally:
-            self._pacer = None
-            self._announce(0)
+            self._upload = None
+            if upload.is_booked:
+                self._announce(0)

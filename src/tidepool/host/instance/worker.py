@@ -38,9 +38,7 @@ _TOO_LONG = "a name or a link's target is too long for this host's file system (
 FREQUENT_SECONDS = 0.25  # between offers
 PASSING_SECONDS = 2.0
 PILE_SHARE_OF_DISK = 8  # output that takes an eighth of the job's disk brings a save forward
-URGENT_SHARE = (
-    3 / 8
-)  # of the disk that its files leave. With few, that is past where a job waits at its safe points
+BLOCKING_SHARE = 3 / 8  # of the disk that its files leave. With few, it has waited at a safe point before
 MAX_PILE_BYTES = 2**30
 LEAST_BLOCKING_PILE_BYTES = 2**20  # well over what may lie beyond the last marks, and so cannot be uploaded
 PILE_LOOK_SECONDS = (1.0, 5.0)  # least, and most for a job that has long printed little
@@ -222,8 +220,13 @@ class Worker:
         await self._kill()
 
     def _may_print(self) -> bool:
-        """A job that prints faster than the vault takes it has no safe point to wait at."""
-        return self.place.spool.waiting_bytes() < 2 * max(self._pile_bytes, LEAST_BLOCKING_PILE_BYTES)
+        """A job that prints faster than the vault takes it may have no safe point to wait at."""
+        place, waiting = self.place, self.place.spool.waiting_bytes()
+        if place.uploads.is_under_way and waiting > BLOCKING_SHARE * self._room_for_output(waiting):
+            return False
+        return not place.order.spec.snapshots or waiting < 2 * max(
+            self._pile_bytes, LEAST_BLOCKING_PILE_BYTES
+        )
 
     def _is_output_quiet(self) -> bool:
         return self.place.spool.waiting_bytes() < self._pile_bytes / 100
@@ -249,7 +252,6 @@ class Worker:
         while not self._killing:
             await asyncio.sleep(gap)
             before, waiting = waiting, self.place.spool.waiting_bytes()
-            self.place.uploads.is_urgent = waiting > URGENT_SHARE * self._room_for_output(waiting)
             is_quiet = abs(waiting - before) < self._pile_bytes / 100 and waiting < self._pile_bytes
             gap = min(gap * 1.2, most) if is_quiet else least
             if self._passing:
@@ -258,7 +260,6 @@ class Worker:
                     self._want_offers()
             if not self.place.spool.turn.locked() and waiting >= self._pile_bytes:
                 self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
-        self.place.uploads.is_urgent = False
 
     def _room_for_output(self, waiting: int) -> int:
         """What the job's files leave of its `disk`."""
@@ -282,9 +283,7 @@ class Worker:
             await spool.upload(order.epoch, spool.marked(), order.committed)
 
     async def _start(self, epoch: int) -> Sandbox:
-        launch = self.place.launch(epoch)
-        if launch.spec.snapshots:
-            launch = dataclasses.replace(launch, may_print=self._may_print)
+        launch = dataclasses.replace(self.place.launch(epoch), may_print=self._may_print)
         if launch.spec.runtime != VM:  # whose output has room beside its drive
             self._disk_used = launch.disk_used
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)

@@ -122,10 +122,11 @@ class Inputs:
 
     def _lacked_by(self, host: Host, job: Job) -> list[Bundle]:
         """Those that are large enough to schedule."""
-        least, fleet, tuning = UNGRANTED_RATE, self._state.fleet, self._state.tuning
+        fleet, tuning = self._state.fleet, self._state.tuning
+        part = host.lab.link.inward.budget / min(job.spec.array or 1, max(1, host.lab.slots))
         if not fleet.has_broker:
-            crowding = int(fleet.uplink.inward.budget * tuning.crowding_seconds / (job.spec.array or 1))
-            least = min(least, max(crowding, tuning.least_shared_bytes))
+            part = min(part, fleet.uplink.inward.budget / (job.spec.array or 1))
+        least = min(UNGRANTED_RATE, max(part * tuning.crowding_seconds, tuning.least_shared_bytes))
         large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= least)
         lacking = (each for each in large if not self.has(host, each.digest))
         return sorted(lacking, key=lambda bundle: -bundle.size)

@@ -1,7 +1,7 @@
 """Grants a job a rate for its results, and for large output. They may have to cross the campus's uplink.
 
-An older host does not say how large they are. So they begin in a band for small transfers, and drop to
-the next each time that they outlast it.
+They begin in the band for their size, and drop to the next each time that they outlast it. So one that is
+held up elsewhere does not keep a link for long.
 """
 
 from dataclasses import dataclass
@@ -14,13 +14,26 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
 
+COPIES = 2  # that a broker sends to the others
+
+
+@dataclass
+class _Booking:
+    flow: Flow
+    counted_at: float
+    rate: int = 0  # at that time
+    granted_bytes: float = 0.0
+
 
 @dataclass
 class _Upload:
-    counted_at: float
-    flow: Flow | None = None
-    rate: int = 0  # as its host was last told
-    granted_bytes: float = 0.0
+    began_at: float
+    own: _Booking | None = None
+    copies: _Booking | None = None  # room on the uplink, for what its campus's broker sends to the others
+
+    @property
+    def flow(self) -> Flow | None:
+        return self.own.flow if self.own else None
 
 
 class Results:
@@ -48,27 +61,42 @@ class Results:
         return upload.flow.bottleneck or min(upload.flow.links, key=lambda link: link.budget)
 
     def forget(self, job: Job) -> None:
-        if (upload := self._uploads.pop(job, None)) and upload.flow:
-            self._state.links.close(upload.flow)
+        if upload := self._uploads.pop(job, None):
+            for booking in filter(None, (upload.own, upload.copies)):
+                self._state.links.close(booking.flow)
 
     def _pace(self, job: Job, runner: Host, priority: Priority, size: int) -> None:
         state, tuning, now = self._state, self._state.tuning, self._state.clock.now
         upload = self._uploads.setdefault(job, _Upload(now))
-        if (flow := upload.flow) is None:
-            if not (size or state.clock.reached(upload.counted_at + tuning.unpaced_results_seconds)):
+        uplink, is_near = runner.lab.uplink.outward, state.fleet.has_broker and runner.local
+        if upload.own is None:
+            if not (size or state.clock.reached(upload.began_at + tuning.unpaced_results_seconds)):
                 return
-            is_near = state.fleet.has_broker and runner.local
-            links = [each.outward for each in runner.links if not (is_near and each is runner.lab.uplink)]
-            flow = upload.flow = Flow(
-                links, size or tuning.usual_results, priority, now, partial(state.mark, job)
-            )
-            state.links.request(flow)
+            links = [each.outward for each in runner.links if not (is_near and each.outward is uplink)]
+            upload.own = self._book(job, links, size or tuning.usual_results, priority)
             state.links.grant()
-        upload.granted_bytes += upload.rate * (now - upload.counted_at)
-        upload.counted_at, upload.rate = now, flow.rate
-        outgrown = int(upload.granted_bytes * tuning.band_ratio) * (upload.granted_bytes >= flow.size)
+        flow = upload.own.flow
+        self._count(upload.own, priority, size)
+        if (
+            is_near
+            and priority is Priority.RESTORE
+            and state.fleet.plans.campus(runner.lab.campus).links_brokers
+        ):
+            upload.copies = upload.copies or self._book(job, [uplink], COPIES * flow.size, priority)
+            state.links.limit(upload.copies.flow, COPIES * flow.rate)
+            self._count(upload.copies, priority, COPIES * size)
+        state.order(runner, SetResultRate(job.id, flow.rate))
+
+    def _book(self, job: Job, links: list[Link], size: int, priority: Priority) -> _Booking:
+        state, now = self._state, self._state.clock.now
+        return _Booking(state.links.request(Flow(links, size, priority, now, partial(state.mark, job))), now)
+
+    def _count(self, booking: _Booking, priority: Priority, size: int) -> None:
+        state, flow, now = self._state, booking.flow, self._state.clock.now
+        booking.granted_bytes += booking.rate * (now - booking.counted_at)
+        booking.counted_at, booking.rate = now, flow.rate
+        outgrown = int(booking.granted_bytes * state.tuning.band_ratio) * (booking.granted_bytes >= flow.size)
         if priority < flow.priority or max(size, outgrown) > flow.size:
             state.links.rerank(flow, priority, max(size, outgrown, flow.size))
         if flow.rate:
-            state.clock.again_in((1 + flow.size - upload.granted_bytes) / flow.rate)
-        state.order(runner, SetResultRate(job.id, flow.rate or tuning.trickle_rate))
+            state.clock.again_in((1 + flow.size - booking.granted_bytes) / flow.rate)
