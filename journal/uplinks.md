@@ -105,3 +105,24 @@ Counters on that campus's router then split the bytes by who sent them. This is 
 
 So checkpoints keep to their grant, and nearly all the rest passes between brokers. The first fix charged every thin uplink, and so wasted up to a fifth of those that have no broker.
 These runs were cut short and did not repeat the 111%, so neither drill has yet been seen to pass whole.
+
+## Every byte
+
+Links still passed their budgets in several small ways, each with a bug of its own. The rule is now that a byte is paced at a booked rate, or has room set aside before anything is granted.
+
+| Bytes | Were | Are |
+|---|---|---|
+| Results, output and exports | Paid for, then sent as a blob of 4 MiB at the line's rate | Sent in pieces of 64 KiB, each paid for first, one blob at a time |
+| The same, to a broker on another campus | One leave for a whole blob, and a lull after it | A second request, whose answer is a byte for each piece that may go |
+| An upload that waits for its grant | An unbooked 8 KiB/s each | Nothing |
+| Small uploads | 32 KiB each, however often | 2% of the slot's part of its lab's budget, and booked beyond that |
+| Output near the job's `disk` | Not paced | Paced, and the job's pipes fill |
+| Inputs from a nearby host | Whole blobs | Pieces, at the rate that the guest names |
+| Inputs that take under a second | Free, so a crowd of them went back to back | Paced, which adds up to 0.1 s to a start |
+| Inputs of under 1 MiB | Booked only on a thin uplink | Also on a thin lab link |
+| Hosts' messages | In the tenth that is never granted | [Set aside for each host](bugs/2750-messages-pass-a-thin-labs-budget.md) |
+
+Pieces had been given up once, since an upload that makes way would outlast the vault's 300 s for a body. A host's body now has only the limit that a broker's has, of a minute for each piece.
+Reading slowly at the vault needs no second request, but sockets and TLS buffer up to a megabyte ahead of the reader. The history checker no longer allows a thin uplink two blobs' excess.
+
+Not covered: hosts of 0.4.0, users' own traffic, and an outage of over 10 s of every controller, in which uploads take their slots' parts of the lab beside transfers that were already granted.

@@ -1,6 +1,6 @@
 # 1032: with no controller, a lab's uploads together passed its budget
 
-State: partly fixed.
+State: fixed, with 420.
 
 **Found by** independent testing of the fix of [942](942-output-passes-a-labs-budget.md): eight jobs in a lab with a budget of 3 MB/s.
 
@@ -8,8 +8,8 @@ State: partly fixed.
 
 **Fix.** The order that prepares an instance names its slot's part of the lab's budget, and it goes no faster than that.
 
-**Still open.** The worst 10 s fell from 287% of the budget to 142 and 171%, against 102% with no outage. By reading, the rest is [420](420-links-pass-their-budgets.md): eight blobs of 4 MiB that have waited together go up whole together.
-So it is after a broker's outage too, at 145%. Its expected failure stands for this.
+**After that.** The worst 10 s fell from 287% of the budget to 142 and 171%, against 102% with no outage. By reading, the rest is [420](420-links-pass-their-budgets.md): eight blobs of 4 MiB that have waited together go up whole together.
+So it is after a broker's outage too, at 145%. They now go in pieces; those runs were not repeated.
 
 **Cost.** In a controller's outage, a job that prints much in a large, thin lab waits longer at its safe points, even if it is alone there.
 

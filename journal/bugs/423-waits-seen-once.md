@@ -1,6 +1,6 @@
 # 423: several waits without an end, seen once or read in the code
 
-State: six of seven fixed.
+State: fixed.
 
 **Found by** reading the code, and single runs. Each of the six was reproduced before it was fixed.
 
@@ -20,9 +20,11 @@ State: six of seven fixed.
 
 **Test.** `tests/site/test_site_endless_waits.py`, `tests/site/test_site_second_tries.py` and `tests/server/test_deserted_leader.py`.
 
-**Still open.** 256 KB of results waited 200 s on a full uplink. No record of that run was found, but the simulation shows a cause. Results have a restore's rank at the controller, yet on a campus with a broker they cross the uplink between vaults,
+**The seventh.** 256 KB of results waited 200 s on a full uplink. No record of that run was found, but the simulation shows a cause. Results have a restore's rank at the controller, yet on a campus with a broker they cross the uplink between vaults,
 which get only a twentieth of the budget while saves fill it. That is a bound, and no endless wait. Booking the uplink for results was [given up](942-output-passes-a-labs-budget.md), as it slows those that never cross it.
-The vaults would have to ask the controllers for a rate. It is an expected failure in `tests/site/test_site_open_bugs.py`.
 
 **Attempt at the results.** The uplink was booked for results, though not for output, on a campus with a broker too. The expected failure then passed, as did the rest of `tests/site`.
-It was not kept: by reading, the host is then held to the uplink's rate even where its results never cross it, as in 942. A booking that holds saves back without limiting the host has not been tried.
+It was not kept: by reading, the host is then held to the uplink's rate even where its results never cross it, as in 942. 
+
+**Fix.** Results have a second booking, of the uplink alone, which holds saves back and does not limit the host. It drops by bands as it outlasts its bytes, so results that are over quota do not keep the link.
+The other broker's way in is not booked. The old expected failure had all its brokers on one campus, where no result crosses an uplink; its successor in `tests/site/test_site_links.py` has one on another.

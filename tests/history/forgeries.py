@@ -250,7 +250,7 @@ FORGERIES = {
     usage.usage_is_the_time_that_jobs_ran: [charged(33), charged(0) | LONG_AT_WORK],
     links.links_keep_to_their_budgets: [
         carried("north", 1.01, since=20),
-        carried("north", 2, since=20, budget=1e6),
+        carried("north", 1.01, since=20, budget=1e6),
         carried("north", 1.01, since=5),  # as a broker returns
         carried("north", 1.5, since=5)
         | {"leader dies": fault(3, Action.PAUSE, "broker1")}
