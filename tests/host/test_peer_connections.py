@@ -6,7 +6,7 @@ import os
 import secrets
 import signal
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, nullcontext
 from pathlib import Path
 
 import pytest
@@ -283,3 +283,28 @@ def test_lengths_that_are_too_long_and_malformed_messages_are_refused(head):
 
     with pytest.raises(BadCopy):
         read_frames(Bytes(), pytest.fail)
+
+
+@pytest.mark.parametrize("deed", ["none", "flip", "repeat", "drop", "reflect", "lengthen"])
+async def test_whoever_carries_the_bytes_can_neither_read_nor_change_them(hosts, deed):
+    (a, b, _), place, secret = hosts, rendezvous(), b"the job's memory" * 40_000
+    near, far = await asyncio.gather(
+        a.meetings.meet(Peer("b", b.address), place, leads=True),
+        b.meetings.meet(Peer("a", None), place, leads=False),
+    )
+    first, second = bytes(near.encrypt(secret)), bytes(near.encrypt(secret))
+    assert secret[:16] not in first and first[4:20] != second[4:20]
+    sent = {
+        "none": first + second,
+        "flip": first + second[:-99] + bytes([second[-99] ^ 1]) + second[-98:],
+        "repeat": first + first,
+        "drop": second + second,
+        "reflect": bytes(far.encrypt(secret, secret)),
+        "lengthen": first + b"\xff" * 4,
+    }[deed]
+    sending = asyncio.create_task(asyncio.get_running_loop().sock_sendall(near.raw, sent))
+    with nullcontext() if deed == "none" else pytest.raises(ConnectionError, match="a record"):
+        assert await far.receive(7) + await far.receive(2 * len(secret) - 7) == 2 * secret
+    sending.cancel()
+    await asyncio.gather(sending, return_exceptions=True)
+    near.reset(), far.reset()

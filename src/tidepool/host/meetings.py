@@ -158,9 +158,9 @@ class Meetings:
     ) -> AsyncIterator[tuple[SecureSocket, Identity]]:
         """The connection is closed unless the block ends well."""
         context = self._contexts.client if server else self._contexts.server
-        line = SecureSocket(raw, context, tls_name(Role.HOST, server) if server else None)
+        line = SecureSocket(raw)
         try:
-            identity = await line.shake_hands()
+            identity = await line.shake_hands(context, tls_name(Role.HOST, server) if server else None)
             if identity is None or identity.role is not Role.HOST:
                 raise ConnectionError("it is no host of this pool")
             yield line, identity

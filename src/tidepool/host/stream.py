@@ -1,4 +1,4 @@
-"""The one TLS connection between two hosts that carries a transfer: its messages and its frames.
+"""The one connection between two hosts that carries a transfer: its messages and its frames.
 
 Each record is a kind, a length and that many bytes. Messages pass on the event loop. Frames are
 written and read by the transfer's own thread, where their payloads lie (journal/bulk-connection.md). So the
@@ -24,7 +24,6 @@ from tidepool.net.secure_socket import CHUNK_BYTES, SecureSocket
 STALL_SECONDS = 5.0
 PING_SECONDS = 1.0  # a peer that is syncing a large copy has nothing else to say
 _PIECE_BYTES = 8 * CHUNK_BYTES  # paced at a time
-_TLS_RECORD_BYTES = 17 * 1024  # TLS may be holding back this much
 _QUEUED_MESSAGES = 2
 _TURN_SECONDS = 0.005
 _HEADER = struct.Struct("<BI")
@@ -178,7 +177,7 @@ class Stream:
             self._pass(self._throttle.down, count := self._line.decrypt_into(buffer))
             if not (buffer := buffer[count:]):
                 return
-            self._wake_for(min(max(len(buffer) - _TLS_RECORD_BYTES, 1), CHUNK_BYTES))
+            self._wake_for(min(max(len(buffer) - self._line.waiting_bytes, 1), CHUNK_BYTES))
             self._waiting_since = time.monotonic() if is_timed else 0.0
             size = self._take()
             self._waiting_since, self._wire_seconds = 0.0, self.wire_seconds
@@ -192,8 +191,7 @@ class Stream:
                 return self._line.take()
         raise TimeoutError
 
-    def _put(self, encrypted: bytes) -> None:
-        left = memoryview(encrypted)
+    def _put(self, left: memoryview) -> None:
         while left:
             try:
                 left = left[self._line.raw.send(left) :]
@@ -233,7 +231,7 @@ class Stream:
         except (OSError, asyncio.CancelledError) as error:
             with suppress(OSError):
                 self._line.raw.shutdown(socket.SHUT_WR)
-            if isinstance(error, OSError):  # TLS's errors and timeouts too
+            if isinstance(error, OSError):  # timeouts too
                 raise ConnectionError(f"{_GONE}: {error}") from error
             raise
 
