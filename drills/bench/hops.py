@@ -17,6 +17,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from itertools import pairwise
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
@@ -158,11 +159,12 @@ class Process:
 def _send(hosts: list[Process], checkpoint: Checkpoint, size: int, in_memory: bool) -> None:
     """From each to the next."""
     peers = [Peer(f"host{at}", host.address) for at, host in enumerate(hosts)]
-    orders = [
-        Transfer(JOB, str(at), checkpoint, *peers[at : at + 2], size, RATE, 0, in_memory, rendezvous=place)
-        for at in range(len(hosts) - 1)
-        for place in [Rendezvous(secrets.token_hex(16), None)]
-    ]
+    orders = []
+    for source, target in pairwise(peers):
+        place = Rendezvous(token := secrets.token_hex(16), None)
+        orders.append(
+            Transfer(JOB, token, checkpoint, source, target, size, RATE, 0, in_memory, rendezvous=place)
+        )
     for host, peer in zip(hosts, peers, strict=True):
         host.ask(
             "move", *((each, each.source == peer) for each in orders if peer in (each.source, each.target))
@@ -174,7 +176,7 @@ def _send(hosts: list[Process], checkpoint: Checkpoint, size: int, in_memory: bo
 def measure(stack: ExitStack, mib: int, kind: str, changed: int, laps: int, flags: tuple[bool, bool]) -> str:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="tidepool-hops-")))
     pem, secret = new_authority("bench")
-    job, hosts = Process(stack, Job, mib, flags[1]), []
+    job, hosts = Process(stack, Job, mib, flags[1]), list[Process]()
     for name in ("host0", "host1", "host2"):
         (own := folder / name).mkdir()
         files, key = tls.Credentials(own / "ca", own / "pem", own / "key"), new_key()

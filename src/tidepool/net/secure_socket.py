@@ -91,7 +91,7 @@ class SecureSocket:
 
     def encrypt(self, *parts: bytes | memoryview) -> memoryview:
         """What it returns must be sent whole, before the next call overwrites it."""
-        views = map(memoryview, parts)
+        views = [memoryview(part) for part in parts]
         records = [each[at : at + CHUNK_BYTES] for each in views for at in range(0, len(each), CHUNK_BYTES)]
         if len(self._sealed) < (size := sum(map(len, records)) + _WRAPPING_BYTES * len(records)):
             self._sealed = memoryview(bytearray(size))
