@@ -95,7 +95,7 @@ class Agent:
     ) -> tuple[Checkpoint, int, float]:
         with open(f"/proc/{pid}/mem", "rb") as memory:
             began, capture = time.monotonic(), self._tracker.capture(saved, self._limits, draft)
-            capture.carry({FILE: Extract(memory.fileno(), size, start, np.arange(size // PAGE))})
+            capture.carry({FILE: Extract(memory.fileno(), size, start, np.arange(size // PAGE), pid)})
             pause = time.monotonic() - began
         snapshot, sealed = capture.seal(1, number)
         self._store.lend(JOB, snapshot)
@@ -185,7 +185,7 @@ def measure(stack: ExitStack, mib: int, kind: str, changed: int, laps: int, flag
         files.certificate.write_text(Authority(pem, secret).issue(identity, public_key_of(key)))
         files.key.write_text(key)
         hosts.append(Process(stack, Agent, own, files, flags[0]))
-    saved, draft, found = None, None, []
+    saved, draft, found = None, None, list[tuple[float, ...]]()
     for number in range(1, laps + 4):
         is_draft = kind == "draft" and number > 1
         job.call("change", changed if saved else mib)
@@ -194,7 +194,7 @@ def measure(stack: ExitStack, mib: int, kind: str, changed: int, laps: int, flag
         _send(hosts[: 2 if is_draft else 3], taken, size, is_draft)
         hosts[0].call("drop", taken)
         former, saved, draft = (draft, saved, taken) if is_draft else (saved, taken, None)
-        for host in hosts[1:] if former else ():
+        for host in hosts[1:] * bool(former):
             host.call("drop", former)
         cpu = [host.cpu() - then for host, then in zip(hosts, before, strict=True)]
         found.append((pause, *cpu, sum(cpu), sum(cpu) / (changed * MIB / 1e9)))

@@ -130,7 +130,7 @@ def test_whatever_a_job_does_every_holder_gets_exactly_its_files(work, tmp_path,
     monkeypatch.setattr(outlook, "SMALL_BYTES", rng.choice([0, 0, 2 * MIB, 2**40]))
     monkeypatch.setattr(mappings, "MIN_BYTES", rng.choice([BLOCK, BLOCK, 2**40]))
     monkeypatch.setattr(scan, "_NAMES_AT_ONCE", rng.choice([2, 2048]))
-    monkeypatch.setattr(blocks, "SCRATCH_PAGES", rng.choice([64, 2048]))
+    monkeypatch.setattr(blocks, "TASK_PAGES", rng.choice([64, 2048]))
     monkeypatch.setattr(blocks, "_ALONE_PAGES", rng.choice([-1, 300]))
     runner, holder, peer = (new_store(tmp_path / name) for name in ("runner", "holder", "peer"))
     job, follower, saved, truths = Job(rng, work), Tracker(JOB, work, tmp_path), None, {}
@@ -350,13 +350,13 @@ def test_a_head_start_leaves_the_pause_only_what_has_changed_since(
     assert used == [(SIZE, 0), (SIZE, 0), (SIZE, SIZE - MIB), (0, SIZE - MIB)]
 
 
-@pytest.mark.parametrize(("spares_pause", "held"), [(True, SIZE), (False, SIZE // 16)])
-def test_unchanged_pages_are_held_only_to_spare_the_pause(runner, work, base, spares_pause, held):
+@pytest.mark.parametrize("spares_pause", [True, False])
+def test_unchanged_pages_are_not_held(runner, work, base, spares_pause):
     for at in range(0, SIZE, BLOCK):
         flip(work / "state", at)
     (follower := tracker_of(runner, work)).outlook._xor_pays = False
     with follower.capture(base, Limits(spares_pause=spares_pause)):
-        assert follower.held.pool.in_memory.taken * PAGE == held
+        assert follower.held.pool.in_memory.taken * PAGE == SIZE // 16
 
 
 def test_memory_that_is_given_back_is_not_sent(runner, holder, work, base):
@@ -376,12 +376,10 @@ def test_a_capture_that_was_given_up_cannot_be_sealed(runner, work, base):
         capture.seal(1, 2)
 
 
-def test_every_thread_and_the_caller_have_scratch_space_of_their_own(
-    runner, holder, work, tmp_path, monkeypatch
-):
+def test_every_thread_and_the_caller_may_read_at_once(runner, holder, work, tmp_path, monkeypatch):
     """A small file is read by the caller, and then each of the most threads takes a part of a large one."""
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(64))
-    monkeypatch.setattr(blocks, "SCRATCH_PAGES", 64)
+    monkeypatch.setattr(blocks, "TASK_PAGES", 64)
     monkeypatch.setattr(blocks, "_ALONE_PAGES", 100)
     monkeypatch.setattr(scan, "_NAMES_AT_ONCE", 1)
     (work / "a").write_bytes(noise(BLOCK, 1))
@@ -405,7 +403,7 @@ def test_every_thread_and_the_caller_have_scratch_space_of_their_own(
 
 
 def test_an_interrupted_capture_stops_and_leaves_nothing(runner, work, base, monkeypatch):
-    monkeypatch.setattr(blocks, "SCRATCH_PAGES", 64)
+    monkeypatch.setattr(blocks, "TASK_PAGES", 64)
     follower, scan_part, parts = tracker_of(runner, work), blocks.Readers._scan, []
 
     def interrupting(*arguments):

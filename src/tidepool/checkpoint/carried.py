@@ -30,6 +30,8 @@ class Extract:
     size: int
     start: int = 0  # where it begins in the open file
     pages: Array | None = None  # the numbers of the only pages to read, in order. The rest count as zeros.
+    process: int = 0  # if the file is its memory, which is then read more cheaply
+    shared: Array | None = None  # those of `pages` that another process may have too
 
 
 class Carried(ABC):

@@ -1,4 +1,4 @@
-"""Fingerprints a capture's blocks on several threads, holds those that have changed, and names them."""
+"""Fingerprints a capture's blocks on several threads, and names and holds what has changed."""
 
 from __future__ import annotations
 
@@ -7,24 +7,23 @@ import errno
 import mmap
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.head_start import HeadStart
-from tidepool.checkpoint.capture.held import MAP_NORESERVE, MAX_THREADS, SCRATCH_PAGES, HeldPages
-from tidepool.checkpoint.capture.imprint import Imprint, prints_of
+from tidepool.checkpoint.capture.held import MAP_NORESERVE, MAX_THREADS, HeldPages
+from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy, NoCopy
-from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np, to_flags
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS
-from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, NAME_BYTES, hash_blocks
+from tidepool.checkpoint.tables.manifest import NAME_BYTES
 
-_NAMED_PAGES = 192  # at a time, which stay in a core's cache
+TASK_PAGES = 2048  # that a thread takes at a time
 _MOST_PRINTS = 2 * (2 * MAX_BLOCKS + 1) * BLOCK_PAGES  # a scan's limit, for a directory and its extracts
 _ALONE_PAGES = 10_000
 _FILE_COST = 15  # opening one takes as long as reading this many pages
@@ -34,7 +33,7 @@ _FILE_COST = 15  # opening one takes as long as reading this many pages
 class Blocks:
     rows: Array  # of `native.ROW`
     slots: Array
-    names: Array  # as bytes; zeros until a block has been named
+    names: Array  # as bytes; zeros for a block that is the same as its former
 
     @classmethod
     def blank(cls, count: int) -> Blocks:
@@ -61,6 +60,7 @@ class Files:
     mapping: Mapping | None = None
     file: int = -1  # in place of names: one that is open, from `start` on
     start: int = 0
+    process: int = 0  # whose memory that is
     fetch: Callable[[slice], Array] | None = None  # or this, which gives the pages of some of the blocks
 
 
@@ -77,10 +77,6 @@ def verified(held: HeldPages, key: native.Key, read: Callable[[], Array], prints
     raise BadCopy(fault)
 
 
-def _give_number(own: threading.local, numbers: Iterator[int]) -> None:
-    own.number = next(numbers)
-
-
 class Readers:
     """The threads of one capture. The job's own cores are idle meanwhile."""
 
@@ -90,16 +86,16 @@ class Readers:
         key: native.Key,
         formers: Imprint | None,
         hold: int,
-        expected: int | None,
+        kept: native.KeptParts | None,
+        has_threads: bool,
         early: HeadStart | None,
         dirty: Array | None = None,
     ):
-        """`expected` pages are likely to have changed. Memory beyond that serves to name blocks later.
+        """Without `kept`, no block is named.
 
-        With None, all the work is done at once by the caller, which takes the least memory and CPU.
         `dirty` has a mask for each former row, of the pages that count as changed whatever they hold.
         """
-        self._held, self._key, self._formers, self._expected = held, key, formers, expected
+        self._held, self._key, self._formers, self._has_threads = held, key, formers, has_threads
         known = (address(formers.prints), address(formers.spans)) if formers else (None, None)
         # It never moves, and only the part that is used takes memory.
         room = mmap.mmap(-1, _MOST_PRINTS * 16, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_NORESERVE)
@@ -110,12 +106,11 @@ class Readers:
             self._pass.early_prints, self._pass.early_slots = address(early.prints), address(early.slots)
         if dirty is not None:
             self._pass.dirty = address(dirty)
-        self._early, self._dirty = early, dirty  # which must outlast the threads
-        self._own = threading.local()
-        number = partial(_give_number, self._own, count(1))
-        self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture", number)
+        if kept:
+            self._pass.kept = ctypes.addressof(kept)
+        self._early, self._dirty, self._kept = early, dirty, kept  # which must outlast the threads
+        self._threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_THREADS), "capture")
         self._pages = 0
-        self._naming = threading.Lock()  # threads that hash at once mostly hand the interpreter to and fro
         native.calls().catch_bus_errors()
 
     @property
@@ -124,7 +119,7 @@ class Readers:
 
     def begin(self, work: Callable[[], None]) -> Future[None]:
         """The first few milliseconds of work are done here. On a busy host, waking a thread takes longer."""
-        if self._pages > _ALONE_PAGES and self._expected is not None:
+        if self._pages > _ALONE_PAGES and self._has_threads:
             return self._threads.submit(work)
         work()
         (done := Future[None]()).set_result(None)
@@ -138,33 +133,10 @@ class Readers:
             assert self._print_count <= _MOST_PRINTS
         blocks.rows["prints"] = np.stack([first + np.cumsum(counts) - counts, counts], axis=1)
         pages = np.where(left < BLOCK, left // PAGE + 1 + _FILE_COST, BLOCK_PAGES).astype(np.int32)
-        parts = batches(np.arange(len(pages)), pages, SCRATCH_PAGES - 2 * BLOCK_PAGES, SCRATCH_PAGES)
+        parts = batches(np.arange(len(pages)), pages, TASK_PAGES - 2 * BLOCK_PAGES, TASK_PAGES)
         spans = [slice(int(part[0]), int(part[-1]) + 1) for part in parts]
         self._pages += int(pages.sum())
         return [self.begin(partial(self._read, blocks, span, files)) for span in spans]
-
-    def name(self, blocks: Blocks, rows: Array, in_scratch: bool = False) -> None:
-        """Names rows whose pages are all held. They are checked, so a name is always of what was read."""
-        present = to_flags(blocks.rows["present"][rows])
-        if not hasattr(self._own, "buffer"):
-            self._own.buffer = np.empty((_NAMED_PAGES + BLOCK_PAGES, PAGE), np.uint8)
-        counts, slots = present.sum(axis=1), blocks.slots[rows][present]
-        stops, digests = np.cumsum(counts), []
-        all_prints = prints_of(self._prints, blocks.rows["prints"][rows], present)
-        if in_scratch:
-            slots = np.repeat(
-                blocks.rows["scratch"][rows] - (stops - counts).astype(np.int64), counts.astype(np.int64)
-            ) + np.arange(len(slots))
-        for some in batches(np.arange(len(rows)), counts, _NAMED_PAGES, _NAMED_PAGES):
-            self._go_on()
-            its = slots[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
-            prints = all_prints[stops[some[0]] - counts[some[0]] : stops[some[-1]]]
-            pages = verified(self._held, self._key, partial(self._held.view, its, self._own.buffer), prints)
-            digests += hash_blocks(pages, counts[some])
-        blocks.names[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(
-            -1, DIGEST_BYTES
-        )
-        blocks.names[rows, DIGEST_BYTES:] = blocks.rows["present"][rows].astype("<u2")[:, None].view(np.uint8)
 
     def stop(self) -> None:
         """No thread is still at work when this returns."""
@@ -175,29 +147,20 @@ class Readers:
         self._go_on()
         blocks = whole.take(span)
         task = native.Task(files.names, files.file, count=len(blocks.rows), start=files.start)
+        task.process, task.block_names = files.process, address(blocks.names)
         if files.fetch:
             given = files.fetch(span)
             task.given = address(given)
         task.rows, task.prints, task.slots = map(address, (blocks.rows, self._prints, blocks.slots))
         if files.mapping:
             task.mapped, task.mapped_blocks = files.mapping.address, files.mapping.blocks
-        if is_tight := self._pass.hold != native.HOLD_NONE and self._is_tight():
-            task.scratch = self._held.scratch(getattr(self._own, "number", 0))
         while (error := self._scan(task)) == errno.EACCES and files.force_open:
             self._read_by_force(task, blocks.rows, files)
         native.check(error)
-        if is_tight:
-            with self._naming:
-                self.name(blocks, np.flatnonzero(blocks.rows["scratch"]), in_scratch=True)
 
     def _go_on(self) -> None:
         if self._held.is_closing:
             raise NoCopy("The capture has been given up.")
-
-    def _is_tight(self) -> bool:
-        if self._early or self._expected is None:
-            return True
-        return self._held.memory_left < self._expected + MAX_THREADS * SCRATCH_PAGES
 
     def _read_by_force(self, task: native.Task, rows: Array, files: Files) -> None:
         assert files.force_open

@@ -12,7 +12,8 @@ SOURCE = Path(__file__).with_name("native.c")
 
 def library(compiler: list[str] | None = None) -> Path:
     """It is named after its source, so a checkout in which that has changed builds it again."""
-    built = SOURCE.with_name(f"native-{zlib.crc32(SOURCE.read_bytes()):08x}.so")
+    sources = b"".join(path.read_bytes() for path in sorted(SOURCE.parent.glob("*.[ch]")))
+    built = SOURCE.with_name(f"native-{zlib.crc32(sources):08x}.so")
     if not built.exists():
         with tempfile.TemporaryDirectory(dir=SOURCE.parent) as folder:
             new = Path(folder, built.name)

@@ -33,7 +33,11 @@ class CarriedScan:
             if self._formers:
                 former = former if former >= 0 else self._formers.of_like_size(extract.size)
                 blocks.rows["former"] = self._formers.rows(np.array([former]), blocks.rows["position"])
-            self._tasks += self._readers.read(blocks, Files(file=extract.descriptor, start=extract.start))
+            if extract.shared is not None and len(extract.shared):
+                positions, masks = _masks_of(extract.shared)
+                blocks.rows["shared"][np.searchsorted(blocks.rows["position"], positions)] = masks
+            files = Files(file=extract.descriptor, start=extract.start, process=extract.process)
+            self._tasks += self._readers.read(blocks, files)
         self._wait()
 
     def run_over_copy(self, pinned: PinnedFiles) -> None:
@@ -124,7 +128,11 @@ def _blocks_of(extract: Extract) -> tuple[Array, Array]:
             _require_few(count := -(-extract.size // BLOCK))
             positions = np.arange(count)
         return positions, np.full(len(positions), 0xFFFF, np.uint16)
-    positions, places = np.divmod(extract.pages, BLOCK_PAGES)
+    return _masks_of(extract.pages)
+
+
+def _masks_of(pages: Array) -> tuple[Array, Array]:
+    positions, places = np.divmod(pages, BLOCK_PAGES)
     firsts = np.flatnonzero(np.diff(positions, prepend=-1))
     return positions[firsts], np.bitwise_or.reduceat(1 << places, firsts).astype(np.uint16)
 

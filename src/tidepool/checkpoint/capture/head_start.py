@@ -16,14 +16,14 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from tidepool.checkpoint.capture import native
-from tidepool.checkpoint.capture.held import SCRATCH_PAGES, HeldPages, Holding, Limits
+from tidepool.checkpoint.capture.held import HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np
 
 LONGEST_SECONDS = 30.0
 LEAST_ROWS = 16  # of a file that is worth opening
-_ROWS_AT_ONCE = SCRATCH_PAGES // BLOCK_PAGES
+_ROWS_AT_ONCE = 128
 
 
 class HeadStart:
@@ -34,7 +34,9 @@ class HeadStart:
         self.prints = np.zeros_like(base.prints)
         self.slots = np.zeros((len(base.spans), BLOCK_PAGES), np.uint32)
         formers = address(base.prints), address(base.spans)
-        self._pass = native.Pass(address(key.bytes), *formers, ctypes.addressof(held.pool), native.HOLD_PAGES)
+        self._pass = native.Pass(
+            address(key.bytes), *formers, ctypes.addressof(held.pool), native.HOLD_CHANGED
+        )
         self._holding: Holding | None = None
 
     def run(self, directory: Path, disk: int, must_stop: Callable[[], bool]) -> None:

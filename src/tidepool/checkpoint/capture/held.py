@@ -23,10 +23,8 @@ from tidepool.checkpoint.capture.native import IN_FILE, address
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 
-SCRATCH_PAGES = 2048  # for each thread
 MAX_THREADS = 8
-_SCRATCH_SPACES = MAX_THREADS + 1  # the first is their caller's, which reads too
-_FIRST_SLOT = 1 + _SCRATCH_SPACES * SCRATCH_PAGES  # after a page of zeros, and those
+_FIRST_SLOT = 1  # after a page of zeros
 MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
 _MOVED = IN_FILE + IN_FILE // 2  # added to a slot, for the place in the file that it is moved to
@@ -39,7 +37,7 @@ _CHUNK = 256  # pages that are given back together
 class Limits(NamedTuple):
     memory: int = 2**62  # in all
     disk: int = 2**62  # more than the file has already
-    spares_pause: bool = True  # at a price in memory and CPU, which is in vain if jobs have every core
+    spares_pause: bool = True  # with threads, whose CPU is spent in vain if jobs have every core
 
 
 class Holding:
@@ -86,11 +84,6 @@ class HeldPages:
     @property
     def is_filling(self) -> bool:
         return bool(self._captures)
-
-    @property
-    def memory_left(self) -> int:
-        """Pages, while a capture is under way."""
-        return int(self.pool.in_memory.limit - self.pool.in_memory.taken)
 
     def claim(self, holding: Holding) -> None:
         with self._lock:
@@ -175,10 +168,6 @@ class HeldPages:
         """Keeps the file from using up the dirty pages that the kernel allows before writers wait."""
         native.calls().sync_file_range(self.pool.file, ctypes.c_int64(0), ctypes.c_int64(0), _WRITE_BEHIND)
 
-    def scratch(self, thread: int) -> int:
-        assert thread < _SCRATCH_SPACES
-        return 1 + thread * SCRATCH_PAGES
-
     def read(self, slots: Array, buffer: Array) -> Array:
         """Copies those pages to the start of `buffer`. Those from the file are not verified."""
         slots, pages = np.ascontiguousarray(slots, np.uint32), buffer[: len(slots)]
@@ -194,13 +183,6 @@ class HeldPages:
             raise NoCopy("The runner has given the checkpoint's memory back.")
         native.check(error)
         return pages
-
-    def view(self, slots: Array, buffer: Array) -> Array:
-        """As `read`, but with no copy where they lie in order. Only for the capture that is under way."""
-        first = int(slots[0]) if len(slots) else 0
-        if not 0 < first < IN_FILE or len(self._moved) or (np.diff(slots) != 1).any():
-            return self.read(slots, buffer)
-        return np.frombuffer(self._memory, np.uint8, len(slots) * PAGE, first * PAGE).reshape(-1, PAGE)
 
     def used_bytes(self) -> int:
         """The memory and disk that would be left if all that is free were given back."""
@@ -228,8 +210,7 @@ class HeldPages:
             idle = self._touched & ~used.reshape(-1, _CHUNK).any(axis=1)
             self._touched &= ~idle
             edges = np.flatnonzero(np.diff(idle, prepend=False, append=False)) * _CHUNK + _FIRST_SLOT
-            scratch = [] if self.kept else [(1, _FIRST_SLOT)]
-            runs = [range(*run) for run in [*scratch, *edges.reshape(-1, 2).tolist()]]
+            runs = [range(*run) for run in edges.reshape(-1, 2).tolist()]
             parts = [
                 run[at : at + _FREED_AT_ONCE] for run in runs for at in range(0, len(run), _FREED_AT_ONCE)
             ]

@@ -2,12 +2,17 @@
 
 from __future__ import annotations
 
+import mmap
 from array import array
 from bisect import bisect_left
 
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, find, np
 from tidepool.checkpoint.tables.entries import Kind
 from tidepool.checkpoint.tables.manifest import Manifest, place_keys
+
+_MOST_KEPT = 2**17  # blocks, whose parts take 64 MiB
 
 
 def prints_of(prints: Array, spans: Array, flags: Array) -> Array:
@@ -22,9 +27,29 @@ class Imprint:
         self.manifest = manifest
         self.prints = prints  # two words for each page
         self.spans, self.anchors = rows["prints"].copy(), rows["anchor"].copy()
+        self.parts = rows["parts"].copy()  # each row's place in `KeptParts`, while this is the latest
 
     def prints_of(self, rows: Array, flags: Array) -> Array:
         return prints_of(self.prints, self.spans[rows], flags)
+
+
+class KeptParts:
+    """The parts (names.h) of blocks that change a few pages at a time. Any other block is hashed whole."""
+
+    def __init__(self) -> None:
+        size = (_MOST_KEPT + 1) * BLOCK_PAGES * native.PART_BYTES
+        self._room = np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), np.uint8)
+
+    def for_capture(self, latest: Imprint | None) -> native.KeptParts:
+        """It overwrites none of `latest`'s, so a capture that is given up changes nothing."""
+        formers = latest.parts if latest else np.zeros(0, np.uint32)
+        is_free = np.ones(int(formers.max(initial=0)) + 1, bool)
+        is_free[formers] = is_free[0] = False
+        self._gaps = gaps = np.flatnonzero(is_free).astype(np.uint32)
+        free = native.Supply(
+            address(gaps), len(gaps), len(is_free), len(gaps) + _MOST_KEPT + 1 - len(is_free)
+        )
+        return native.KeptParts(address(self._room), free, address(formers))
 
 
 class Formers:

@@ -1,4 +1,4 @@
-/* The inner loop of a capture: fingerprint each page, and hold the blocks that have changed.
+/* The inner loop of a capture: fingerprint each page, and hash and hold those that have changed.
  *
  * It is C because Python cannot hash pages at the speed of memory, or outlive a SIGBUS. native.py mirrors
  * every struct. Any number of threads may call anything at once. See journal/one-pass.md. */
@@ -21,6 +21,8 @@
 enum { PAGE = 4096, PAGES = 16, BLOCK = PAGE * PAGES, PASSES = 4, SHIFT = 16, WINDOW = 128, ANCHOR = 32 };
 enum { PARTS = 1024, SPARE = 256 };
 #define IN_FILE 0x80000000u /* marks a slot of the overflow file */
+
+#include "names.h"
 
 /* A fingerprint is NH, the hash inside UMAC and Adiantum, in four passes with a shifted key. Its 256 bits are
  * then folded to 128 by two multiply-shift hashes. While the key is secret, two different pages share a
@@ -81,10 +83,10 @@ __attribute__((target("avx512f"))) static void nh_avx512(const uint32_t *key, co
 static void (*nh)(const uint32_t *, const char *, uint64_t *) = nh_plain;
 
 void use_vectors(int most_bits) {
-    nh = nh_plain;
+    nh = nh_plain, compress = compress_plain;
 #ifdef __x86_64__
-    if (most_bits >= 256 && __builtin_cpu_supports("avx2")) nh = nh_avx2;
-    if (most_bits >= 512 && __builtin_cpu_supports("avx512f")) nh = nh_avx512;
+    if (most_bits >= 256 && __builtin_cpu_supports("avx2")) nh = nh_avx2, compress = compress_avx2;
+    if (most_bits >= 512 && __builtin_cpu_supports("avx512f")) nh = nh_avx512, compress = compress_avx512;
 #endif
 }
 
@@ -199,31 +201,31 @@ int gather(const Pool *pool, const uint32_t *slots, size_t count, char *pages) {
     return 0;
 }
 
-/* A holder's read of many short runs, each straight to its place. `order` sorts the slots, and those marked
- * IN_FILE are in the second file. One call spans gaps of up to `gap` pages, which go to the SPARE pages. */
+/* A holder's read of many short runs, each straight to its place. A slot has `size` bytes. `order` sorts them, and
+ * those marked IN_FILE are in the second file. One call spans gaps of up to `gap`, which go to SPARE slots. */
 int read_slots(int file, int second, const uint32_t *slots, const int64_t *order, size_t count, char *pages,
-               char *spare, uint32_t gap) {
+               char *spare, uint32_t gap, size_t size) {
     struct iovec parts[PARTS];
     for (size_t i = 0; i < count;) {
         uint32_t first = slots[order[i]], end = first, skipped = 0;
         if (!first) {
-            memset(pages + order[i++] * PAGE, 0, PAGE);
+            memset(pages + order[i++] * size, 0, size);
             continue;
         }
         int used = 0;
         for (; i < count && used < PARTS - 1; i++, end++) {
             uint32_t unwanted = slots[order[i]] - end; /* vast, if it is the last slot again */
-            char *to = pages + order[i] * PAGE;
+            char *to = pages + order[i] * size;
             if (unwanted > gap || skipped + unwanted > SPARE) break;
-            if (unwanted) parts[used++] = (struct iovec){spare + skipped * PAGE, unwanted * PAGE};
+            if (unwanted) parts[used++] = (struct iovec){spare + skipped * size, unwanted * size};
             skipped += unwanted, end += unwanted;
-            if (used && !unwanted && order[i] == order[i - 1] + 1) parts[used - 1].iov_len += PAGE;
-            else parts[used++] = (struct iovec){to, PAGE};
+            if (used && !unwanted && order[i] == order[i - 1] + 1) parts[used - 1].iov_len += size;
+            else parts[used++] = (struct iovec){to, size};
         }
         ssize_t done;
-        do done = preadv(first & IN_FILE ? second : file, parts, used, (off_t)(first & ~IN_FILE) * PAGE);
+        do done = preadv(first & IN_FILE ? second : file, parts, used, (off_t)(first & ~IN_FILE) * size);
         while (done < 0 && errno == EINTR);
-        if (done != (ssize_t)(end - first) * PAGE) return done < 0 ? errno : ENODATA;
+        if (done != (ssize_t)((end - first) * size)) return done < 0 ? errno : ENODATA;
     }
     return 0;
 }
@@ -239,13 +241,16 @@ typedef struct {
     int32_t owner;
     uint16_t present, changed; /* a bit for each page */
     int32_t folder;    /* the descriptor of its file's folder */
-    uint32_t scratch;  /* if not 0, the slot from which all of its pages lie, for naming it in the pause */
+    uint32_t parts;    /* where its pages' parts are kept, or 0 */
     Span prints;       /* where its fingerprints go */
     uint16_t skipped;  /* a bit for each page that counts as zeros, and must not be read */
-    uint16_t unused;
+    uint16_t shared;   /* and for each that another process may have too */
 } Row;
 
-enum { HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL }; /* changed pages alone; their blocks; every block */
+typedef struct __attribute__((packed)) { Part hash; uint16_t present; } Name;
+typedef struct { Part (*of_blocks)[PAGES]; Supply free; const uint32_t *formers; } KeptParts;
+
+enum { HOLD_NONE, HOLD_CHANGED, HOLD_ALL };
 typedef struct {
     const Key *key;
     const Print *formers;
@@ -255,6 +260,7 @@ typedef struct {
     const Print *early_prints; /* if not null, of a head start's copies, laid out as `formers` */
     const uint32_t (*early_slots)[PAGES];
     const uint16_t *dirty; /* if not null, for each former row, the pages that count as changed anyway */
+    KeptParts *kept;       /* if not null, blocks that differ from their formers are named */
 } Pass;
 
 typedef struct {
@@ -262,19 +268,68 @@ typedef struct {
     int64_t file;       /* if not -1, the rows' one file, already open */
     const char *mapped; /* if not null, the first `mapped_blocks` of the rows' one file */
     uint64_t mapped_blocks;
-    uint64_t scratch;   /* if not 0, memory is short: the next slot for a block that must be named in the pause */
+    int64_t process;    /* if not 0, the one whose memory `file` is */
     Row *rows;
     Print *prints;
     uint32_t (*slots)[PAGES];
     uint64_t count, done;
     uint64_t start;     /* where the rows' file begins in `file` */
     const char *given;  /* if not null, the next of the rows' pages that are not skipped, end to end */
+    Name *block_names;
 } Task;
 
-static int hold(const Pass *pass, Task *task, const char *block, Row *row, const Print *prints, uint32_t *slots) {
+/* Pages and blocks that wait to be hashed, since the vectors are only full with several at once. */
+enum { WAITING = 32 };
+typedef struct {
+    char pages[BLOCK] __attribute__((aligned(64)));
+    uint8_t places[PAGES];
+    Part *outputs[PAGES], parts[WAITING][PAGES];
+    uint16_t present[WAITING];
+    size_t rows[WAITING], page_count, row_count;
+} Waiting;
+
+static void hash_waiting_pages(Waiting *waiting) {
+    hash_some(waiting->pages, waiting->places, waiting->page_count, waiting->outputs);
+    waiting->page_count = 0;
+}
+
+static void name_waiting_rows(const Pass *pass, Task *task, Waiting *waiting) {
+    Part hashes[WAITING];
+    hash_waiting_pages(waiting);
+    join_parts(waiting->parts, waiting->present, waiting->row_count, hashes);
+    for (size_t i = 0; i < waiting->row_count; i++) {
+        uint32_t kept = task->rows[waiting->rows[i]].parts;
+        task->block_names[waiting->rows[i]] = (Name){hashes[i], waiting->present[i]};
+        if (kept) memcpy(pass->kept->of_blocks[kept], waiting->parts[i], sizeof *waiting->parts);
+    }
+    waiting->row_count = 0;
+}
+
+/* `same` flags the pages that are as they were, and in the same places among those that are not zeros. */
+static void name(const Pass *pass, Task *task, Waiting *waiting, const char *block, unsigned same) {
+    Row *row = task->rows + task->done;
+    uint32_t known = same ? pass->kept->formers[row->former] : 0;
+    unsigned wanted = known ? row->present & ~same : row->present;
+    Part *parts = waiting->parts[waiting->row_count];
+    if (known) memcpy(parts, pass->kept->of_blocks[known], sizeof *waiting->parts);
+    if (wanted == 0xFFFF) hash_pages(block, &row->present, &row->present, 1, (Part(*)[PAGES])parts);
+    else for (; wanted; wanted &= wanted - 1) {
+        int page = __builtin_ctz(wanted);
+        memcpy(waiting->pages + waiting->page_count * PAGE, block + page * PAGE, PAGE);
+        waiting->places[waiting->page_count] = place_of(row->present, page);
+        waiting->outputs[waiting->page_count++] = parts + page;
+        if (waiting->page_count == PAGES) hash_waiting_pages(waiting);
+    }
+    /* Only a block that has changed in part is likely to do so again. */
+    if (same) take(&pass->kept->free, 1, 0, &row->parts);
+    waiting->rows[waiting->row_count] = task->done;
+    waiting->present[waiting->row_count++] = row->present;
+    if (waiting->row_count == WAITING) name_waiting_rows(pass, task, waiting);
+}
+
+static int hold(const Pass *pass, const char *block, Row *row, const Print *prints, uint32_t *slots) {
     Pool *pool = pass->pool;
-    int whole = pass->hold == HOLD_ALL || (pass->hold == HOLD_CHANGED && !task->scratch);
-    unsigned kept = whole ? row->present : row->present & row->changed;
+    unsigned kept = pass->hold == HOLD_ALL ? row->present : row->present & row->changed;
     unsigned early = 0;
     if (pass->early_slots && row->former >= 0) {
         const Print *copied = pass->early_prints + pass->former_spans[row->former].first;
@@ -294,35 +349,34 @@ static int hold(const Pass *pass, Task *task, const char *block, Row *row, const
         else if (slots[page]) stream(pool->memory + at, block + page * PAGE, run * PAGE);
         if (error) return error;
     }
-    if (task->scratch && (kept != row->present || early || !in_memory)) {
-        row->scratch = task->scratch;
-        for (int page = 0; page < PAGES; page++)
-            if (row->present >> page & 1) memcpy(pool->memory + task->scratch++ * PAGE, block + page * PAGE, PAGE);
-    }
     for (int page = 0; page < PAGES; page++)
         if (early >> page & 1) slots[page] = pass->early_slots[row->former][page];
     return 0;
 }
 
-static int take_in(const Pass *pass, Task *task, const char *block, size_t pages) {
+static int take_in(const Pass *pass, Task *task, Waiting *waiting, const char *block, size_t pages) {
     static const Print none;
     Row *row = task->rows + task->done;
     Print *prints = task->prints + row->prints.first;
     Span former = row->former < 0 ? (Span){0} : pass->former_spans[row->former];
     fingerprint(pass->key, block, pages, prints);
     memset(task->slots[task->done], 0, sizeof *task->slots);
-    row->present = row->scratch = 0;
-    row->changed = pass->dirty && row->former >= 0 ? pass->dirty[row->former] : 0;
+    unsigned present = 0, were_present = 0, differ = 0;
     for (size_t page = 0; page < pages || page < former.count; page++) {
         const Print *now = page < pages ? prints + page : &none;
         const Print *then = page < former.count ? pass->formers + former.first + page : &none;
-        row->present |= !!memcmp(now, &none, sizeof none) << page;
-        row->changed |= !!memcmp(now, then, sizeof none) << page;
+        present |= !!memcmp(now, &none, sizeof none) << page;
+        were_present |= !!memcmp(then, &none, sizeof none) << page;
+        differ |= !!memcmp(now, then, sizeof none) << page;
     }
-    if (!row->present) return 0;
-    row->anchor = anchor_at(block + __builtin_ctz(row->present) * PAGE);
+    row->present = present, row->parts = 0;
+    row->changed = differ | (pass->dirty && row->former >= 0 ? pass->dirty[row->former] : 0);
+    if (!present) return 0;
+    row->anchor = anchor_at(block + __builtin_ctz(present) * PAGE);
+    if (pass->kept && !differ) row->parts = pass->kept->formers[row->former];
+    if (pass->kept && differ) name(pass, task, waiting, block, present == were_present ? present & ~differ : 0);
     int wanted = pass->hold == HOLD_ALL || (pass->hold != HOLD_NONE && row->changed);
-    return wanted ? hold(pass, task, block, row, prints, task->slots[task->done]) : 0;
+    return wanted ? hold(pass, block, row, prints, task->slots[task->done]) : 0;
 }
 
 /* Reading a mapped file raises SIGBUS if it has been cut short, or if the disk fails. */
@@ -357,16 +411,15 @@ void catch_bus_errors(void) {
     if (!sigaction(SIGBUS, &ours, &former) && former.sa_sigaction != on_bus_error) former_action = former;
 }
 
-static int take_in_mapped(const Pass *pass, Task *task, const char *block) {
+static int take_in_mapped(const Pass *pass, Task *task, Waiting *waiting, const char *block) {
     sigjmp_buf here;
-    uint64_t scratch = task->scratch;
     if (sigsetjmp(here, 0)) {
         escape = NULL;
-        task->scratch = scratch;
+        name_waiting_rows(pass, task, waiting); /* so that nothing of this row is left to spoil the next try */
         return EFAULT;
     }
     escape = &here;
-    int error = take_in(pass, task, block, PAGES);
+    int error = take_in(pass, task, waiting, block, PAGES);
     escape = NULL;
     return error;
 }
@@ -387,8 +440,17 @@ static int is_resident(const Task *task, Resident *known, uint64_t position) {
     return all;
 }
 
+/* It copies once, where /proc/PID/mem copies twice. But it would give a process its own copy of a page that it
+ * shares, and cannot read one that the process has protected. */
+static int read_process(pid_t process, char *bytes, size_t size, off_t at) {
+    struct iovec here = {bytes, size}, there = {(void *)at, size};
+    return process_vm_readv(process, &here, 1, &there, 1, 0) == (ssize_t)size;
+}
+
 /* Reading a page that a process has never touched would make the kernel give it one. */
-static int read_block(Task *task, int file, unsigned skipped, char *buffer, size_t size, off_t at) {
+static int read_block(Task *task, int file, const Row *row, char *buffer, size_t size, off_t at) {
+    unsigned skipped = row->skipped;
+    pid_t process = row->shared ? 0 : task->process;
     for (size_t from = 0, to; from < size; from = to) {
         unsigned is_skipped = skipped >> from / PAGE & 1;
         for (to = from + PAGE; to < size && (skipped >> to / PAGE & 1) == is_skipped;) to += PAGE;
@@ -396,7 +458,8 @@ static int read_block(Task *task, int file, unsigned skipped, char *buffer, size
         int error = 0;
         if (is_skipped) memset(buffer + from, 0, length);
         else if (task->given) memcpy(buffer + from, task->given, length), task->given += to - from;
-        else error = move(0, file, buffer + from, length, task->start + at + from);
+        else if (!process || !read_process(process, buffer + from, length, task->start + at + from))
+            error = move(0, file, buffer + from, length, task->start + at + from);
         if (error) return error;
     }
     return 0;
@@ -406,12 +469,14 @@ static int read_block(Task *task, int file, unsigned skipped, char *buffer, size
 int scan(const Pass *pass, Task *task) {
     char buffer[BLOCK] __attribute__((aligned(64)));
     Resident resident = {0};
+    Waiting waiting;
+    waiting.page_count = waiting.row_count = 0;
     int own = -1, error = 0;
     for (uint32_t opened = 0; task->done < task->count; task->done++) {
         const Row *row = task->rows + task->done;
         uint64_t at = (uint64_t)row->position * BLOCK, size = row->size - at < BLOCK ? row->size - at : BLOCK;
         if (size == BLOCK && is_resident(task, &resident, row->position)) {
-            if (!(error = take_in_mapped(pass, task, task->mapped + at))) continue;
+            if (!(error = take_in_mapped(pass, task, &waiting, task->mapped + at))) continue;
             if (error != EFAULT) break; /* otherwise reading it will tell what is wrong */
         }
         if (task->file < 0 && !task->given && (own < 0 || opened != row->name)) {
@@ -419,13 +484,14 @@ int scan(const Pass *pass, Task *task) {
             opened = row->name;
             own = openat(row->folder, task->names + opened,
                          O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_NOATIME | O_CLOEXEC);
-            if (own < 0) return errno;
+            if (own < 0 && (error = errno)) break;
         }
-        if ((error = read_block(task, task->file < 0 ? own : task->file, row->skipped, buffer, size, at))) break;
+        if ((error = read_block(task, task->file < 0 ? own : task->file, row, buffer, size, at))) break;
         memset(buffer + size, 0, -size % PAGE);
-        if ((error = take_in(pass, task, buffer, (size + PAGE - 1) / PAGE))) break;
+        if ((error = take_in(pass, task, &waiting, buffer, (size + PAGE - 1) / PAGE))) break;
     }
     if (own >= 0) close(own);
+    name_waiting_rows(pass, task, &waiting);
     return error;
 }
 

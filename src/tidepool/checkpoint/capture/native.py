@@ -14,12 +14,13 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 
 IN_FILE = 2**31
 SPARE_PAGES = 256
-HOLD_NONE, HOLD_PAGES, HOLD_CHANGED, HOLD_ALL = range(4)
+PART_BYTES = 32
+HOLD_NONE, HOLD_CHANGED, HOLD_ALL = range(3)
 KEY_BYTES = PAGE + 192 + 160  # before the fingerprint of zeros
 ROW = [
     *(("size", "u8"), ("anchor", "u8"), ("name", "u4"), ("position", "u4"), ("former", "i4")),
     *(("owner", "i4"), ("present", "u2"), ("changed", "u2"), ("folder", "i4")),
-    *(("scratch", "u4"), ("prints", "u4", 2), ("skipped", "u2"), ("unused", "u2")),
+    *(("parts", "u4"), ("prints", "u4", 2), ("skipped", "u2"), ("shared", "u2")),
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
@@ -39,6 +40,10 @@ class Pool(Structure):
     _fields_ = (("memory", c_void_p), ("file", c_int64), ("in_memory", Supply), ("in_file", Supply))
 
 
+class KeptParts(Structure):
+    _fields_ = (("of_blocks", c_void_p), ("free", Supply), ("formers", c_void_p))
+
+
 class Pass(Structure):
     _fields_ = (
         *(
@@ -48,16 +53,17 @@ class Pass(Structure):
             ("pool", c_void_p),
             ("hold", c_int64),
         ),
-        *(("early_prints", c_void_p), ("early_slots", c_void_p), ("dirty", c_void_p)),
+        *(("early_prints", c_void_p), ("early_slots", c_void_p), ("dirty", c_void_p), ("kept", c_void_p)),
     )
 
 
 class Task(Structure):
     _fields_ = (
         *(("names", c_char_p), ("file", c_int64)),
-        *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("scratch", c_uint64)),
+        *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("process", c_int64)),
         *(("rows", c_void_p), ("prints", c_void_p), ("slots", c_void_p)),
         *(("count", c_uint64), ("done", c_uint64), ("start", c_uint64), ("given", c_void_p)),
+        ("block_names", c_void_p),
     )
 
 
@@ -68,7 +74,19 @@ def calls() -> ctypes.CDLL:
     loaded.fingerprint_in.argtypes = c_void_p, c_int, c_void_p, c_size_t, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
-    loaded.read_slots.argtypes = c_int, c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_int
+    loaded.read_slots.argtypes = (
+        c_int,
+        c_int,
+        c_void_p,
+        c_void_p,
+        c_size_t,
+        c_void_p,
+        c_void_p,
+        c_int,
+        c_size_t,
+    )
+    loaded.hash_pages.argtypes = c_void_p, c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.join_parts.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p
     loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
     loaded.use_vectors(512)

@@ -19,7 +19,7 @@ from tidepool.checkpoint.capture.blocks import Blocks, Readers
 from tidepool.checkpoint.capture.extracts import CarriedScan
 from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
-from tidepool.checkpoint.capture.imprint import Formers, Imprint
+from tidepool.checkpoint.capture.imprint import Formers, Imprint, KeptParts
 from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
@@ -79,6 +79,7 @@ class Tracker:
         np.unique(np.zeros(1))  # loads what would otherwise lengthen the first pause
         self.job, self.directory = job, directory
         self.key, self.held, self.mappings = native.Key(), HeldPages(overflow), Mappings()
+        self.parts = KeptParts()
         self.latest: _Latest | None = None
         self.snapshots: WeakSet[Snapshot] = WeakSet()
         self.watch = spill.Watch()  # over the tables of `latest`
@@ -215,6 +216,7 @@ class Capture(ExitStack):
         early, tracker.head_start = tracker.head_start, None
         self._early = early if early and latest and early.base is latest.imprint else None
         self._can_follow, had_all = self._plan()
+        parts = tracker.parts.for_capture(latest.imprint if latest else None) if hold is None else None
         if hold is None:
             is_wanted = latest and tracker.outlook.wants_whole(
                 latest.imprint.manifest.page_bytes, limits.memory
@@ -230,10 +232,11 @@ class Capture(ExitStack):
         with self._step():
             self.enter_context(tracker.held.filling(limits))
             formers = latest.imprint if latest else None
-            expected = tracker.outlook.changed_pages if limits.spares_pause else None
             given_up = _find(latest.ancestors, base) if latest and not self._inherited else None
             dirty = given_up.dirty if given_up and hold == native.HOLD_CHANGED else None
-            self._readers = Readers(tracker.held, tracker.key, formers, hold, expected, self._early, dirty)
+            self._readers = Readers(
+                tracker.held, tracker.key, formers, hold, parts, limits.spares_pause, self._early, dirty
+            )
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
@@ -335,14 +338,11 @@ class Capture(ExitStack):
         return can_follow, had_all
 
     def _name(self, blocks: Blocks) -> None:
-        rows = blocks.rows
-        is_same = (rows["changed"] == 0) & (rows["former"] >= 0)
+        """The scan has named all but the blocks that are as they were."""
         if self._latest:
+            is_same = ~blocks.names[:, -2:].any(axis=1)
             names = self._latest.imprint.manifest.names.view(np.uint8).reshape(-1, NAME_BYTES)
-            blocks.names[is_same] = names[rows["former"][is_same]]
-        unnamed = np.flatnonzero(~blocks.names[:, -2:].any(axis=1))
-        for span in spill.spans(len(unnamed)):
-            self._readers.name(blocks, unnamed[span])
+            blocks.names[is_same] = names[blocks.rows["former"][is_same]]
 
     def _ancestors(self, blocks: Blocks) -> list[Ancestor]:
         if not (latest := self._latest):

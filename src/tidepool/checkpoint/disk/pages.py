@@ -148,7 +148,7 @@ class PageFile:
         order, spare = np.argsort(slots, kind="stable").astype(np.int64), aligned_pages(native.SPARE_PAGES)
         tables = address(slots), address(order), len(slots)
         read = native.calls().read_slots
-        return int(read(*self._descriptors, *tables, address(pages), address(spare), self._gap_pages))
+        return int(read(*self._descriptors, *tables, address(pages), address(spare), self._gap_pages, PAGE))
 
 
 def _aligned(pages: Array) -> Array:
