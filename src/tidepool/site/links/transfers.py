@@ -7,7 +7,7 @@ A leg's source may itself still be receiving the checkpoint, and then the two ar
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
-from math import inf
+from math import fsum, inf
 from typing import NamedTuple
 
 from tidepool.model.host_messages import (
@@ -123,7 +123,7 @@ class Transfers:
     def is_far_off(self, job: Job, far: Host, size: int) -> bool:
         """Whether what is left of so many bytes takes longer to another campus than a whole copy at home."""
         state, shipment = self._state, self.of(job).get(far)
-        left = size - sum(leg.sent_by(state.clock.now) for leg in (shipment.legs if shipment else ()))
+        left = size - fsum(leg.sent_by(state.clock.now) for leg in (shipment.legs if shipment else ()))
         at_home = (
             state.tuning.quick_move_seconds
             + 2 * job.size / state.fleet.plans.campus(state.fleet.campus).host_link
@@ -216,7 +216,7 @@ class Transfers:
             return
         shipment, leg = found
         if failure.is_measured:
-            leg.measured, leg.crawled_at = max(1, failure.allowed), state.clock.now
+            leg.measured, leg.crawled_at = max(1.0, failure.allowed), state.clock.now
             state.speeds.crawled(leg.source, shipment.target, max(1, failure.allowed))
             state.links.limit(leg.flow, self._ceiling(job, leg))
             return
