@@ -11,6 +11,7 @@ from drills.chaos.process import sleep
 from drills.chaos.users import Users
 from drills.chaos.world import World
 from tidepool.model.ids import submission_of
+from tidepool.model.job import JobState
 from tidepool.model.spec import JobSpec
 
 
@@ -32,7 +33,7 @@ async def cancel_homeless(world: World, users: Users) -> None:
         hosts = [each for each in world.machines.values() if each.is_dialable and not each.is_revoked]
         for record in list(audit.records(world, users)):
             spec = world.oracle.lineage.spec_of(record.id)
-            is_waiting = spec.campuses and record.state in WAITING
+            is_waiting = spec.campuses and record.state in (*WAITING, JobState.HELD)
             if is_waiting and not any(could_take(world, each, record, spec) for each in hosts):
                 world.note("no host was left on a job's campuses", record.id)
                 world.oracle.stopped_by_owner.add(submission_of(record.id))

@@ -2,6 +2,7 @@
 
 from drills.history import (
     admission,
+    borders,
     dependencies,
     disruption,
     links,
@@ -55,6 +56,7 @@ PROMISES: dict[str, list[Check]] = {
         dependencies.a_child_waits_for_its_parents_and_their_reruns,
         dependencies.a_child_reads_its_parents_committed_results,
     ],
+    "Campuses": [borders.restricted_bytes_stay_on_their_campuses, borders.marked_jobs_get_the_right_answer],
     "Progress": [
         admission.every_job_finishes,
         admission.the_pool_answers_in_the_end,

@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
+from drills.history import borders
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
 from drills.history.evidence import DEATHS, Evidence, heads_of, holders_of
 from drills.history.testimony import (
@@ -47,6 +48,11 @@ _WANTED = {
     "promises-holds": ["holds"],
     "promises-resume": ["cancelled jobs resumed"],
     "promises-workflows": ["mended sweeps gathered"],
+    "promises-restricted": [
+        "restores of restricted jobs",
+        "restricted jobs relayed",
+        *(f"unbound jobs in a southern host's {where}" for where in ("disk", "memory", "log")),
+    ],
     "promises-decay": ["restores of a job with a damaged copy"],
     "promises-stale": ["restores of a job with a damaged copy"],
     "promises-long-cut": ["jobs taken from a campus after its five minutes"],
@@ -75,6 +81,7 @@ def reached(run: Evidence) -> dict[str, int]:
         _SNAPSHOTS[1]: sum(_restores(run, snapshots)),
         "cancelled jobs resumed": len(run.every(Resumed)),
         "mended sweeps gathered": len(run.every(Gathered)),
+        **borders.met(run),
         "holds": len(run.every(Hold)),
         "restores of a job with a damaged copy": sum(_restores_past_damage(run)),
         "jobs taken from a campus after its five minutes": sum(_taken_after_a_long_cut(run)),

@@ -180,6 +180,22 @@ class Gathered(Entry, frozen=True):
     read: Sequence[list[str]] = ()  # those that it found, at each look
 
 
+class Marked(Entry, frozen=True):
+    """A job whose inputs, software and data each had a mark, and a child that read its results."""
+
+    jobs: Sequence[str]
+    campuses: Sequence[str]  # that the first asked for
+    marks: Sequence[str]
+    problem: str
+    restores: int = 0
+
+
+class Sighting(Entry, frozen=True):
+    host: str
+    where: str  # "disk" or "memory" for a mark, and "log" or "relay ADDRESS" for a job's id
+    what: str
+
+
 class Hold(Entry, frozen=True):
     """Written just before the release."""
 
@@ -199,9 +215,8 @@ _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
 _OfErrands: TypeAlias = (
     Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Gathered | Unanswered
 )
-Testimony: TypeAlias = (
-    Attempt | Cancelled | Refusal | Listing | Survey | Status | Output | Fault | _OfErrands | _OfVaults
-)
+_OfReads: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output
+Testimony: TypeAlias = _OfReads | Fault | Marked | Sighting | _OfErrands | _OfVaults
 
 
 def read_testimony(folder: Path) -> list[Testimony]:

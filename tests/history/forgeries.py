@@ -4,6 +4,7 @@ from msgspec import structs
 
 from drills.history import (
     admission,
+    borders,
     dependencies,
     disruption,
     links,
@@ -18,9 +19,11 @@ from drills.history import (
 from drills.history.testimony import (
     Attempt,
     Gathered,
+    Marked,
     ReadBack,
     Refusal,
     Resumed,
+    Sighting,
     Signalled,
     Story,
     Survey,
@@ -90,7 +93,14 @@ from tests.history.sound_run import (
 
 GATHERED = Gathered("9", "", "held", False, 5, 6, ["a", "b"], [["a", "b"]] * 2, at=9)
 
+MARKED = Marked(["8", "9"], ["south"], ["mark"], "", at=9)
+
 FORGERIES = {
+    borders.restricted_bytes_stay_on_their_campuses: [
+        {"marked": MARKED, "seen": Sighting("a1", where, what, at=5)}
+        for where, what in (("disk", "mark"), ("memory", "mark"), ("log", "9"), ("relay ", "8"))
+    ],
+    borders.marked_jobs_get_the_right_answer: [{"marked": Marked(["8"], [], [], "it failed", at=9)}],
     saved.two_labs_hold_each_save: [
         held_by("b1"),
         held_by("b1", "b2"),
@@ -299,7 +309,10 @@ FORGERIES = {
     output.a_save_is_made_by_its_runner: [on_disk(structs.replace(copy(3), epoch=1), at=24)],
     reach.the_run_met_what_it_is_for: [
         *(called(f"promises-{name}-snapshots") for name in ("storm", "power-off", "stampede")),
-        *(called(f"promises-{name}") for name in ("vaults", "frozen", "holds", "decay", "long-cut")),
+        *(
+            called(f"promises-{name}")
+            for name in ("vaults", "frozen", "holds", "decay", "long-cut", "restricted")
+        ),
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),
         called("promises-large-copies") | copy_on("b2"),

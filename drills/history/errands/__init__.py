@@ -4,6 +4,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from drills.history.errands.backups import take_backups
+from drills.history.errands.borders import run_restricted_jobs
 from drills.history.errands.decay import decay_copies, decay_every_holder
 from drills.history.errands.deposing import cut_off_leaders
 from drills.history.errands.holding import hold_jobs
@@ -28,6 +29,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-holds": [hold_jobs],
     "promises-resume": [resume_jobs],
     "promises-workflows": [run_workflows],
+    "promises-restricted": [run_restricted_jobs],
     "promises-decay": [decay_copies],
     "promises-stale": [decay_every_holder],
     "promises-flips": [take_stock, read_back],

@@ -16,6 +16,7 @@ from typing import Protocol
 import aiohttp
 from msgspec.structs import replace
 
+from tidepool.host.data_log import DataLog
 from tidepool.host.line import Deputy, Line
 from tidepool.host.memory import Memory
 from tidepool.host.pulse import Pulse
@@ -66,6 +67,7 @@ class ControllerLink:
         self._http = http
         self._memory = memory
         self._host = host
+        self._data_log = DataLog()
         self._first_brokers = first_brokers
         self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
@@ -282,6 +284,7 @@ class ControllerLink:
                 case _ if line is self._serving:
                     self._greeted[line].heard()
                     if not isinstance(message, Beat | Summons):
+                        self._data_log.note(message)
                         self._host.obey(message)
                     elif isinstance(message, Beat) and message.stamp:
                         self._memory.witness(message.stamp)

@@ -138,7 +138,7 @@ class RemoteBookings:
 
     def _answer(self, booking: _Booking, order: Transfer, host: Host) -> None:
         rate, wanted = booking.flow.rate, _wanted(order)
-        booking.was_slowed |= rate < wanted
+        booking.was_slowed |= min(rate, order.rate) < wanted  # perhaps by an earlier controller
         if booking.was_slowed:
             allowed = rate if rate < wanted else ANY_RATE
             self._state.forward(

@@ -106,7 +106,11 @@ class Reconciler:
     def _next_runner(self, job: Job, runner: Host | None) -> Host | None:
         if job.run.candidate:
             return job.run.candidate.host
-        return self._state.fleet.hosts[job.record.trial.host] if job.record.trial else runner
+        if job.record.trial:
+            return self._state.fleet.hosts[job.record.trial.host]
+        is_waiting = job.run.phase is RunPhase.WAITING
+        has_lost_it = is_waiting and runner and runner.has_told_of(job.id) and not job.instance_on(runner)
+        return None if has_lost_it else runner
 
     def _ask_remote_hosts(self, job: Job) -> None:
         """Whatever crosses the broker, to or from another campus, may be lost."""
