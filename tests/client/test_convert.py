@@ -143,6 +143,11 @@ def test_a_script_sees_its_own_indexes(convert, array, expected):
     assert printed(jobs) == [f"8 {index}\n" for index in expected]
 
 
+def test_a_script_is_known_by_its_directives_though_a_line_starts_with_queue(convert):
+    [job], _ = convert("#!/bin/sh\n#SBATCH -J mine\nqueue () { true; }\nqueue 5\n")
+    assert (job.name, job.command) == ("mine", ("/bin/sh", "./source"))
+
+
 def test_a_script_takes_the_files_that_it_names_and_what_needs_a_cluster_is_named(convert, tmp_path):
     write(tmp_path, dict.fromkeys(("fit.py", "data/1.csv", "seed1.txt", "unrelated"), b""))
     [job], named = convert(

@@ -11,10 +11,10 @@ from tidepool.model.errors import Code, TidepoolError
 
 def converted(path: Path) -> Conversion:
     conversion = Conversion(path, text := read_text(path))
-    if re.search(r"^[ \t]*queue\b(?![ \t]*=)", text, re.IGNORECASE | re.MULTILINE):
-        htcondor.convert(conversion)
-    elif re.search(r"^[ \t]*#SBATCH", text, re.MULTILINE):
+    if re.search(r"^[ \t]*#SBATCH", text, re.MULTILINE):
         slurm.convert(conversion)
+    elif re.search(r"^[ \t]*queue\b(?![ \t]*=)", text, re.IGNORECASE | re.MULTILINE):
+        htcondor.convert(conversion)
     else:
         raise TidepoolError(Code.INVALID, f"{path} has no `queue` or #SBATCH line. Is it the right file?")
     return conversion
