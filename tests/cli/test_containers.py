@@ -67,17 +67,18 @@ def test_the_default_is_bound_to_a_job_for_good_and_lent_to_its_owner(run, clien
 def test_a_session_keeps_out_of_the_default_if_it_opts_out_and_outlasts_its_change(run, client, layout):
     client.admin.set_user("ada")
     with Client(client.admin.add_token("ada")) as ada:
+        earlier = Session(ada, "a test", {})
         run("container", "default", layout)
         try:
             inside, outside = Session(ada, "a test", {}), Session(ada, "a test", {"container": "none"})
-            jobs = [each.submit("where", command=WHERE) for each in (inside, outside)]
+            jobs = [each.submit("where", command=WHERE) for each in (inside, outside, earlier)]
             failed = inside.submit("python", command=("python3",))
         finally:
             run("container", "default", "none")
         jobs.append(inside.submit("where", command=WHERE))
         assert "the pool's default container" in inside.failure(ada.wait(failed, timeout=120))
         outputs = [b"".join(ada.logs(job, follow=True)) for job in jobs]
-        assert outputs == [b"image\n", b"host\n", b"host\n"]
+        assert outputs == [b"image\n", *3 * [b"host\n"]]
 
 
 @pytest.mark.usefixtures("layout")

@@ -9,13 +9,13 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from tidepool.client.client import Client
-from tidepool.client.inputs import Inputs, container_named
+from tidepool.client.inputs import Inputs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_NAME_CHARACTERS
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import NO_CONTAINER, JobSpec
 from tidepool.model.units import parse_duration, parse_size
 from tidepool.model.views import JobView
 
@@ -52,9 +52,9 @@ class Session:
         client.cancel(self._keeper)
         complete = client.spec(self._keeper)
         self.spec = replace(spec, **{key: getattr(complete, key) for key in _COMPLETED})
-        if container_named(spec):  # the default is only lent, and "none" must be said each time
-            self.spec = replace(self.spec, container=complete.container)
         self._has_default = bool(complete.container and not spec.container)
+        if not self._has_default:  # which is only lent, so a job cannot name it once it has been replaced
+            self.spec = replace(self.spec, container=complete.container or NO_CONTAINER)
 
     def close(self) -> None:
         self.discard(self._keeper)
