@@ -155,3 +155,12 @@ def test_many_results_are_synced_on_a_system_without_syncfs(client, tmp_path, mo
     monkeypatch.setattr("os.sync", sync := Mock())
     assert len(client.fetch_array(array, tmp_path)) == len(client.fetch(f"{array}.0", tmp_path)) == 2
     assert sync.call_count == 2
+
+
+def test_one_path_in_place_of_a_list_is_not_read_as_its_letters(client, tmp_path, monkeypatch):
+    write(tmp_path, {"ab": b"both", "a": b"", "b": b""})
+    monkeypatch.chdir(tmp_path)
+    job = client.submit(JobSpec(("sh", "-c", "cat ab /data/ab >x.csv; touch y")), inputs="ab", data="ab")
+    assert client.wait(job, timeout=120).state == "succeeded"
+    assert client.fetch(job, tmp_path / "got", only="*.csv") == ["x.csv"]
+    assert (tmp_path / "got/x.csv").read_text() == "bothboth"

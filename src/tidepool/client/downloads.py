@@ -103,7 +103,7 @@ def _fetch(
     items = read_items(bundle, download)
     if how.folder:
         items = renamed(items, inside(how.folder))
-    if how.only and not (items := matching(items, how.only)):
+    if how.only and not (items := matching(items, [how.only] if isinstance(how.only, str) else how.only)):
         return []
     try:
         made = sum(not folder.exists() for folder in directory.absolute().parents)

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, TypeAlias, TypeVar
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
@@ -16,6 +16,12 @@ if TYPE_CHECKING:
 # Paths, which land under their base names, or else each name with its path or its content.
 Inputs: TypeAlias = Sequence[Path | str] | Mapping[str, Path | str | bytes]
 Rows: TypeAlias = "Path | str | Table | Sequence[Mapping[str, object]]"
+Given = TypeVar("Given")
+
+
+def listed(given: Given) -> Given | list[str | Path]:
+    """One path for a list would be read as its letters, and `/` among them as the whole disk."""
+    return [given] if isinstance(given, str | Path) else given
 
 
 def as_file_name(text: str) -> str:
@@ -65,7 +71,7 @@ def is_numbered(spec: JobSpec, inputs: Inputs) -> bool:
 def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
     """Each with the name that it lands under. Packing refuses two different files of one name."""
     sources = []
-    for path in paths:
+    for path in listed(paths):
         if not os.path.exists(path):
             text = os.fspath(path)
             raise TidepoolError(Code.INVALID, f"The input {text!r} does not exist. {_advice_on(text)}")

@@ -16,6 +16,7 @@ from tidepool.client.inputs import (
     data_sources,
     is_numbered,
     jobs_in_data,
+    listed,
     templates_of,
 )
 from tidepool.client.progress import Progress
@@ -44,6 +45,7 @@ class Uploads:
         data: Sequence[Path | str],
         guest_software: Path | str | None,
     ) -> JobSpec:
+        inputs, data = listed(inputs), listed(data)
         if spec.each is not None and not isinstance(spec.each, Bundle):
             each, spec = spec.each, replace(spec, each=None)
         if image := container_named(spec):
@@ -69,7 +71,7 @@ class Uploads:
         return replace(spec, inputs=self._upload(pack_inputs(plan.shared))) if plan.shared else spec
 
     def for_rerun(self, inputs: Inputs, table: Table | None) -> tuple[Excerpt, ...]:
-        return InputPlan(inputs, table, self._scratch, is_rerun=True).upload_excerpts(self._upload)
+        return InputPlan(listed(inputs), table, self._scratch, is_rerun=True).upload_excerpts(self._upload)
 
     def _data(
         self, spec: JobSpec, sources: dict[str, Path], guest_software: Path | str | None
