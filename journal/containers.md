@@ -14,7 +14,7 @@ judged and not built.
 
 The client keeps the bundle's blobs, by the image's hash, and not the tree. For a minimal Debian 13 the first submission took 6.5 to 7.3 s, and a repeat 0.7 to 1.6 s.
 A tag is looked up each time, and pulled by its digest. Folders that no layer names get the time 0, or each unpacking would give another bundle.
-Nothing limits what an image may unpack to on the client, short of its disk.
+What an image may unpack to [was at first unlimited](bugs/2842-image-unpacks-without-end.md).
 
 A SIF file's variables are shell scripts. Running them on the client would run the image's code there, and parsing them would be a guess. The image's
 own shell runs them in the sandbox, before the command.

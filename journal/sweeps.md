@@ -39,7 +39,16 @@ The machine has 32 cores, and was shared with much other work. So these runs can
 The second run lost 43 busy hosts and 22 leaders, and all 10,000 answers were right. Its two changes were not timed apart.
 
 Submitting missed its target in every run. Three more, on fresh pools with no kills, took 16.1, 12.9 and 24.5 s at a load of about 100. The command itself used 3.5 to 3.6 s of CPU in each.
-It has not been timed on an idle machine.
+
+Those misses were the machine's load, so nothing was tuned. The client and the whole pool were next pinned to three cores that no other work used, with the disk still shared:
+
+| | Submit | Fetch |
+|---|---|---|
+| The drill, seed 420301: 43 hosts and 22 leaders killed, and all 10,000 answers right | 7.7 s | **35.5 s**, while a Snakemake run on a second pool shared those cores |
+| Three submissions of new files to one broker; three more fetches from the drill's pool, as kills went on | 5.0, 4.4 and 4.0 s | 14.6, 11.5 and 14.2 s |
+
+The command itself used 3.2 s of CPU to submit, and 7 s to fetch. A fetch spends 1 s on requests and 3 s on its one sync, and the rest making 10,000 folders' files.
+That drill's gathering job took 90 s.
 
 ## Wrong guesses
 
