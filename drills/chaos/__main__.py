@@ -25,7 +25,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--workflows", is_flag=True, help="Jobs also wait for others, which are rerun and removed.")
 @click.option("--snapshots", is_flag=True, help="Most jobs take snapshots, on unlike hosts that change.")
 @click.option("--only-snapshots", is_flag=True, help="No job asks to be saved as files.")
-@click.option("--dear-writes", is_flag=True, help="Controllers act as if the budget for writes were spent.")
+@click.option("--dear-writes", is_flag=True, help="Writes are dear, and planned stops save first.")
 @click.option("--restricted", is_flag=True, help="Most jobs are bound to some of the campuses.")
 def main(
     seeds: str,

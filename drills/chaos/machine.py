@@ -6,7 +6,10 @@ from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop
 from drills.chaos.servers import Servers
 from tidepool.host.core import events
+from tidepool.host.core.instance import LEAVING_SECONDS
 from tidepool.model.job import Cause, Outcome
+
+LEAVING_TRIES = int(10 * LEAVING_SECONDS)
 
 
 class Machine(Hardware):
@@ -15,9 +18,12 @@ class Machine(Hardware):
         self.agent: Agent | None = None
         self._world = world
         self._is_scrapped = False
+        self._stopping: Agent | None = None
 
     def start(self) -> None:
         self._world.network.unpowered.discard(self.node)
+        if self.agent and self.agent is self._stopping:  # a restart cuts the stop short
+            self._stop(self.agent, LEAVING_TRIES)
         if self.agent is None and not self._is_scrapped:
             self.agent = Agent(self._world, self)
             self.port = self.agent.peers
@@ -49,6 +55,11 @@ class Machine(Hardware):
             )
         self._world.clock.after(random.uniform(0, 0.2), self._stop, agent)
         return None
+
+    def stop_agent(self) -> None:
+        """As a service is stopped: only the agent gets SIGTERM."""
+        if agent := self.agent:
+            self._stop(agent)
 
     def pause(self, *, jobs_too: bool = True, clock_too: bool = False) -> None:
         if self.agent:
@@ -92,9 +103,14 @@ class Machine(Hardware):
         self.replace_disk(Disk())
         self._is_scrapped = self.is_revoked = True
 
-    def _stop(self, agent: Agent) -> None:
+    def _stop(self, agent: Agent, tries: int = 0) -> None:
         if self.agent is agent:
             self._befall("its host shut down")
+            agent.process.run(agent.tell, events.Leaving())
+            if agent.core.instances and agent.process.is_running and tries < LEAVING_TRIES:
+                self._stopping = agent
+                self._world.clock.after(0.1, self._stop, agent, tries + 1)
+                return
             agent.process.run(agent.tell, events.Shutdown())
             for visit in agent.link.visits:
                 visit.end.close()

@@ -15,6 +15,7 @@ from drills.chaos.duties import SOON_SECONDS, Duties
 from drills.chaos.faults import Faults
 from drills.chaos.layout import random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
+from drills.chaos.planned_stops import plan_stops
 from drills.chaos.restricted import cancel_homeless, restrict
 from drills.chaos.snapshots import SnapshotFaults, with_unlike_hosts
 from drills.chaos.upkeep import Upkeep
@@ -88,6 +89,8 @@ def run_seed(
             )
             if snapshots or only_snapshots:
                 users.checkpoints = (None,) if only_snapshots else (None, None, None, "snapshot", "files")
+            if dear_writes:
+                plan_stops(world, users, Random(f"stops {seed}"), FAULT_SECONDS)
             _run(
                 world,
                 random,

@@ -11,6 +11,7 @@ from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_opt
 from tidepool.cli.text import note, print_json, show_warnings
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted
+from tidepool.model.views import Saving
 
 jobs_argument = click.argument("jobs", nargs=-1, required=True, metavar="JOB...", shell_complete=complete_job)
 
@@ -26,9 +27,32 @@ def cancel(jobs: tuple[str, ...], user: str | None) -> None:
 @click.command()
 @jobs_argument
 @user_option
-def hold(jobs: tuple[str, ...], user: str | None) -> None:
-    """Stop jobs or arrays until released. Work since the saved checkpoint is lost."""
-    _apply(connect(user).hold, jobs, "held")
+def save(jobs: tuple[str, ...], user: str | None) -> None:
+    """Save running jobs or arrays now, which also commits their output."""
+    client = connect(user)
+
+    def save_one(job: str) -> int:
+        if (saving := client.save(job)).unsaved:
+            raise TidepoolError(Code.CONFLICT, _unsaved(job, saving) + f". See `tidepool status {job}`.")
+        return saving.jobs
+
+    _apply(save_one, jobs, "saved")
+
+
+@click.command()
+@jobs_argument
+@click.option("--now", is_flag=True, help="Do not wait for a save. Work since the last one is lost.")
+@user_option
+def hold(jobs: tuple[str, ...], now: bool, user: str | None) -> None:
+    """Save jobs or arrays, and stop them until released."""
+    client = connect(user)
+
+    def save_and_hold(job: str) -> int:
+        if (saving := client.save(job, then_hold=True)).unsaved:
+            note(f"Warning: {_unsaved(job, saving)}, and went back to the last save.")
+        return saving.jobs
+
+    _apply(partial(client.hold, now=True) if now else save_and_hold, jobs, "held")
 
 
 @click.command()
@@ -79,6 +103,10 @@ def rerun(job: str, as_json: bool, **options: Any) -> None:
         print_json({"id": new})
     else:
         click.echo(new)
+
+
+def _unsaved(job: str, saving: Saving) -> str:
+    return f"{job}: {counted(saving.unsaved, 'job')} could not be saved"
 
 
 def _apply(change: Callable[[str], int], jobs: tuple[str, ...], done: str) -> None:

@@ -88,7 +88,8 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
 def _draft(view: JobView) -> str | None:
     if view.draft_age_seconds is None:
         return None
-    return f"on one peer, {format_duration(math.ceil(view.draft_age_seconds))} old. A restore saves it first."
+    age = format_duration(math.ceil(view.draft_age_seconds))
+    return f"on one peer, {age} old, to spare disks and links. A restore saves it first."
 
 
 def _used(view: JobView) -> str:

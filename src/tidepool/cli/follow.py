@@ -12,8 +12,10 @@ from tidepool.cli.options import DURATION, complete_job, connect, json_option, s
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, JobState, JobView, Stream, TidepoolError
 from tidepool.client.ahead import ahead
+from tidepool.client.saves import has_old_work
 from tidepool.model.reasons import Reason
 from tidepool.model.routes import OutputPart
+from tidepool.model.units import counted
 
 EXIT_TIMED_OUT = 124
 LIVE_SECONDS = 0.5
@@ -33,7 +35,8 @@ STUCK = (JobState.HELD, JobState.STRANDED)
 def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | None) -> None:
     """Print a job's committed output, byte for byte.
 
-    Output is committed with each saved checkpoint, and at the end. For an array, prints each job's in turn.
+    Output is committed with each saved checkpoint, and at the end. A job that has printed since a save over
+    ten minutes old is saved first. For an array, prints each job's in turn.
     """
     client = connect(endless=follow)
     stream = Stream.STDERR if stderr else Stream.STDOUT
@@ -47,8 +50,12 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
                     raise
         return None
 
-    is_whole = True
-    for view, begun in ahead(beginning, _jobs_of(client, client.status(job), state, to_come=follow)):
+    if has_old_work(whole := client.status(job)) and not live:
+        client.commit_old_output(job, stream)
+        whole = client.status(job)
+    is_whole, lagging = True, 0
+    for view, begun in ahead(beginning, _jobs_of(client, whole, state, to_come=follow)):
+        lagging += has_old_work(view) and not (follow or live)
         if view.id != job:
             note(f"==> {view.id} {row_of(view, 200)}".rstrip() + " <==")
         if follow and live:
@@ -60,6 +67,11 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
                 f"Warning: {view.id} was cancelled after the pool's backup, and its last output may be lost."
             )
             is_whole = False
+    if lagging and (whole.counts is not None or client.tail(job, stream, offset=_length(whole, stream)).data):
+        note(
+            f"Only output up to the last save is shown, and for {counted(lagging, 'job')} that is over ten "
+            f"minutes old. Use --live, or `tidepool save {job}`."
+        )
     if not is_whole:
         sys.exit(EXIT_FAILED)
 
@@ -89,6 +101,10 @@ def wait(job: str, timeout: float | None, as_json: bool) -> None:
         note(headline(view))
     if view.state is not JobState.SUCCEEDED:
         sys.exit(EXIT_FAILED)
+
+
+def _length(view: JobView, stream: Stream) -> int:
+    return view.output.head(stream).length
 
 
 def _jobs_of(client: Client, view: JobView, state: JobState | None, *, to_come: bool) -> Iterable[JobView]:

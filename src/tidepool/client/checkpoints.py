@@ -6,18 +6,24 @@ from collections.abc import Iterator
 from msgspec import structs
 
 from tidepool.client.calls import Caller
+from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, save
 from tidepool.model import routes
 from tidepool.model.ids import JobId
+from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE
-from tidepool.model.routes import CheckpointsQuery, ExportRequest
+from tidepool.model.routes import CheckpointsQuery, ExportRequest, StatusQuery
 from tidepool.model.views import CheckpointView
 
-LONGEST_PAUSE_SECONDS = 2.0
-TROUBLE_SECONDS = 10.0  # for another host to be tried, or a lost one to return
+STOPPED = {JobState.FAILED, JobState.CANCELLED}
 
 
 def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[CheckpointView]:
-    """Waits until each checkpoint is in the vault, or has been unable to get there for a while."""
+    """Waits until each checkpoint is in the vault, or has been unable to get there for a while.
+
+    What is running is saved first, unless it is of an array from which only stopped jobs will be resumed.
+    """
+    if not (to_resume and STOPPED.intersection(call(routes.STATUS, StatusQuery(), job).counts or ())):
+        save(call, job)
     call(routes.EXPORT, ExportRequest(to_resume), job)
     views = _awaited(call, job)
     if late := [view.id for view in views if view.can_ask]:  # they have saved for the first time since

@@ -9,7 +9,7 @@ from typing import Self, TypeVar
 
 from msgspec import structs
 
-from tidepool.client import contents
+from tidepool.client import contents, saves
 from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
@@ -45,11 +45,13 @@ from tidepool.model.views import (
     PoolView,
     ReleaseRequest,
     RerunRequest,
+    Saving,
     SubmitRequest,
     UserView,
 )
 
 RESUME_TRIES = 3
+LOOK_FOR_OUTPUT_SECONDS = 60.0
 POLL_SECONDS = 2.0  # short, because a paused broker looks just like one with no news
 
 Listing = TypeVar("Listing", bound=JobsQuery)
@@ -262,7 +264,11 @@ class Client:
         era: int | None = None,
     ) -> Iterator[bytes]:
         """Committed output, each byte once. `follow` goes on to the job's end, through any outage."""
+        look_at = time.monotonic() + LOOK_FOR_OUTPUT_SECONDS
         while True:
+            if follow and time.monotonic() > look_at:
+                self.commit_old_output(job, stream, wait=0)
+                look_at = time.monotonic() + LOOK_FOR_OUTPUT_SECONDS
             query = OutputQuery(stream, offset, POLL_SECONDS if follow else 0)
             part = self._output(job, query, era, linger=routes.MAX_WAIT_SECONDS if follow else 0)
             if part.data:
@@ -270,6 +276,10 @@ class Client:
             offset, era = offset + len(part.data), part.era
             if offset >= part.length and (part.final or not follow):
                 return
+
+    def commit_old_output(self, job: JobId, stream: Stream = Stream.STDOUT, *, wait: float = 30.0) -> None:
+        """Have one job saved, if it has printed since a save that is over ten minutes old."""
+        saves.commit_old_output(self._call, job, stream, wait)
 
     def output(
         self, job: JobId, stream: Stream, offset: int, *, wait: float = 0, era: int | None = None
@@ -383,7 +393,8 @@ class Client:
     def checkpoints(self, job: JobId) -> list[CheckpointView]:
         """Have the latest saved checkpoint of a job, or of each job of an array, brought to the vault.
 
-        It waits for them. One that cannot get there has no `files`, and its `reason` says why.
+        What is running is saved first. It waits for them. One that cannot get there has no `files`, and its
+        `reason` says why.
         """
         if self.spec(job).runtime == VM:
             raise TidepoolError(
@@ -427,8 +438,16 @@ class Client:
         """Like `hold`, `release` and `remove`, takes a job or an array and returns how many jobs changed."""
         return self._call(routes.CANCEL, Nothing(), job).jobs
 
-    def hold(self, job: JobId) -> int:
-        return self._call(routes.HOLD, Nothing(), job).jobs
+    def save(self, job: JobId, *, then_hold: bool = False) -> Saving:
+        """Have what is running saved now, and wait. `unsaved` counts the jobs that could not be."""
+        saving = saves.save(self._call, job, then_hold=then_hold)
+        if then_hold and saving.pending:
+            self.hold(job, now=True)
+        return saving
+
+    def hold(self, job: JobId, *, now: bool = False) -> int:
+        """What is running is saved first, and this waits. With `now` it loses its unsaved work."""
+        return self._call(routes.HOLD, Nothing(), job).jobs if now else self.save(job, then_hold=True).jobs
 
     def release(
         self,

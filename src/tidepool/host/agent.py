@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
+from tidepool.host.core.instance import LEAVING_SECONDS
 from tidepool.host.exports import Exports
 from tidepool.host.inputs import INPUTS_PATH, Inputs
 from tidepool.host.instance.worker import Worker
@@ -220,7 +221,11 @@ class Agent:
         self._set_alarm()
 
     async def stop(self) -> None:
-        """Kills the jobs before anything else, says that they are lost, and ends every task (rule 12)."""
+        """Has the jobs saved, kills them, says that they are lost, and ends every task (rule 12)."""
+        self.tell(events.Leaving())
+        deadline = self._clock.now() + LEAVING_SECONDS
+        while self.has_jobs and self.link.is_connected and not self._over and self._clock.now() < deadline:
+            await asyncio.sleep(0.05)
         self.tell(events.Shutdown())
         if not self._over:
             self._over = True

@@ -275,6 +275,14 @@ class WantedExport(Struct, frozen=True):
     trouble: str = ""  # why the latest try failed
 
 
+class SaveRequest(Struct, frozen=True, omit_defaults=True):
+    """Its owner wants the runner's work saved now. One that has failed stays until the next save."""
+
+    version: int  # of the record that it came with, which tells one request from the next
+    hold: str = ""  # if the job is then to be held, saved or not, the reason to give
+    has_failed: bool = False
+
+
 class JobRecord(Struct, frozen=True, omit_defaults=True):
     id: JobId
     user: UserName
@@ -310,6 +318,16 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     faults_until: float = 0.0  # a save clears `faults` only once its instance has run for so many seconds
     use: ResourceUse | None = None
     failed_restores: tuple[HostName, ...] = ()  # of its snapshot, since it was last saved, or held for them
+    save_request: SaveRequest | None = None
+
+    @property
+    def pending_save(self) -> SaveRequest | None:
+        return None if self.save_request is None or self.save_request.has_failed else self.save_request
+
+    @property
+    def pending_hold(self) -> str:
+        """The reason that it will be held with, once it has been saved."""
+        return self.save_request.hold if self.save_request else ""
 
     @property
     def is_settled(self) -> bool:

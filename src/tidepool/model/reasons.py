@@ -33,6 +33,7 @@ class Reason(StrEnum):
     SNAPSHOT_DECLINED = "snapshot_declined"
     SAVES_SLOWED = "saves_slowed"
     SAVE_WAITS_FOR_LINK = "save_waits_for_link"
+    SAVING_BEFORE_HOLD = "saving_before_hold"
 
     # Its runner is lost
     CAMPUS_CUT_OFF = "campus_cut_off"

@@ -30,6 +30,7 @@ from tidepool.model.views import (
     ReleaseRequest,
     Request,
     RerunRequest,
+    Saving,
     SubmitRequest,
     Submitted,
     UserRequest,
@@ -57,6 +58,12 @@ Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
 
 class Nothing(Request, frozen=True):
     pass
+
+
+class SaveJobs(Request, frozen=True):
+    """With `then_hold`, each is held once it is saved or cannot be. One that is not running is held now."""
+
+    then_hold: bool = False
 
 
 class BatchRequest(Request, frozen=True):
@@ -219,7 +226,9 @@ HISTORIES = Route("GET", f"{_JOB}/histories", JobsQuery, HistoryPage, "List an a
 OUTPUT = Route("GET", f"{_JOB}/output", OutputQuery, OutputPart, "Read committed output")
 TAIL = Route("GET", f"{_JOB}/tail", TailQuery, LiveTail, "Read the running instance's latest output")
 CANCEL = Route("POST", f"{_JOB}/cancel", Nothing, Affected, "End a job or an array")
-HOLD = Route("POST", f"{_JOB}/hold", Nothing, Affected, "Stop a job or an array until it is released")
+HOLD = Route("POST", f"{_JOB}/hold", Nothing, Affected, "Stop a job or an array without saving it")
+SAVE = Route("POST", f"{_JOB}/save", SaveJobs, Saving, "Have what is running saved now, and perhaps held")
+SAVING = Route("GET", f"{_JOB}/save", Nothing, Saving, "Show whether that is done")
 RELEASE = Route("POST", f"{_JOB}/release", ReleaseRequest, Affected, "Resume what is held")
 RERUN = Route("POST", f"{_JOB}/rerun", RerunRequest, Submitted, "Run what failed again, or resume it")
 EXPORT = Route("POST", _CHECKPOINTS, ExportRequest, Affected, "Bring saved checkpoints to the vault")

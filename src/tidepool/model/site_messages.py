@@ -88,7 +88,13 @@ class Exported(Message, frozen=True):
     for_good: bool = False
 
 
-Action: TypeAlias = Save | Draft | Claim | SetHolders | Note | End | Hold | HandBack | Exported
+class SaveAnswer(Message, frozen=True):
+    """To the record's `SaveRequest`."""
+
+    is_saved: bool
+
+
+Action: TypeAlias = Save | Draft | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer
 
 
 class Change(Message, frozen=True):

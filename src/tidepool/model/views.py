@@ -60,6 +60,19 @@ class Affected(Struct, frozen=True):
     jobs: int
 
 
+class Saving(Struct, frozen=True):
+    """How the saves stand that were asked of a job or an array."""
+
+    jobs: int = 0  # to which this request applied
+    pending: int = 0
+    unserved: int = 0  # of those, on campuses without a controller
+    failed: int = 0  # and not saved since
+
+    @property
+    def unsaved(self) -> int:
+        return self.pending + self.failed
+
+
 class HolderView(Struct, frozen=True):
     host: HostName
     lab: LabName

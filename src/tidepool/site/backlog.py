@@ -47,7 +47,7 @@ class Backlog:
         runner = state.runner_of(job)
         if not (runner and record.runner) or job.run.phase is not RunPhase.RUNNING:
             return None
-        if job.save.is_rescue or record.export:
+        if job.save.is_rescue or record.export or record.pending_save:
             return None
         for host in (runner, *job.save.holders):
             if host.state is not HostState.READY or host.drained or is_closing(state, host.lab):

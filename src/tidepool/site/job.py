@@ -65,6 +65,16 @@ class Capture:
     at: float  # its safe point, on our clock
 
 
+@dataclass(slots=True)
+class Asked:
+    """The record's `SaveRequest`, as this controller first saw it."""
+
+    version: int
+    at: float
+    at_risk: float  # the seconds of work that were not saved then
+    has_tried_draft: bool = False
+
+
 class Run:
     def __init__(self) -> None:
         self.phase = RunPhase.WAITING
@@ -135,6 +145,7 @@ class SaveState:
         self.draft: Capture | None = None  # the one that the record names, if we have seen it
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
+        self.asked: Asked | None = None
         self.wanted_since: float | None = None  # when the next save was first begun, with whichever capture
         self.rescued_since: float | None = None  # when the runner went, if it has
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
@@ -284,6 +295,11 @@ class Job:
     def has_lost_its_host(self) -> bool:
         """Of one that waits for a slot. A restore may also follow a retry or a release."""
         return self.record.runner is not None or self.run.ended_by_host
+
+    @property
+    def is_save_urgent(self) -> bool:
+        """Its next capture is wanted at once, and a draft will not do."""
+        return self.run.move_after is not None or self.save.asked is not None
 
     @property
     def has_nowhere_to_save(self) -> bool:

@@ -72,13 +72,14 @@ def _change(route: Route[Q, A], step: Callable[[BrokerCore, UserName, str, Q], A
     _step(route, once_believed)
 
 
-def _stop(route: Route[Nothing, A], stop: Callable[[Control, UserName, str, bool], A]) -> None:
+def _stop(route: Route[Q, A], stop: Callable[[Control, UserName, str, bool, Q], A]) -> None:
     """As `_change`, but the job's reason says who made it."""
 
-    def handle(call: Call, request: Nothing) -> Awaitable[A]:
+    def handle(call: Call, request: Q) -> Awaitable[A]:
         def use(core: BrokerCore, user: UserName) -> A:
             core.trust.require_belief()
-            return stop(core.control, user, call.subject, core.accounts.authenticate(call.token).name != user)
+            by_admin = core.accounts.authenticate(call.token).name != user
+            return stop(core.control, user, call.subject, by_admin, request)
 
         return call.change(route, request, use)
 
@@ -234,8 +235,10 @@ _step(routes.ABANDON_UPLOADS, _abandon_uploads)
 _step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))
 _step(routes.CHECKPOINTS, lambda core, user, job, q: core.exports.page(user, job, q.after, q.limit))
-_stop(routes.CANCEL, Control.cancel)
-_stop(routes.HOLD, Control.hold)
+_stop(routes.CANCEL, lambda control, user, job, by_admin, _: control.cancel(user, job, by_admin))
+_stop(routes.HOLD, lambda control, user, job, by_admin, _: control.hold(user, job, by_admin))
+_stop(routes.SAVE, lambda control, user, job, admin, r: control.save(user, job, admin, then_hold=r.then_hold))
+_step(routes.SAVING, lambda core, user, job, _: core.control.saving(user, job))
 _change(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
 _change(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
 _step(routes.SPEC, lambda core, user, job, _: core.reports.spec(user, job))

@@ -34,6 +34,7 @@ from tidepool.model.job import (
     Stream,
     beyond,
 )
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
     Change,
@@ -46,6 +47,7 @@ from tidepool.model.site_messages import (
     JobNews,
     Note,
     Save,
+    SaveAnswer,
     SetHolders,
 )
 from tidepool.model.spec import JobSpec
@@ -91,6 +93,7 @@ class Changes:
         try:
             _check_standing(old, campus, change)
             new = self._decide(old, family.submission.spec_of(task_of(old.id)), action)
+            new = _held_if_asked(old, new)
             if is_oversized(new):
                 raise RefusedError("the record would be too large")
         except RefusedError as refusal:
@@ -131,6 +134,11 @@ class Changes:
                 if record.export is None:
                     raise RefusedError("no export is wanted")
                 return self._exports.take(record, action)
+            case SaveAnswer():
+                if record.pending_save is None:
+                    raise RefusedError("no save is wanted")
+                request = None if action.is_saved else transitions.unmet(record.save_request)
+                return replace(record, version=record.version + 1, save_request=request)
             case _:
                 assert_never(action)
 
@@ -174,6 +182,7 @@ class Changes:
             use=_use_with(record, proposal.use),
             faults=record.faults if proposal.ran_seconds < record.faults_until else (),
             failed_restores=(),
+            save_request=record.pending_save,
         )
         if growth and growth > self._storage.quota_left(record.user):
             return replace(_held_for(new, Outcome(Cause.OVER_QUOTA)), version=new.version)
@@ -295,6 +304,14 @@ class Changes:
         if host is None:
             raise RefusedError(f"{name[:80]} is not an enrolled host, or it was revoked")
         return host
+
+
+def _held_if_asked(old: JobRecord, new: JobRecord) -> JobRecord:
+    """A hold waits only for its own runner's save."""
+    if not old.pending_hold or new.pending_save or new.state is JobState.HELD or new.state in FINAL_STATES:
+        return new
+    held = transitions.held(new, old.pending_hold, code=Reason.HELD_BY_OWNER)
+    return replace(held, version=new.version)
 
 
 def _check_standing(record: JobRecord, campus: CampusName, change: Change) -> None:

@@ -1,4 +1,4 @@
-"""An owner's hold, release, cancellation and removal of a job, a task or an array.
+"""An owner's save, hold, release, cancellation and removal of a job, a task or an array.
 
 A change to a whole array may take many batches. Its first write says what is under way, so a broker that
 starts from any of them finishes it.
@@ -26,7 +26,7 @@ from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import VM
-from tidepool.model.views import Affected, ReleaseRequest
+from tidepool.model.views import Affected, ReleaseRequest, Saving
 from tidepool.model.withdrawals import Withdrawn
 
 _NO_LARGER = ReleaseRequest()
@@ -53,6 +53,31 @@ class Control:
 
     def hold(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
         return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD, by_admin=by_admin))
+
+    def save(self, user: UserName, job: JobId, by_admin: bool = False, *, then_hold: bool = False) -> Saving:
+        family, only = self._jobs.owned(user, job)
+        count = 0
+        for old in _records(family, only):
+            if transitions.has_unsaved_work(old) and not then_hold:
+                count, new = count + 1, transitions.asked_to_save(old)
+            elif old.save_request and not old.pending_save and old.state not in FINAL_STATES:
+                new = replace(old, version=old.version + 1, save_request=None)  # an earlier one's failure
+            else:
+                continue
+            if new is not old:
+                self._outbox.boundary()
+                self._jobs.put(family, old, new)
+        if then_hold:
+            sweep = Sweep(JobState.HELD, by_admin=by_admin, saves_first=True)
+            count = self._apply(*self._jobs.owned(user, job), sweep, answers_early=False).jobs
+        return replace(self.saving(user, job), jobs=count)
+
+    def saving(self, user: UserName, job: JobId) -> Saving:
+        records = _records(*self._jobs.owned(user, job))
+        asked = [each for each in records if each.save_request and each.state not in FINAL_STATES]
+        pending = [each for each in asked if each.pending_save]
+        unserved = sum(each.campus not in self._outbox.routes for each in pending)
+        return Saving(0, len(pending), unserved, len(asked) - len(pending))
 
     def cancel(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
         family, record = self._jobs.owned(user, job)
@@ -123,6 +148,10 @@ class Control:
                 Code.CONFLICT, f"{job} cannot be released: {transitions.dependency_failed(failed)}"
             )
         if request != _NO_LARGER:
+            if any(each.pending_hold for each in _records(family, record)):
+                raise TidepoolError(
+                    Code.CONFLICT, f"{job} is still being saved. Raise its limits once it is held."
+                )
             self._check_limits(family, record, request)
         return self._apply(family, record, Sweep(JobState.QUEUED, request))
 
@@ -186,6 +215,8 @@ class Control:
         record: JobRecord | None,
         sweep: Sweep,
         on_begun: Callable[[int], None] = lambda count: None,
+        *,
+        answers_early: bool = True,
     ) -> Affected:
         """`on_begun` adds to its first write, since another leader may make the rest."""
         if record:
@@ -209,7 +240,8 @@ class Control:
                 )
             self._outbox.boundary()
             self._jobs.amend(family, submission)
-            self._answer_early(Affected(str(family.number), count))
+            if answers_early:
+                self._answer_early(Affected(str(family.number), count))
             on_begun(count)
             self._sweep_records(family, sweep)
         return Affected(str(family.number), count)
@@ -228,7 +260,9 @@ class Control:
     def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
         if not _applies(sweep, old):
             return 0
-        if sweep.state is JobState.HELD:
+        if sweep.saves_first and transitions.has_unsaved_work(old):
+            new = transitions.asked_to_save(old, transitions.by_hand(sweep.state, sweep.by_admin))
+        elif sweep.state is JobState.HELD:
             reason = old.reason if old.waits_for_a_copy else sweep.reason  # by which it is known to have none
             reason = reason or transitions.by_hand(sweep.state, sweep.by_admin)
             new = transitions.held(old, reason, code=sweep.code)
@@ -236,13 +270,21 @@ class Control:
             new = transitions.cancelled(old, sweep.by_admin)
         else:
             new = transitions.released(old, sweep.limits)
-        self._outbox.boundary()
-        self._jobs.put(family, old, new)
-        self._histories.follow(old, new, new.reason)
+        if new is not old:
+            self._outbox.boundary()
+            self._jobs.put(family, old, new)
+            self._histories.follow(old, new, new.reason)
         return 1
 
 
+def _records(family: Family, only: JobRecord | None) -> list[JobRecord]:
+    """Without those that are packed, or have never left the queue."""
+    return [only] if only else [each for each in family.records.values() if isinstance(each, JobRecord)]
+
+
 def _applies(sweep: Sweep, record: JobRecord) -> bool:
+    if record.pending_hold and sweep.state is JobState.QUEUED:
+        return not sweep.is_provisional
     if record.state is not JobState.HELD or sweep.state is JobState.CANCELLED:
         return sweep.state is not JobState.QUEUED and record.state not in FINAL_STATES
     is_provisional = record.reason_code == Reason.LATER_SAVE_POSSIBLE

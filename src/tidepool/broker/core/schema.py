@@ -210,6 +210,7 @@ class Sweep(Struct, frozen=True):
     reason: str = ""  # for a hold that is not the owner's
     is_provisional: bool = False  # a hold until hosts have been heard, or the release of only such holds
     by_admin: bool = False  # acting for the owner, which changes only the words
+    saves_first: bool = False  # a hold leaves a running job to its controller, to be saved
 
     @property
     def code(self) -> Reason:

@@ -181,6 +181,11 @@ class Viewer:
             if record.state is JobState.STRANDED and record.holders:
                 why += f". Its checkpoint is on {', '.join(record.holders)}"
             return Reason.NO_CONTROLLER, why
+        if record.pending_hold:
+            return (
+                Reason.SAVING_BEFORE_HOLD,
+                f"It is being saved, and will then be held. {record.reason}".strip(),
+            )
         if record.awaits_turn:
             return self._why_queued(family, record.needs)
         if record.runner is None and not record.reason:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.family import raised
 from tidepool.model.ids import HostName, JobId
-from tidepool.model.job import JobRecord, JobState
+from tidepool.model.job import JobRecord, JobState, SaveRequest
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
@@ -59,9 +59,26 @@ def closed(
         runner=None,
         trial=None,
         draft=None,
+        save_request=unmet(record.save_request) if state is not JobState.SUCCEEDED else None,
         ran_seconds=total_seconds(record, ran_seconds),
         former_holders=former_holders(record, [record.runner.host] if record.runner else []),
     )
+
+
+def unmet(request: SaveRequest | None) -> SaveRequest | None:
+    return request and SaveRequest(request.version, has_failed=True)
+
+
+def asked_to_save(record: JobRecord, hold: str = "") -> JobRecord:
+    """A repeat joins the request in hand, or frequent requests would keep each other from being met."""
+    if (pending := record.pending_save) and (pending.hold or not hold):
+        return record
+    version = record.version + 1
+    return replace(record, version=version, save_request=SaveRequest(version, hold))
+
+
+def has_unsaved_work(record: JobRecord) -> bool:
+    return record.runner is not None and not (record.saved and record.saved.end)
 
 
 def waiting_state(record: JobRecord) -> JobState:
@@ -89,6 +106,8 @@ def cancelled(record: JobRecord, by_admin: bool = False) -> JobRecord:
 
 
 def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:
+    if record.save_request and record.pending_hold:  # it has not stopped yet, and need not
+        return replace(record, version=record.version + 1, save_request=replace(record.save_request, hold=""))
     needs, time_limit = raised(record.needs, record.time_limit, limits)
     state = JobState.FINISHING if record.saved and record.saved.end else JobState.QUEUED  # that takes no slot
     return replace(closed(record, state, ""), needs=needs, time_limit=time_limit, faults=())

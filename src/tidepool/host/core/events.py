@@ -172,6 +172,10 @@ class Welcomed(Struct, frozen=True):
     can_save: bool  # whether that controller can save what this host captures
 
 
+class Leaving(Struct, frozen=True):
+    """The agent was told to stop, and gives its runners a moment to be saved. `Shutdown` follows."""
+
+
 class Shutdown(Struct, frozen=True):
     pass
 
@@ -210,6 +214,7 @@ Event: TypeAlias = (
     | Written
     | Probed
     | Welcomed
+    | Leaving
     | Shutdown
     | Revoked
     | Wake

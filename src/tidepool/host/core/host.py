@@ -181,6 +181,10 @@ class HostCore:
             case events.Lending() | events.Shutdown():
                 touched = self._with_instances()
                 self._change_lending(event, now)
+            case events.Leaving():
+                touched, self._not_lending = self._with_instances(), SHUTTING_DOWN
+                for instance in self._capacity.instances.values():
+                    instance.leave(Outcome(Cause.LOST, detail=SHUTTING_DOWN), now)
             case events.Revoked():
                 touched = self._with_instances()
                 for instance in self._capacity.instances.values():

@@ -60,6 +60,7 @@ URGENT_TURN_SECONDS, LONGEST_TURN_SECONDS = 2.0, 120.0  # that a snapshot waits 
 SLOW_SNAPSHOT_SECONDS = 60.0
 SLOW_SNAPSHOT = "A snapshot has been under way for over a minute. The host may be too busy."
 
+LEAVING_SECONDS = 20.0  # that a stopping agent waits for last saves. Its service is killed after 30.
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
 
@@ -89,6 +90,7 @@ class Instance:
         self.shared_disk = 0  # of its own, which the copy that it came from takes
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
+        self._parting: Outcome | None = None  # how it ends, whatever it does, once the agent is stopping
         self._is_saved_to_move = False  # by the news in hand
         self._freshness = Freshness()
         self._has_tried_to_move = self._lost_its_end = False
@@ -252,6 +254,24 @@ class Instance:
     def move_into_memory(self, footprint: int) -> None:
         self._move = Outcome(Cause.LOST, detail=MOVING_INTO_MEMORY, footprint=footprint)
 
+    def leave(self, outcome: Outcome, now: float) -> None:
+        """After one more save, if that is worth a wait.
+
+        Whatever stops the agent may be signalling the job too. So only a capture counts that begins once the
+        job has outlived that moment, and no end is the job's own.
+        """
+        if self._parting:
+            return
+        is_savable = self.is_runner and self.phase is Phase.RUNNING and not self._capturing
+        is_savable = is_savable and (self.spec.snapshots or self._has_safe_point)
+        if not is_savable or self._ran(now) - self._saved_at < RECENT_SECONDS:
+            self.abandon(outcome, now)
+            return
+        self._move = self._parting = outcome
+        self._has_tried_to_move = False
+        self._capture_after, self._thinned_until = now + FAILURE_DOUBT_SECONDS, -inf
+        self._last_call_at = inf
+
     def captured(self, proposal: Proposal) -> None:
         self._capturing = False
         if len(proposal.receipts) > MANY_RECEIPTS:
@@ -261,7 +281,8 @@ class Instance:
         if self.spec.snapshots:  # it answers at once, but the whole pause must come before a time limit
             self._answer_seconds = max(self._answer_seconds, proposal.pause_seconds)
         if self.phase is not Phase.ENDED:
-            self.proposal = replace(proposal, must_be_saved=True) if self._move else proposal
+            is_last = self._move is not None or self._captured_at >= self._last_call_at
+            self.proposal = replace(proposal, must_be_saved=True) if is_last else proposal
 
     def capture_failed(self, failure: CaptureFailed, now: float) -> None:
         """Tries thin out, as each may cost the job."""
@@ -281,8 +302,8 @@ class Instance:
         return max(grown, min(least, self._interval), SNAPSHOT_RETRY_SECONDS)
 
     def stopped(self, outcome: Outcome, now: float) -> None:
-        if outcome.cause not in _UPLOADED_CAUSES:
-            self.abandon(outcome, now)
+        if self._parting or outcome.cause not in _UPLOADED_CAUSES:
+            self.abandon(self._parting or outcome, now)
         elif self.phase is Phase.RUNNING and not self.is_runner and not outcome.is_success:
             self.abandon(_FAILED_TRIAL, now)
         elif self.phase is Phase.RUNNING:
@@ -332,7 +353,7 @@ class Instance:
 
     def _run(self, record: JobRecord, now: float) -> None:
         assert self._started_at is not None
-        limit = record.time_limit
+        limit = None if self._parting else record.time_limit
         if limit is not None:
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):

@@ -1,13 +1,13 @@
 """The run of a job that has a runner: healthy, moving, ended, or gone silent."""
 
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
-from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
+from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
-from tidepool.model.site_messages import End, Note
+from tidepool.model.site_messages import End, Note, SaveAnswer
 from tidepool.site.fleet import Host
-from tidepool.site.job import Job, RunPhase
+from tidepool.site.job import Asked, Job, RunPhase
 from tidepool.site.links.results import Results
-from tidepool.site.reconcile import reasons
+from tidepool.site.reconcile import reasons, requests
 from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.moves import (
     Move,
@@ -46,18 +46,33 @@ class Running:
         ending = instance.ending if instance else None
         job.run.note_runner(runner, instance is not None, self._state.clock.now)
         job.run.platform = None
+        asked = requests.follow_request(job, self._state.clock.now)
         if runner.in_touch and instance and not ending:
             if job.spec.snapshots and instance.phase is not Phase.FINISHING:
                 job.run.platform = _platform_of_next_save(job, placement, runner)
-            self._run(job, placement, runner, instance)
+            if asked and requests.is_met(job, asked):
+                self._state.change(job, SaveAnswer(is_saved=True))
+            elif asked and self._gives_up(job, asked, runner, instance):
+                self._state.change(job, SaveAnswer(is_saved=False))
+            else:
+                self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None
-        if (ending is None or _may_resume(ending.outcome)) and self._saving.rescue(job, runner):
+        if not (ending and ending.outcome.is_success) and self._saving.rescue(job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
         elif instance and ending:
             self._end(job, placement, runner, instance, ending)
+        elif asked and self._state.detector.verdict(runner) is not Verdict.UNKNOWN:
+            self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
         else:
             self._replace(job, runner)
+
+    def _gives_up(self, job: Job, asked: Asked, runner: Host, instance: InstanceReport) -> bool:
+        """Its latest draft is then the best that can be saved."""
+        if not requests.is_overdue(job, asked, instance, self._state):
+            return False
+        has_tried, asked.has_tried_draft = asked.has_tried_draft, True
+        return has_tried or not self._saving.save_draft(job, runner)
 
     def _run(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
         state, saved = self._state, job.record.saved
@@ -91,7 +106,7 @@ class Running:
         is_ready_to_move = move and saved and not job.save.capture and job.save.safe_at >= move.saved_after
         if job.run.candidate or job.run.leaves_for or is_ready_to_move:
             pass  # a save would undo the move, and wait for the links that it booked
-        elif is_at_work and job.run.move_after is None and self._replicas.puts_off_saves(job):
+        elif is_at_work and not job.is_save_urgent and self._replicas.puts_off_saves(job):
             state.clock.again_in(state.tuning.retry_seconds)
         else:
             self._saving.take(job, placement, runner, instance)
@@ -142,7 +157,7 @@ class Running:
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
             state.mark(job)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
-        self._saving.order_next(job, placement.epoch, runner, at_once=run.move_after is not None)
+        self._saving.order_next(job, placement.epoch, runner, at_once=job.is_save_urgent)
 
     def _end(
         self, job: Job, placement: Placement, runner: Host, instance: InstanceReport, ending: Ending
@@ -180,8 +195,3 @@ def _platform_of_next_save(job: Job, placement: Placement, runner: Host) -> Plat
     if saved and saved.checkpoint.epoch == placement.epoch and saved.platform != ANYWHERE:
         return saved.platform
     return offered and job.spec.platform_on(offered)
-
-
-def _may_resume(outcome: Outcome) -> bool:
-    """Whether a checkpoint that is still on its way is worth saving before that end is recorded."""
-    return outcome.cause in (Cause.LOST, Cause.TIME_LIMIT, Cause.EXITED) and not outcome.is_success

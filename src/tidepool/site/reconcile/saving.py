@@ -63,6 +63,14 @@ class Saving:
         ):
             save.begin(draft, SavePhase.REPLICATING)
 
+    def save_draft(self, job: Job, runner: Host) -> bool:
+        """False if it has none that could be saved now."""
+        save = job.save
+        if save.capture or save.draft is None or not self._can_save_draft(job, runner):
+            return False
+        save.begin(save.draft, SavePhase.REPLICATING)
+        return True
+
     def advance(self, job: Job, capture: Capture, runner: Host) -> bool:
         """False if it is to be saved, and that cannot be done now."""
         if capture.proposal.base and not job.save.is_of_draft and not self._can_be_sent(job, capture, runner):
@@ -268,4 +276,4 @@ def _neighbour_goes_first(job: Job) -> bool:
 
 def _is_staying(job: Job, capture: Capture, runner: Host) -> bool:
     is_last = capture.proposal.end or capture.proposal.must_be_saved
-    return runner.state is HostState.READY and job.run.move_after is None and not is_last
+    return runner.state is HostState.READY and not (job.is_save_urgent or is_last)

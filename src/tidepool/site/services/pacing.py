@@ -202,6 +202,8 @@ class Pacer:
         keeping += tuning.wear_seconds_a_gigabyte * pace.expansion * len(holders)
         cost += tuning.save_cost_seconds + tuning.cpu_seconds_a_save * (self._cpu_share(runner) + on_holders)
         is_excused = asked < inf and is_modest(pace.delta.rate(asked), pace.route)
+        # The budget for writes never puts a save off past `asked`, nor makes drafts seem the better plan.
+        sparing = pace.delta.affordable_interval(on_disks := self._disk_pressure(job))
         return Planner(
             pace.delta,
             # An owner who asks for more saves than would pay takes the hazard to be that much greater.
@@ -210,7 +212,7 @@ class Pacer:
             sending=self._cpu_share(runner) * tuning.send_seconds_a_gigabyte / GB,
             keeping=keeping / GB,
             link_pressure=0.0 if is_excused else self._pressure(pace.route),
-            disk_pressure=self._disk_pressure(job),
+            disk_pressure=on_disks * asked / sparing if sparing > asked else on_disks,
             rate=min((link.budget for link in pace.route), default=inf),
             longest=longest,
             asked=asked,

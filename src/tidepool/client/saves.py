@@ -1,0 +1,47 @@
+"""Having running jobs saved now. On a busy pool their last saves may be hours old."""
+
+import time
+from contextlib import suppress
+
+from tidepool.client.calls import Caller
+from tidepool.model import routes
+from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import JobId
+from tidepool.model.job import Stream
+from tidepool.model.routes import Nothing, SaveJobs, StatusQuery, TailQuery
+from tidepool.model.views import JobView, Saving
+
+LONGEST_PAUSE_SECONDS = 2.0
+TROUBLE_SECONDS = 10.0  # for another host or controller to be tried, or a lost one to return
+OLD_OUTPUT_SECONDS = 600.0  # so readers cause no more saves than a `checkpoint_every` of this would
+
+
+def save(call: Caller, job: JobId, *, then_hold: bool = False) -> Saving:
+    """Returns once each has been saved or found unable to be, or has long had no controller."""
+    asked = call(routes.SAVE, SaveJobs(then_hold), job)
+    return awaited(call, job, asked)
+
+
+def awaited(call: Caller, job: JobId, asked: Saving, seconds: float = float("inf")) -> Saving:
+    now, pause = asked, 0.02
+    began = served_at = time.monotonic()
+    while now.pending and time.monotonic() < min(began + seconds, served_at + TROUBLE_SECONDS):
+        time.sleep(pause)
+        pause = min(1.3 * pause, LONGEST_PAUSE_SECONDS)
+        now = call(routes.SAVING, Nothing(), job)
+        if now.pending > now.unserved:
+            served_at = time.monotonic()
+    return Saving(asked.jobs, now.pending, now.unserved, now.failed)
+
+
+def has_old_work(view: JobView) -> bool:
+    return view.host is not None and (view.at_risk_seconds or 0.0) > OLD_OUTPUT_SECONDS
+
+
+def commit_old_output(call: Caller, job: JobId, stream: Stream, seconds: float) -> None:
+    """Has the job saved if it has printed since an old save, and waits up to so long for that."""
+    with suppress(TidepoolError):  # what is committed can still be read
+        view = call(routes.STATUS, StatusQuery(), job)
+        unread = TailQuery(stream, view.output.head(stream).length)
+        if has_old_work(view) and call(routes.TAIL, unread, job).data:
+            awaited(call, job, call(routes.SAVE, SaveJobs(), job), seconds)

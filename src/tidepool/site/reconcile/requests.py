@@ -1,0 +1,38 @@
+"""How long a save that a job's owner has asked for is awaited. A hold waits for it, so every wait ends."""
+
+from tidepool.model.host_messages import InstanceReport
+from tidepool.model.spec import VM
+from tidepool.site.job import Asked, Job
+from tidepool.site.state import CampusState
+
+LEAST_SECONDS = 2.0
+TROUBLE_SECONDS = 10.0  # what declines a snapshot often lasts a moment
+CAPTURE_SECONDS = 120.0
+
+
+def follow_request(job: Job, now: float) -> Asked | None:
+    request, save = job.record.pending_save, job.save
+    if request is None:
+        save.asked = None
+    elif save.asked is None or save.asked.version != request.version:
+        save.asked = Asked(request.version, now, now - job.unsaved_since)
+    return save.asked
+
+
+def is_met(job: Job, asked: Asked) -> bool:
+    """A job that is moving has just been saved, and will go on from there."""
+    saved, run = job.record.saved, job.run
+    is_final = saved is not None and (saved.end or run.candidate or run.leaves_for)
+    return bool(is_final) or (saved is not None and job.save.saved_at > asked.at <= job.save.safe_at)
+
+
+def is_overdue(job: Job, asked: Asked, instance: InstanceReport, state: CampusState) -> bool:
+    """Where nothing says that a save will come, it is awaited for no longer than the work that it is for."""
+    if job.has_nowhere_to_save or (instance.trouble and not job.save.capture):
+        allowed = min(max(asked.at_risk, LEAST_SECONDS), TROUBLE_SECONDS)
+    elif job.save.capture or job.spec.snapshots or job.spec.runtime == VM:
+        allowed = CAPTURE_SECONDS + job.size / state.tuning.slowest_disk
+        allowed += asked.at_risk if job.save.capture else 0.0
+    else:
+        allowed = min(max(asked.at_risk, LEAST_SECONDS), CAPTURE_SECONDS)
+    return state.clock.reached(asked.at + allowed)

@@ -1,0 +1,135 @@
+"""Where saves are hours apart, whatever stops a job on purpose saves it first."""
+
+import pytest
+from msgspec.structs import force_setattr, replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.views import ReleaseRequest
+
+HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
+
+
+@pytest.fixture
+def pool():
+    return Pool(grid("north", 4, 2), (CampusPlan("north", daily_writes=100 * MIB),))
+
+
+def with_an_old_save(pool, program=HEAVY, **options):
+    job = pool.saved_job(program, checkpoint_every=None, **options)
+    pool.until(lambda: pool.status(job).at_risk_seconds > 900 and pool.status(job).draft_age_seconds, 3000)
+    return job
+
+
+def save(pool, job, **options):
+    pool.call(lambda core: core.control.save("ada", job, **options))
+    pool.until(lambda: not pool.leader.control.saving("ada", job).pending, 200)
+    pool.run(0.5)
+    return pool.leader.control.saving("ada", job)
+
+
+def lost_seconds(pool, job):
+    return pool.leader.reports.history("ada", job).instances[0].unsaved_seconds
+
+
+def test_a_save_on_request_commits_the_output_and_drafts_go_on(pool):
+    job = with_an_old_save(pool)
+    printed = len(pool.starts(job)[0].lines)
+    assert not save(pool, job).unsaved
+    assert len(pool.oracle.output(pool.oracle.records[job])) >= printed
+    pool.until(lambda: pool.status(job).draft_age_seconds, 3000)
+    assert len(pool.starts(job)) == 1
+
+
+def test_a_hold_of_an_array_loses_seconds_and_outlasts_the_controller(pool):
+    array = pool.submit(HEAVY, checkpoint_every=None, array=9)
+    pool.run(1500)
+    assert pool.status(f"{array}.0").at_risk_seconds > 600
+    assert pool.call(lambda core: core.control.save("ada", array, then_hold=True)).jobs == 9
+    assert pool.status(f"{array}.0").reason_code == "saving_before_hold"
+    assert pool.status(f"{array}.8").state == "held"
+    [controller] = pool.controllers.values()
+    controller.process.kill()
+    controller.start()
+    pool.until_state(array, "held")
+    assert max(lost_seconds(pool, f"{array}.{task}") for task in range(8)) < 10
+
+
+def test_a_job_that_offers_no_more_safe_points_is_held_from_its_draft_and_its_owner_is_told(pool):
+    job = with_an_old_save(pool)
+    force_setattr(pool.starts(job)[0].program, "safe_every", 0)
+    pool.run(5)
+    draft = pool.oracle.records[job].draft
+    assert save(pool, job, then_hold=True).failed == 1
+    assert (pool.status(job).state, pool.oracle.records[job].checkpoint) == ("held", draft)
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_job_whose_host_goes_before_the_save_is_held_and_not_restored(pool, is_silent):
+    job = with_an_old_save(pool)
+    draft = pool.oracle.records[job].draft
+    pool.runner(job).kill(silently=is_silent)
+    assert save(pool, job, then_hold=True).failed == 1
+    assert (pool.status(job).state, pool.oracle.records[job].checkpoint) == ("held", draft)
+    assert len(pool.starts(job)) == 1
+
+
+def test_a_release_calls_off_a_hold_that_still_waits_but_cannot_raise_its_limits(pool):
+    job = with_an_old_save(pool)
+    control = pool.leader.control
+    control.save("ada", job, then_hold=True)
+    with pytest.raises(TidepoolError) as refusal:
+        control.release("ada", job, ReleaseRequest(cores=2))
+    assert refusal.value.code is Code.CONFLICT
+    assert control.release("ada", job).jobs == 1
+    pool.until_saved(job)
+    pool.run(10)
+    assert (pool.status(job).state, len(pool.starts(job))) == ("running", 1)
+
+
+def test_an_agent_that_is_stopped_has_its_jobs_saved_first(pool):
+    job = with_an_old_save(pool)
+    pool.until(lambda: pool.status(job).draft_age_seconds > 30, 1000)
+    pool.runner(job).stop_agent()
+    pool.until(lambda: len(pool.starts(job)) == 2, 15)
+    assert lost_seconds(pool, job) < 10
+
+
+def test_a_job_that_ends_while_its_agent_is_stopping_has_not_succeeded(pool):
+    job = with_an_old_save(pool)
+    machine = pool.runner(job)
+    [worker] = machine.agent.workers.values()
+    machine.stop_agent()
+    worker.signal(Outcome(Cause.EXITED, 0))
+    pool.until(lambda: len(pool.starts(job)) == 2, 15)
+
+
+@pytest.mark.parametrize("cause", [Cause.EXITED, Cause.KILLED, Cause.MEMORY_LIMIT, Cause.DISK_LIMIT])
+def test_after_any_failure_a_job_goes_on_from_its_draft(pool, cause):
+    job = with_an_old_save(pool, retries=1)
+    draft = pool.oracle.records[job].draft
+    [worker] = pool.runner(job).agent.workers.values()
+    worker.signal(Outcome(cause, 3 if cause is Cause.EXITED else None))
+    pool.until(lambda: pool.status(job).state == "held" or len(pool.starts(job)) == 2)
+    assert pool.status(job).saved_checkpoint == draft.number
+
+
+def test_a_time_limit_loses_under_a_minute(pool):
+    job = with_an_old_save(pool, time_limit=3500.0)
+    pool.until_state(job, "failed", 3500)
+    assert lost_seconds(pool, job) < 60
+
+
+@pytest.mark.parametrize("asked", [0.2, 60.0])
+def test_the_budget_for_writes_does_not_put_off_saves_that_the_owner_asked_for(asked):
+    def saves(daily_writes):
+        pool = Pool(grid("north", 4, 2), (CampusPlan("north", daily_writes=daily_writes),), link_fill=0.1)
+        job = pool.saved_job(HEAVY, checkpoint_every=asked)
+        seen = set()
+        pool.run_until(lambda: seen.add(pool.status(job).saved_checkpoint), 400)
+        return len(seen)
+
+    assert saves(100 * MIB) >= 0.9 * saves(2**50) > 3
