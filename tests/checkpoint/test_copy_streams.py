@@ -150,7 +150,7 @@ async def test_a_source_that_holds_only_a_delta_says_so(runner, holder, second, 
     class OnlyDelta:
         manifest = None
 
-        def delta(self, have):
+        def delta(self, have, most_rows):
             return None
 
         def whole(self, rows):

@@ -22,7 +22,15 @@ from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.arrival import Arrival
 from tidepool.checkpoint.wire.delta import Delta
-from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, MAX_HAVE, Frame, Have, Offer, Want
+from tidepool.checkpoint.wire.messages import (
+    MAX_FRAME_ROWS,
+    MAX_HAVE,
+    SHORT_FRAME_ROWS,
+    Frame,
+    Have,
+    Offer,
+    Want,
+)
 from tidepool.checkpoint.wire.source import Source
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
@@ -61,12 +69,12 @@ class Sender:
                 self._store.source(self._job, self._checkpoint, self.stop)
             )
         with self._guarding():
-            delta = self._source.delta(have.versions)
+            delta = self._source.delta(have.versions, min(have.frame_rows, MAX_FRAME_ROWS))
         self._offer, self._delta = delta or (codec.offer_of(self._source.manifest), iter(()))
         return self._offer
 
     def frames(self, want: Want) -> Iterator[Frame]:
-        return codec.joined(self._frames(_wanted(want, self._source.manifest), want.backwards))
+        return self._frames(_wanted(want, self._source.manifest), want.backwards)
 
     def close(self) -> None:
         """It lets go of the source, since a capture's memory must not wait for the sending thread to end."""
@@ -78,8 +86,8 @@ class Sender:
         with self._guarding():
             if backwards and not self._offer.base:
                 rows = np.flatnonzero(wanted)
-                for start in reversed(range(0, len(rows), MAX_FRAME_ROWS)):
-                    yield from self._source.whole(rows[start : start + MAX_FRAME_ROWS])
+                for start in reversed(range(0, len(rows), SHORT_FRAME_ROWS)):
+                    yield from self._source.whole(rows[start : start + SHORT_FRAME_ROWS])
                 return
             yield from _wanted_frames(self._source, self._delta, wanted)
 
@@ -95,7 +103,10 @@ def keep(store: CopyStore, job: JobId, source: Source) -> None:
     with full_disk_as_no_room(), ExitStack() as cleanup:
         cleanup.callback(receiver.close, resumable=False)
         if have := receiver.have():
-            offer, delta = source.delta(have.versions) or (codec.offer_of(source.manifest), iter(()))
+            offer, delta = source.delta(have.versions, have.frame_rows) or (
+                codec.offer_of(source.manifest),
+                iter(()),
+            )
             for frame in _wanted_frames(source, delta, _wanted(receiver.want(offer), source.manifest)):
                 receiver.take(replace(frame, payload=memoryview(bytes(frame.payload))))  # which it may keep
             receiver.finish()
@@ -150,7 +161,7 @@ class Receiver:
         self._alarms = job_store.alarms
         versions = job_store.listed(*GOOD)
         if self._checkpoint not in versions:
-            return Have(Format.MANIFEST.version, versions[-MAX_HAVE:])
+            return Have(Format.MANIFEST.version, versions[-MAX_HAVE:], frame_rows=MAX_FRAME_ROWS)
         if not self._bounds.in_memory:
             self._store.persist(self._job, self._checkpoint)
         return None

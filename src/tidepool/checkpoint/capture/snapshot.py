@@ -21,6 +21,7 @@ from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.messages import (
     MAX_FRAME_ROWS,
     PLAIN_FRAME_PAGES,
+    SHORT_FRAME_ROWS,
     Encoding,
     Frame,
     Offer,
@@ -62,12 +63,13 @@ class Snapshot:
         self.held, self.key, self.imprint, self.holding = held, key, imprint, holding
         self._ancestors = ancestors  # the oldest first
         self._offers: dict[Checkpoint, Offer] = {}
-        self._sampled: dict[tuple[Checkpoint, int], Frame] = {}  # by base and first row
+        self._new_rows: dict[Checkpoint, tuple[Array, Array]] = {}  # with the pages that each sends
+        self._sampled: dict[tuple[Checkpoint, int, int], Frame] = {}  # by base, first row and length
 
-    def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
+    def delta(self, have: Sequence[Checkpoint], most_rows: int) -> tuple[Offer, Iterator[Frame]] | None:
         for base in reversed(self._ancestors):
             if base.manifest.checkpoint in have:
-                work = self._batches(base)
+                work = self._batches(base, most_rows)
                 return self._offer(base, work), self._frames(base, work)
         return None
 
@@ -93,7 +95,7 @@ class Snapshot:
             wire_bytes += codec.wire_bytes(frame)
             page_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
             if frame.encoding is not Encoding.RAW:
-                self._sampled[checkpoint, frame.rows[0]] = frame
+                self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = frame
         return len(encode(offer)) + wire_bytes * max(offer.disk_bytes, 1) // max(page_bytes, 1)
 
     def size(self, packing: float) -> tuple[int, float]:
@@ -125,7 +127,7 @@ class Snapshot:
         )
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
-        work = batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, MAX_FRAME_ROWS)
+        work = batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS)
         buffer = np.empty(_FRAME_SHAPE, np.uint8)
         for some in work:
             present = self.manifest.present(some)
@@ -136,11 +138,13 @@ class Snapshot:
         sent: Array = to_flags(base.dirty[rows]) & self.manifest.present(rows)
         return sent
 
-    def _batches(self, base: Ancestor) -> list[Array]:
+    def _batches(self, base: Ancestor, most_rows: int = MAX_FRAME_ROWS) -> list[Array]:
         """Of the rows whose content the base has under no name."""
-        rows = np.flatnonzero(base.dirty)
-        rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
-        return list(batches(rows, self._sent(base, rows).sum(axis=1), PLAIN_FRAME_PAGES, MAX_FRAME_ROWS))
+        if (name := base.manifest.checkpoint) not in self._new_rows:
+            rows = np.flatnonzero(base.dirty)
+            rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
+            self._new_rows[name] = rows.astype(np.int32), self._sent(base, rows).sum(axis=1, dtype=np.int32)
+        return list(batches(*self._new_rows[name], PLAIN_FRAME_PAGES, most_rows))
 
     def _page_bytes(self, base: Ancestor, work: list[Array]) -> int:
         return int(self._sent(base, np.concatenate(work)).sum()) * PAGE if work else 0
@@ -157,7 +161,7 @@ class Snapshot:
         read_base = partial(self._read_base, base)
         shifts = ShiftFinder(base.imprint, self.key, read_base) if base.imprint else None
         for rows in work:
-            if frame := self._sampled.get((base.manifest.checkpoint, int(rows[0]))):
+            if frame := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):
                 yield frame
                 continue
             sent, sources = self._sent(base, rows), base.sources[rows]

@@ -14,6 +14,7 @@ from weakref import finalize
 
 from tidepool import linux
 from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, punch_hole
+from tidepool.checkpoint.disk.parts import PartFile
 from tidepool.checkpoint.disk.read_back import ReadBack
 from tidepool.checkpoint.disk.room import unless_read_only
 from tidepool.checkpoint.tables import spill
@@ -148,6 +149,7 @@ class Heaps:
         self._path = path
         self._memory = linux.memfd_create("drafts")
         self._close_memory = finalize(self, os.close, self._memory)
+        self.parts = PartFile(path.parent)
         self.disk = Heap(path, 0, ZONE_GROUPS)
         self.memory = Heap(Path(f"/proc/self/fd/{self._memory}"), IN_MEMORY, 1)
 
@@ -169,6 +171,7 @@ class Heaps:
         for heap in (self.disk, self.memory):
             heap.abandon()
         self._close_memory()
+        self.parts.close()
 
 
 def _padded(values: Array, at_least: int, multiple: int = 1) -> Array:

@@ -91,7 +91,7 @@ class PageFile:
         if len(breaks) * _LONG_RUN_PAGES < len(slots) and slots.all():
             error = self._read_long_runs(slots, [0, *breaks.tolist(), len(slots)], pages)
         else:
-            error = self._read_short_runs(np.ascontiguousarray(slots, np.uint32), pages)
+            error = read_short_runs(self._descriptors, slots, pages, self._gap_pages)
         if error in _DAMAGE:
             raise BadCopy(_DAMAGE[error])
         native.check(error)
@@ -144,11 +144,14 @@ class PageFile:
                 return error.errno or errno.EIO
         return 0
 
-    def _read_short_runs(self, slots: Array, pages: Array) -> int:
-        order, spare = np.argsort(slots, kind="stable").astype(np.int64), aligned_pages(native.SPARE_PAGES)
-        tables = address(slots), address(order), len(slots)
-        read = native.calls().read_slots
-        return int(read(*self._descriptors, *tables, address(pages), address(spare), self._gap_pages, PAGE))
+
+def read_short_runs(files: tuple[int, int], slots: Array, to: Array, gap: int) -> int:
+    """A row of `to` for each slot. Returns an errno."""
+    slots, size = np.ascontiguousarray(slots, np.uint32), to.shape[1]
+    order = np.argsort(slots, kind="stable").astype(np.int64, copy=False)
+    spare = aligned_pages(native.SPARE_PAGES * size // PAGE)
+    tables = address(slots), address(order), len(slots)
+    return int(native.calls().read_slots(*files, *tables, address(to), address(spare), gap, size))
 
 
 def _aligned(pages: Array) -> Array:

@@ -5,11 +5,13 @@ from __future__ import annotations
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager
 from typing import Self
 
+from tidepool.checkpoint.capture.native import PART_BYTES
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
-from tidepool.checkpoint.disk.pages import PageFile, aligned_pages
+from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
+from tidepool.checkpoint.disk.parts import hash_pages
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.errors import BadCopy, NoCopy
@@ -134,7 +136,26 @@ class PendingVersion(Lease):
     def has_written(self, slots: Array) -> Array:
         return np.isin(slots // BLOCK_PAGES, np.concatenate(self._taken))
 
-    def store(self, table: Table, changed: Array, pages: Array) -> None:
+    def check(self, manifest: Manifest, rows: Array, slots: Array, given: Array, pages: Array) -> Array:
+        """Raises `BadCopy` unless the rows consist of `pages`, where `given` says, and else of their `slots`.
+
+        Returns the parts of `pages`.
+        """
+        present, parts = manifest.present(rows), np.empty((*given.shape, PART_BYTES), np.uint8)
+        if (others := present & ~given).any():
+            parts[others] = self.heaps.parts.read(slots[others])
+        doubted = np.flatnonzero(manifest.differ(rows, hash_pages(pages, present, given, parts)))
+        for some in batches(doubted, others[doubted].sum(axis=1), READ_PAGES, READ_PAGES):
+            its_parts, its_slots = parts[some], slots[some][others[some]]
+            hashes = hash_pages(self.file.read(its_slots), present[some], others[some], its_parts)
+            if len(wrong := rows[some][manifest.differ(rows[some], hashes)]):
+                raise manifest.mismatch(int(wrong[0]))
+            is_on_disk = its_slots < IN_MEMORY
+            self.heaps.parts.write(its_slots[is_on_disk], its_parts[others[some]][is_on_disk])
+        found: Array = parts[given]
+        return found
+
+    def store(self, table: Table, changed: Array, pages: Array, parts: Array | None = None) -> None:
         """Writes the flagged pages of some rows, which `pages` consists of, and updates `table` to match."""
         is_whole = np.repeat(changed.all(axis=1), changed.sum(axis=1))  # for each page, its block
         slots = np.empty(len(pages), np.int64)
@@ -144,18 +165,23 @@ class PendingVersion(Lease):
             for some, append in ((is_whole, self._append_blocks), (~is_whole, self._append_pages)):
                 if some.any():
                     slots[some] = append(pages if some.all() else pages[some])
+        if parts is not None and not self.in_memory:
+            self.heaps.parts.write(slots, parts)
         table.slots[changed] = slots
 
     def rewrite(self, manifest: Manifest, table: Table, is_moving: Callable[[Array], Array]) -> None:
         """Appends some of a version's pages anew. Their blocks are verified, or rot would get a sound sum."""
         for span in _spans(table):
             moving = (table.slots[span] != 0) & is_moving(table.slots[span])
-            for rows in batches_of(manifest, np.flatnonzero(moving.any(axis=1)) + span.start):
+            found = np.flatnonzero(moving.any(axis=1))
+            for some in batches(found, moving[found].sum(axis=1), READ_PAGES, READ_PAGES):
                 if not self.is_wanted():
                     raise NoCopy("The draft was given up while it was being written.")
-                part, pages = table.take(rows), self.read_rows(manifest, table, rows)
-                some = (flags := moving[rows - span.start])[manifest.present(rows)]
-                self.store(part, flags, pages if some.all() else pages[some])
+                part, flags = table.take(rows := some + span.start), moving[some]
+                with _suspecting(part.slots[part.slots != 0]):
+                    pages = self.file.read(part.slots[flags])
+                    parts = self.check(manifest, rows, part.slots, flags, pages)
+                self.store(part, flags, pages, parts)
                 table.put(rows, part)
 
     def _append_blocks(self, pages: Array) -> Array:
@@ -191,12 +217,18 @@ class PendingVersion(Lease):
 def _verified(
     file: PageFile, manifest: Manifest, rows: Array, slots: Array, buffer: Array | None = None
 ) -> Array:
-    try:
+    with _suspecting(slots):
         manifest.check(rows, pages := file.read(slots, buffer))
+    return pages
+
+
+@contextmanager
+def _suspecting(slots: Array) -> Iterator[None]:
+    try:
+        yield
     except BadCopy as error:
         error.slots = slots.tolist()
         raise
-    return pages
 
 
 def _spans(table: Table) -> Iterator[slice]:

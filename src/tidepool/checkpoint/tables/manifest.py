@@ -111,7 +111,16 @@ class Manifest:
         digests = hash_blocks(pages, self.page_counts[rows])
         for row, digest in zip(rows.tolist(), digests, strict=True):
             if bytes(self._name_bytes[row * NAME_BYTES : row * NAME_BYTES + DIGEST_BYTES]) != digest:
-                raise BadCopy(f"Block {row} of checkpoint {self.checkpoint.number} does not match its hash.")
+                raise self.mismatch(row)
+
+    def mismatch(self, row: int) -> BadCopy:
+        return BadCopy(f"Block {row} of checkpoint {self.checkpoint.number} does not match its hash.")
+
+    def differ(self, rows: Array, hashes: Array) -> Array:
+        """Flags the rows that have not those hashes."""
+        own = self.names.view(np.uint8).reshape(-1, NAME_BYTES)[rows, :DIGEST_BYTES]
+        flags: Array = np.any(own != hashes, axis=1)
+        return flags
 
     @cached_property
     def _name_index(self) -> tuple[Array, Array]:

@@ -17,7 +17,7 @@ from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.messages import End, Frame
 
 _LENGTHS = struct.Struct("<II")
-_MAX_HEAD_BYTES = 4096
+_MAX_HEAD_BYTES = 16 * 1024
 _NOTHING = memoryview(b"")
 
 

@@ -14,8 +14,7 @@ from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
 from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES
 from tidepool.checkpoint.tables.manifest import Manifest
-from tidepool.checkpoint.wire import messages
-from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame, Offer, encode
+from tidepool.checkpoint.wire.messages import Encoding, Frame, Offer, encode
 
 SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have
 _WORD = 8
@@ -113,37 +112,6 @@ def plain_frame(rows: list[int], sources: list[int], sent: list[int], pages: Arr
     return Frame(rows, sources, sent, Encoding.PLAIN, [], memoryview(compress(content)))
 
 
-def joined(frames: Iterator[Frame]) -> Iterator[Frame]:
-    """Makes long frames of short raw ones. They cost a quarter less CPU to send, even with this copy."""
-    longest = messages.PLAIN_FRAME_PAGES * PAGE
-    waiting: list[Frame] = []
-    content = bytearray()
-
-    def flush() -> Iterator[Frame]:
-        nonlocal content
-        if waiting:
-            rows, sources, sent = (
-                [value for frame in waiting for value in getattr(frame, column)]
-                for column in ("rows", "sources", "sent")
-            )
-            payload, content = memoryview(content), bytearray()
-            waiting.clear()
-            yield Frame(rows, sources, sent, Encoding.RAW, [], payload)
-
-    for frame in frames:
-        is_short = frame.encoding is Encoding.RAW and 2 * len(frame.payload) <= longest
-        rows = sum(len(each.rows) for each in waiting) + len(frame.rows)
-        fits = rows <= MAX_FRAME_ROWS and len(content) + len(frame.payload) <= longest
-        if waiting and not (is_short and fits and waiting[-1].rows[-1] < frame.rows[0]):
-            yield from flush()
-        if is_short:
-            waiting.append(frame)
-            content += frame.payload
-        else:
-            yield frame
-    yield from flush()
-
-
 def wire_bytes(frame: Frame) -> int:
     return len(encode(replace(frame, payload=memoryview(b"")))) + len(frame.payload)
 
@@ -172,8 +140,7 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Pe
     """
     rows, sources = np.array(frame.rows), np.array(frame.sources)
     present, sent = manifest.present(rows), to_flags(np.array(frame.sent))
-    differs = sent[present]
-    size = int(differs.sum()) * PAGE
+    size = int(np.count_nonzero(sent)) * PAGE
     reference = base.read(np.array(frame.reference)).tobytes() if base and frame.reference else b""
     content = frame.payload if frame.encoding is Encoding.RAW else decompress(frame.payload, size, reference)
     if len(content) != size:
@@ -181,14 +148,7 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Pe
     table = base.table.take(sources) if base else Table.blank(len(rows))
     table.slots[~present] = 0
     is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
-    if draft.in_memory and sent.any(axis=1).all():
-        new = _untransform(frame.encoding, content, draft.file.read(table.slots[sent]) if is_xor else None)
-    elif differs.all() and not is_xor:
-        manifest.check(rows, new := _untransform(frame.encoding, content, None))
-    else:
-        slots = table.slots[present]
-        pages = draft.file.read(slots if is_xor else slots * ~differs)  # these are verified with the rest
-        pages[differs] = new = _untransform(frame.encoding, content, pages[differs] if is_xor else None)
-        manifest.check(rows, pages)
-    draft.store(table, sent, new)
+    new = _untransform(frame.encoding, content, draft.file.read(table.slots[sent]) if is_xor else None)
+    is_put_off = draft.in_memory and sent.any(axis=1).all()
+    draft.store(table, sent, new, None if is_put_off else draft.check(manifest, rows, table.slots, sent, new))
     return table

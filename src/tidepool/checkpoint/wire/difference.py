@@ -14,7 +14,7 @@ from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, batches, find, np
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import messages
-from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Encoding, Frame
+from tidepool.checkpoint.wire.messages import Encoding, Frame
 
 _PATIENCE = 8  # after so many frames in a row that XOR did not help, it is tried on only one in so many
 
@@ -30,14 +30,12 @@ class Difference:
             int(self._compare(self.rows[span])[2].sum()) for span in spill.spans(len(self.rows))
         )
 
-    def frames(self, ready: Iterable[Array]) -> Iterator[Frame]:
+    def frames(self, ready: Iterable[Array], most_rows: int) -> Iterator[Frame]:
         """`ready` gives `rows`, some at a time."""
         misses, read = 0, self._base.file.read
         for rows in (some[span] for some in ready for span in spill.spans(len(some))):
             sources, formers, sent = self._compare(rows)
-            for at in batches(
-                np.arange(len(rows)), sent.sum(axis=1), messages.PLAIN_FRAME_PAGES, MAX_FRAME_ROWS
-            ):
+            for at in batches(np.arange(len(rows)), sent.sum(axis=1), messages.PLAIN_FRAME_PAGES, most_rows):
                 slots, flags = self._table.slots[rows[at]], sent[at]
                 changes = Changes(rows[at], sources[at], slots != 0, flags, read(slots[flags]))
                 tries_xor = formers[at][flags].any() and (misses < _PATIENCE or not misses % _PATIENCE)

@@ -20,7 +20,8 @@ from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 
 MAX_HAVE = 8
-MAX_FRAME_ROWS = 64
+MAX_FRAME_ROWS = 816  # of a delta, whose blocks may each have one changed page
+SHORT_FRAME_ROWS = 64  # of any other, and of any for a receiver of 0.4.0
 PLAIN_FRAME_PAGES = 816  # so that such a frame just fits in one message of the pipe
 MAX_REFERENCE_ROWS = 96
 MAX_FRAME_BYTES = 5 * 2**20  # and of every other message but an offer
@@ -49,6 +50,7 @@ class Have(_Message, frozen=True):
     # A sender of 0.4.0 looks for these.
     takes_short_pieces: bool = True
     takes_raw: bool = True
+    frame_rows: Annotated[int, Meta(ge=SHORT_FRAME_ROWS)] = SHORT_FRAME_ROWS  # the most that it takes
 
 
 class Offer(_Message, frozen=True):

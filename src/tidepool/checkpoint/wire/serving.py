@@ -5,6 +5,7 @@ from __future__ import annotations
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -18,7 +19,7 @@ from tidepool.checkpoint.wire.arrival import Arrival, Arrivals
 from tidepool.checkpoint.wire.codec import offer_of, plain_frame
 from tidepool.checkpoint.wire.delta import Delta
 from tidepool.checkpoint.wire.difference import Difference
-from tidepool.checkpoint.wire.messages import MAX_FRAME_ROWS, Frame, Offer, Outline
+from tidepool.checkpoint.wire.messages import SHORT_FRAME_ROWS, Frame, Offer, Outline
 from tidepool.model.job import Checkpoint
 
 OpenBase = Callable[[Sequence[Checkpoint]], Reader | None]  # the newest of those that is here too
@@ -31,16 +32,18 @@ class Stored:
         self._delta = delta
         self._open_base = open_base
 
-    def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
+    def delta(self, have: Sequence[Checkpoint], most_rows: int) -> tuple[Offer, Iterator[Frame]] | None:
         delta, reader = self._delta, self._reader
         if delta is not None and delta.offer.base in have:
-            frames = (_filled(delta[index], reader.file, reader.table) for index in range(len(delta)))
-            return delta.offer, frames
+            frames = (
+                _filled(delta[index], reader.file, reader.table, most_rows) for index in range(len(delta))
+            )
+            return delta.offer, chain.from_iterable(frames)
         if not (base := self._open_base(have)):
             return None
         difference = Difference(self.manifest, reader.table, base)
         offer = replace(offer_of(self.manifest, base.manifest), disk_bytes=difference.page_bytes())
-        return offer, difference.frames([difference.rows])
+        return offer, difference.frames([difference.rows], most_rows)
 
     def whole(self, rows: Array) -> Iterator[Frame]:
         return _whole_frames(self._reader, self.manifest, self._reader.table, rows)
@@ -58,17 +61,17 @@ class Relayed:
         self._stop = stop
         self._open_base = open_base
 
-    def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
+    def delta(self, have: Sequence[Checkpoint], most_rows: int) -> tuple[Offer, Iterator[Frame]] | None:
         arrival = self._arrival
         delta = arrival.delta
         assert delta is not None
         if delta.offer.base in (None, *have):
-            return delta.offer, self._follow(delta)
+            return delta.offer, self._follow(delta, most_rows)
         if not (base := self._open_base(have)):
             return None
         difference = Difference(self.manifest, arrival.table, base)
         offer = replace(offer_of(self.manifest, base.manifest), disk_bytes=delta.offer.disk_bytes)
-        return offer, difference.frames(self._as_they_arrive(difference.rows))
+        return offer, difference.frames(self._as_they_arrive(difference.rows), most_rows)
 
     def whole(self, rows: Array) -> Iterator[Frame]:
         for some in self._as_they_arrive(rows):
@@ -82,7 +85,7 @@ class Relayed:
             yield rows[~missing]
             rows = rows[missing]
 
-    def _follow(self, delta: Delta) -> Iterator[Frame]:
+    def _follow(self, delta: Delta, most_rows: int) -> Iterator[Frame]:
         """If it falls behind, it keeps to the frames that are still in memory, and reads the others later."""
         arrival, index, skipped = self._arrival, 0, deque[int]()
 
@@ -96,7 +99,7 @@ class Relayed:
             first = max(index, min(delta.forgotten, len(delta)))
             skipped.extend(range(index, first))
             chosen, index = (first, first + 1) if first < len(delta) else (skipped.popleft(), first)
-            yield _filled(delta[chosen], arrival.draft.file, arrival.table)
+            yield from _filled(delta[chosen], arrival.draft.file, arrival.table, most_rows)
 
     def _wait_for(self, condition: Callable[[], bool]) -> None:
         self._arrivals.wait_for(lambda: condition() or not self._arrival.receivers, self._stop)
@@ -104,15 +107,17 @@ class Relayed:
             raise ConnectionError("The transfer that this one passes on has broken.")
 
 
-def _filled(frame: Frame | Outline, file: PageFile, table: Table) -> Frame:
-    """The pages are not verified, which would mean reading their whole blocks. The receiver does that."""
-    if isinstance(frame, Frame):
-        return frame
-    pages = file.read(table.slots[frame.rows][to_flags(np.array(frame.sent))])
-    return plain_frame(frame.rows, frame.sources, frame.sent, pages)
+def _filled(frame: Frame | Outline, file: PageFile, table: Table, most_rows: int) -> Iterator[Frame]:
+    """The pages are not verified. The receiver does that."""
+    if isinstance(frame, Frame) and len(frame.rows) <= most_rows:
+        yield frame
+        return
+    for at in range(0, len(frame.rows), most_rows):
+        rows, sources, sent = (each[at : at + most_rows] for each in (frame.rows, frame.sources, frame.sent))
+        yield plain_frame(rows, sources, sent, file.read(table.slots[rows][to_flags(np.array(sent))]))
 
 
 def _whole_frames(lease: Lease, manifest: Manifest, table: Table, rows: Array) -> Iterator[Frame]:
-    for batch in batches(rows, manifest.page_counts[rows], messages.PLAIN_FRAME_PAGES, MAX_FRAME_ROWS):
+    for batch in batches(rows, manifest.page_counts[rows], messages.PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS):
         masks = to_masks(manifest.present(batch)).tolist()
         yield plain_frame(batch.tolist(), [-1] * len(batch), masks, lease.read_rows(manifest, table, batch))

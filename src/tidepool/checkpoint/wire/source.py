@@ -18,8 +18,11 @@ class Source(Protocol):
     @property
     def manifest(self) -> Manifest: ...
 
-    def delta(self, have: Sequence[Checkpoint]) -> tuple[Offer, Iterator[Frame]] | None:
-        """Against one of those versions, if it can. Rows that the frames leave out are asked of `whole`."""
+    def delta(self, have: Sequence[Checkpoint], most_rows: int) -> tuple[Offer, Iterator[Frame]] | None:
+        """Against one of those versions, if it can, in frames of up to `most_rows`.
+
+        Rows that the frames leave out are asked of `whole`.
+        """
 
     def whole(self, rows: Array) -> Iterator[Frame]:
         """Frames that need no base. Raises `NoBase` if it does not hold all of those rows."""
