@@ -1,5 +1,8 @@
 """What a researcher asks for. Sizes are bytes and durations seconds, here and everywhere."""
 
+from itertools import compress
+from operator import attrgetter
+
 from msgspec import Struct, field
 
 from tidepool.model.campuses import Campuses
@@ -40,6 +43,7 @@ FEATURES = (
     "container",
     "campuses",
 )
+_features_of = attrgetter(*FEATURES)
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
 
@@ -147,7 +151,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     @property
     def features(self) -> tuple[str, ...]:
-        return tuple(name for name in FEATURES if getattr(self, name))
+        return tuple(compress(FEATURES, _features_of(self)))
 
     @property
     def snapshots(self) -> bool:
@@ -173,7 +177,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     @property
     def ext4_drives(self) -> bool:
-        return any(bundle.is_ext4 for bundle in self.data.values())
+        return bool(self.data) and any(bundle.is_ext4 for bundle in self.data.values())
 
     @property
     def resume_end(self) -> bool:
@@ -191,7 +195,9 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def mounted(self) -> list[Bundle]:
         """What it sees read-only. A host unpacks each once, for all the jobs that name it."""
-        return _distinct(self.software, *self._all_data)
+        if self.data or self.job_data or self.container:
+            return _distinct(self.software, *self._all_data)
+        return [self.software] if self.software else []
 
     @property
     def _all_data(self) -> list[Bundle]:
@@ -222,7 +228,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         A VM's memory is a file. A snapshot's needs the disk only if its host has no memory to hold it in.
         """
         memory = self.memory if self.runtime == VM or self.snapshots else 0
-        return 2 * sum(bundle.size for bundle in self.mounted) + memory
+        return 2 * sum([bundle.size for bundle in mounted]) + memory if (mounted := self.mounted) else memory
 
 
 def _distinct(*bundles: Bundle | None) -> list[Bundle]:

@@ -14,8 +14,11 @@ from tidepool.site.state import CampusState
 
 def disk_for(job: Job, host: Host, state: CampusState) -> int:
     """Its free disk, less the first copies of the other jobs that have chosen it."""
-    awaited = (each for each in host.holder_of if each != job.id and not host.has_base(each))
-    return host.unbooked.free.disk - sum(state.jobs[each].size for each in awaited)
+    free, holdings = host.unbooked.free.disk, host.holdings
+    for each in host.holder_of:
+        if not (each in holdings and holdings[each].copies) and each != job.id:
+            free -= state.jobs[each].size
+    return free
 
 
 def is_short_of_disk(job: Job, state: CampusState) -> bool:

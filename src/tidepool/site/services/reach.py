@@ -72,7 +72,8 @@ class Reach:
             return direct
         failures = self._failed_at.get(frozenset((source, target)), {})
         choices = [*relays, None] if self._is_blocked(source, target) else [None, *relays]
-        return direct._replace(relay=min(choices, key=lambda each: failures.get(each, -inf)))
+        best = min(choices, key=lambda each: failures.get(each, -inf)) if failures else choices[0]
+        return Way(source, target, best, campuses) if best else direct
 
     def as_ordered(self, source: Host, target: Host, rendezvous: Rendezvous | None) -> Way:
         named = (each for each in self._relays.values() if rendezvous and each.address == rendezvous.relay)
@@ -149,6 +150,9 @@ class Reach:
         source, target = way.source, way.target
         if not (source.own_address and target.own_address):
             return []
+        if source.lab.campus == target.lab.campus:
+            own = self._relays.get(source.lab.campus)
+            return [own] if own and allows(way.campuses, own.campus) else []
         ends = (source, target) if source.local else (target, source)
         relays = dict.fromkeys(filter(None, (self._relays.get(end.lab.campus) for end in ends)))
         return [each for each in relays if allows(way.campuses, each.campus)]
@@ -167,7 +171,7 @@ def can_connect(one: Host, other: Host) -> bool:
 
 def _places(one: Host, other: Host) -> list[_Pair]:
     """The nearer first. The hosts of a place that their controller cannot dial count as a place apart."""
-    pairs: list[_Pair] = [frozenset((host.lab, host.address is None) for host in (one, other))]
+    pairs: list[_Pair] = [frozenset(((one.lab, one.address is None), (other.lab, other.address is None)))]
     is_closed = one.address is None and other.address is None and one.lab is not other.lab
     if is_closed or one.lab.campus != other.lab.campus:
         pairs.append(frozenset((host.lab.campus, host.address is None) for host in (one, other)))

@@ -49,11 +49,10 @@ class Speeds:
         self._rates = None
 
     def arrived(self, source: Host, target: Host, rate: float) -> None:
+        quick = {source, target, *_places(source, target)} if self._crawls else set()
         for crawl in self._crawls.values():
-            if rate > QUICK * crawl.rate and (
-                cleared := crawl.suspects & {source, target, *_places(source, target)}
-            ):
-                crawl.suspects -= cleared
+            if rate > QUICK * crawl.rate and not crawl.suspects.isdisjoint(quick):
+                crawl.suspects -= quick
                 self._rates = None
 
     def came_back(self, host: Host) -> None:
@@ -61,7 +60,7 @@ class Speeds:
         self._returns[host] = [*self._returns.get(host, ()), self._clock.now][-FLAPS:]
 
     def flaps(self, host: Host) -> bool:
-        times = self._returns.get(host, [])
+        times = self._returns.get(host, ())
         return len(times) == FLAPS and self._clock.now < times[0] + MEMORY_SECONDS
 
     def rate_of(self, host: Host, peer: Host | None = None) -> float:
@@ -69,7 +68,10 @@ class Speeds:
         if not self._crawls:
             return inf
         rates = self._blamed()
-        return min(rates.get(each, inf) for each in (host, *(_places(host, peer) if peer else ())))
+        rate = rates.get(host, inf)
+        for places in _places(host, peer) if peer else ():
+            rate = min(rate, rates.get(places, inf))
+        return rate
 
     def holds_up(self, job: Job, host: Host, runner: Host | None) -> bool:
         """Whether the job's saves would be much better off with another holder."""
@@ -110,5 +112,7 @@ class Speeds:
 
 
 def _places(one: Host, other: Host) -> list[_Places]:
-    pairs: list[_Places] = [frozenset((one.lab, other.lab)), frozenset((one.lab.campus, other.lab.campus))]
-    return [pair for pair in pairs if len(pair) == 2]
+    pairs: list[_Places] = [] if one.lab is other.lab else [frozenset((one.lab, other.lab))]
+    if one.lab.campus != other.lab.campus:
+        pairs.append(frozenset((one.lab.campus, other.lab.campus)))
+    return pairs
