@@ -1,6 +1,6 @@
 """Runs a benchmark on an older commit and on this checkout, alternately.
 
-    python -m drills.bench.against [--old 21a54f8] [--rounds 3] [--bench traffic] [-- ITS OPTIONS]
+    python -m drills.bench.against [--old e6ae0a1] [--rounds 3] [--bench traffic] [-- ITS OPTIONS]
 
 The old commit gets this checkout's load and readers, and its own servers, hosts' core and clients.
 """
@@ -16,12 +16,11 @@ from drills.bench.trials import parser_of
 
 CHECKOUT = Path(__file__).parents[2]
 LOAD = ("traffic.py", "printing.py", "audience.py", "emulated.py", "crowd.py", "imitation.py", "leader.py")
-OLD_NAMES = {"ControllerLink": "Link", "net.acceptor": "net.doorway"}  # in 0.3.0
 
 
 def main() -> None:
     parser = parser_of(__doc__)
-    parser.add_argument("--old", default="21a54f8", help="a commit, or the folder of a checkout")
+    parser.add_argument("--old", default="e6ae0a1", help="a commit, or the folder of a checkout")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--bench", choices=("traffic", "emulated", "leader"), default="traffic")
     parser.add_argument("options", nargs="*")
@@ -44,10 +43,7 @@ def _lay_out(source: str, folder: Path) -> None:
         archive = subprocess.check_output(["git", "archive", source, "src", "drills"], cwd=CHECKOUT)
         subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
     for name in LOAD:
-        text = (CHECKOUT / "drills/bench" / name).read_text()
-        for new, old in OLD_NAMES.items() if (folder / "src/tidepool/net/doorway.py").exists() else ():
-            text = text.replace(new, old)
-        (folder / "drills/bench" / name).write_text(text)
+        shutil.copy(CHECKOUT / "drills/bench" / name, folder / "drills/bench")
 
 
 if __name__ == "__main__":

@@ -6,20 +6,23 @@ import multiprocessing
 import os
 import resource
 import signal
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from math import inf
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 import msgspec
 
-from drills.bench.gauges import connect, require, wait_until
+from drills.bench.gauges import connect, require, spread, wait_until
 from drills.bench.imitation import ImitatedHost, LabOrder, Sighting, imitate
 from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
 from tidepool.local.pool import LocalPool
 from tidepool.model.ids import JobId
 from tidepool.model.views import JoinGrant, Role
 
+BIGGEST_CAMPUS = "anchor"
+PROMISED_SECONDS = 5.0  # from a server's failure to each job's next save
 CAMPUS_SHARES = {"anchor": 1400, "beacon": 1000, "cove": 750, "dune": 500, "eddy": 270, "ferry": 80}
 LAB_SIZES = (24, 40, 60, 100)
 FEWEST_LABS = 3  # on a campus, so that every campus can save at home
@@ -43,6 +46,11 @@ def labs_of(hosts: int) -> dict[str, dict[str, int]]:
             left -= taken
         campuses[campus] = labs
     return campuses
+
+
+def lateness(waits: Collection[float]) -> str:
+    late = sum(wait > PROMISED_SECONDS for wait in waits)
+    return f"{spread(list(waits))}, {late} after {PROMISED_SECONDS:.0f} s"
 
 
 def empty_fleet(campuses: dict[str, dict[str, int]]) -> Fleet:
@@ -104,6 +112,18 @@ class Crowd:
 
     def jobs_with(self, kind: str, since: float = 0.0) -> set[JobId]:
         return {each.job for each in self.sightings(kind, since)}
+
+    def waits_to_save(self, fault_at: float, seconds: float) -> dict[JobId, float]:
+        """For each job that captured within so long of a fault: from the later of the two to a save."""
+        captured: dict[JobId, float] = {}
+        waits: dict[JobId, float] = {}
+        seen = self.sightings("capture", fault_at - seconds) + self.sightings("save", fault_at - seconds)
+        for each in sorted(seen, key=lambda each: each.at):
+            if each.kind == "capture" and each.at < fault_at + seconds:
+                captured.setdefault(each.job, max(each.at, fault_at))
+            elif each.kind == "save" and (since := captured.pop(each.job, inf)) < each.at:
+                waits[each.job] = max(each.at - since, waits.get(each.job, 0.0))
+        return waits | dict.fromkeys(captured, inf)
 
     @contextmanager
     def doomed_lab_silent(self) -> Iterator[None]:

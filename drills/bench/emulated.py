@@ -17,7 +17,7 @@ from contextlib import contextmanager
 from itertools import islice
 
 from drills.bench.calls import time_calls
-from drills.bench.crowd import DOOMED_LAB, Crowd, empty_fleet, labs_of
+from drills.bench.crowd import BIGGEST_CAMPUS, DOOMED_LAB, Crowd, empty_fleet, labs_of, lateness
 from drills.bench.gauges import (
     connect,
     cores_used,
@@ -51,7 +51,7 @@ USERS = 100
 STEADY_SECONDS = 30.0
 OUTAGE_SECONDS = 40.0
 SETTLE_SECONDS = 8.0  # longer than a controller doubts itself, so that a false death would show
-BIGGEST_CAMPUS = "anchor"
+FAULT_SECONDS = 10.0  # before and after a fault, in which captures are followed
 
 
 class Bench:
@@ -163,10 +163,13 @@ class Bench:
         time_calls(self.pool, self.crowd.size)
 
     def leader(self) -> None:
-        self._lose("Leader killed", leader_of(self.pool).name, "")
+        self._lose("Leader killed", "", leader_of(self.pool).name)
 
     def controller(self) -> None:
-        self._lose("Biggest controller killed", f"{BIGGEST_CAMPUS}-site", BIGGEST_CAMPUS)
+        self._lose("Biggest controller killed", BIGGEST_CAMPUS, f"{BIGGEST_CAMPUS}-site")
+
+    def machine(self) -> None:
+        self._lose("Both killed", BIGGEST_CAMPUS, leader_of(self.pool).name, f"{BIGGEST_CAMPUS}-site")
 
     def homecoming(self) -> None:
         """After `controller`, the campus goes back to its own."""
@@ -213,13 +216,14 @@ class Bench:
             if count > singles:
                 client.submit(JobSpec(WAITING.command, labels=WAITING.labels, array=count - singles))
 
-    def _lose(self, title: str, server: str, campus: str) -> None:
+    def _lose(self, title: str, campus: str, *servers: str) -> None:
         with self._harmless(title) as figures:
             with trickle(self.pool, WAITING) as submissions:
-                self.pool.kill(server)
-                figures += self._recovery(time.time(), campus)
+                self.pool.kill(*servers)
+                figures += self._recovery(killed_at := time.time(), campus)
             figures.append(f"submissions {longest_gap(submissions.moments):.1f} s")
-        self.pool.start(server)
+        show("Each job's next save", lateness(self.crowd.waits_to_save(killed_at, FAULT_SECONDS).values()))
+        self.pool.start(*servers)
         wait_for_brokers(self.pool)
 
     def _recovery(self, since: float, campus: str) -> list[str]:
@@ -270,6 +274,7 @@ TRIALS = (
     Bench.outage,
     Bench.controller,
     Bench.homecoming,
+    Bench.machine,
 )
 
 

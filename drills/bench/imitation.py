@@ -2,7 +2,7 @@
 
 Each enrols for itself, and has the product's own core, heartbeats and TLS connection. Only the work is
 imitated: a job prints nothing and never ends, unless it is BRIEF or BROKEN, and a transfer is a wait at the
-granted rate. It also runs on 0.3.0, for `drills.bench.against`.
+granted rate. It also runs on 0.4.0, for `drills.bench.against`.
 """
 
 import asyncio
@@ -53,14 +53,13 @@ from tidepool.node.tokens import JoinToken
 STATE_BYTES, DELTA_BYTES = 32 << 20, 2 << 20
 PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 0.1
 TARGET_RATE = 100 << 20  # at least
-STREAMS = hasattr(effects, "PersistCopy")  # 0.3.0 keeps nothing in memory
 RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
 BROKEN = ("broken",)  # and of one that fails at once
 WAITING = JobSpec(("true",), labels=(RARE_LABEL,))
 ENROLMENTS_AT_ONCE = 4
 
-Kind: TypeAlias = Literal["hello", "start", "save", "past", "inputs", "output", "results"]
+Kind: TypeAlias = Literal["hello", "start", "capture", "save", "past", "inputs", "output", "results"]
 
 
 class LabOrder(Struct, frozen=True):
@@ -74,7 +73,7 @@ class LabOrder(Struct, frozen=True):
 
 
 class Sighting(Struct, frozen=True, array_like=True):
-    """One line of a process's log: a host connected, started an instance, saved, or used the vault."""
+    """One line of a process's log: a host connected, started a job, captured, saved, or used the vault."""
 
     kind: Kind
     at: float  # Unix time
@@ -128,7 +127,7 @@ class ImitatedHost:
         self._note("hello", "", 0, 0)
         known = self._memory.known
         hello = self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
-        return replace(hello, streams=True) if STREAMS else hello
+        return replace(hello, streams=True)
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
@@ -149,6 +148,8 @@ class ImitatedHost:
     def _tell(self, event: events.Event) -> None:
         now = time.monotonic()
         for effect in self._core.handle(event, now):
+            if isinstance(effect, effects.Capture):
+                self._note("capture", effect.job, effect.epoch, effect.number)
             self._imitate(effect)
         if self._core.next_wake < self._wake_at:
             self._wake_at = self._core.next_wake
@@ -188,7 +189,7 @@ class ImitatedHost:
                 moving.timer.cancel()
             case effects.DropCopy(job, checkpoint):
                 self._copies.discard((job, checkpoint))
-            case _ if STREAMS and isinstance(effect, effects.PersistCopy):
+            case effects.PersistCopy():
                 copy = self._keep(effect.job, effect.checkpoint, DELTA_BYTES)
                 self._later(SEAL_SECONDS, self._tell, events.Persisted(effect.job, effect.checkpoint, copy))
 
@@ -213,14 +214,14 @@ class ImitatedHost:
         proposal = Proposal(
             checkpoint, output, receipts, STATE_BYTES, changed, PAUSE_SECONDS, order.ran_seconds, order.end
         )
-        copy = self._keep(order.job, checkpoint, changed, in_memory=STREAMS)
+        copy = self._keep(order.job, checkpoint, changed, in_memory=True)
         self._tell(events.Captured(order.job, order.ticket, proposal, copy))
 
     def _land(self, order: Transfer, size: int) -> None:
         del self._transfers[order.id]
         copy = None
         if order.target.name == self._core.name:
-            copy = self._keep(order.job, order.checkpoint, size, in_memory=STREAMS and order.in_memory)
+            copy = self._keep(order.job, order.checkpoint, size, in_memory=order.in_memory)
         self._tell(events.TransferEnded(order.job, order.id, None, copy))
 
     def _keep(self, job: JobId, checkpoint: Checkpoint, added: int, in_memory: bool = False) -> events.Copy:

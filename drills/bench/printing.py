@@ -1,7 +1,7 @@
 """Imitated hosts whose jobs use the vault, through the product's own client.
 
 A job downloads its inputs, prints a little before each save, and leaves a result. Both follow from its id,
-so a reader can check them. It uses only what 0.3.0 has too, so that `drills.bench.against` can measure that.
+so a reader can check them. It uses only what 0.4.0 has too, so that `drills.bench.against` can measure that.
 """
 
 import asyncio

@@ -1,11 +1,12 @@
 """Measures three real brokers under the vault's traffic: output, inputs, results and their readers.
 
     python -m drills.bench.traffic [--saves 400] [--ends 40] [--polls 200] [--seconds 25] [--pause 40]
-    python -m drills.bench.traffic --jobs 32000 --slots 10 --saves 267 --followers 1000 --imitators 12
+    python -m drills.bench.traffic --jobs 32000 --slots 10 --saves 267 --followers 1000 --failover
 
 Hosts are imitated, each with its own TLS identity, and every save has output. A job that ends has
 `--segments` of it. A user reads and checks it as the hour's client does, and submits others with new inputs.
-With `--pause`, every server then stands still for so long, and each job's next save is timed.
+With `--failover` all that goes on for as long again, after the leader and the biggest controller are killed.
+With `--pause`, every server then stands still for so long. After either, each job's next save is timed.
 The second line is the largest pool that the servers are meant to hold, and needs 32 cores.
 """
 
@@ -21,7 +22,7 @@ from math import inf
 from msgspec.structs import replace
 
 from drills.bench import audience
-from drills.bench.crowd import Crowd, empty_fleet, labs_of
+from drills.bench.crowd import BIGGEST_CAMPUS, PROMISED_SECONDS, Crowd, empty_fleet, labs_of, lateness
 from drills.bench.gauges import (
     connect,
     cores_used,
@@ -51,7 +52,6 @@ FOLLOWER_PROCESSES = 10
 LEAD_SECONDS = 4.0  # for the users' processes to start, and the hosts to see the signal
 PROGRESS_SECONDS = 40.0
 SETTLE_SECONDS = 10.0
-PROMISED_SECONDS = 5.0
 
 
 class Bench:
@@ -62,12 +62,13 @@ class Bench:
         self._spec = JobSpec(ENDLESS, checkpoint_every=options.jobs / options.saves)
         self._ends: list[tuple[float, JobId]] = []
         self._jobs: list[JobId] = []
+        self._seconds: float = options.seconds * (1 + options.failover)  # of the users' traffic
         self.is_warm = False
 
     def warm_up(self) -> None:
         options, crowd = self._options, self._crowd
         show(f"{crowd.size:,} hosts ready", f"{timed(crowd.wait_until_ready)[0]:.0f} s")
-        moments = [index / options.ends for index in range(int(options.ends * options.seconds))]
+        moments = [index / options.ends for index in range(int(options.ends * self._seconds))]
         specs = [replace(self._spec, command=ending_command(options.segments, each)) for each in moments]
         specs += [self._spec] * (options.jobs - len(specs))
         specs = [replace(spec, checkpoint_every=self._uneven_interval()) for spec in specs]
@@ -85,14 +86,14 @@ class Bench:
         polls, client_file = options.polls / USER_PROCESSES, self._pool.client_file
         successor = replace(self._spec, array=options.array if options.array > 1 else None)
         parts = [
-            audience.Part(client_file, start, options.seconds, polls, self._jobs, share, successor)
+            audience.Part(client_file, start, self._seconds, polls, self._jobs, share, successor)
             for share in (ends[index::USER_PROCESSES] for index in range(USER_PROCESSES))
         ]
         terms, waits = self._terms(), defaultdict[str, list[float]](list)
         followed = self._jobs[len(ends) :][: options.followers]
         shares = filter(None, (followed[index::FOLLOWER_PROCESSES] for index in range(FOLLOWER_PROCESSES)))
         times, spawn = (
-            (following_from, options.ramp, start + options.seconds),
+            (following_from, options.ramp, start + self._seconds),
             multiprocessing.get_context("spawn"),
         )
         with (
@@ -106,6 +107,11 @@ class Bench:
             durable.write_file(self._pool.path / SIGNAL_FILE, str(start).encode())
             time.sleep(max(0.0, start - time.time()))
             self._show_servers(options.seconds)
+            lost = self._logged(Role.SITE, "Lost broker")
+            elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
+            victims = [leader_of(self._pool).name, f"{BIGGEST_CAMPUS}-site"] if options.failover else []
+            killed_at = time.time()
+            self._pool.kill(*victims)
             firsts = [each.get() for each in following]
             followers.terminate()  # they would follow for ever
             for answer in (*answers, *firsts):
@@ -117,16 +123,17 @@ class Bench:
         for name, seconds in waits.items():
             show(name.capitalize(), spread(seconds) if seconds else "none")
         saved, ended = (self._rate(kind, start) for kind in ("save", "results"))
-        polled = len(waits["status"]) / options.seconds
+        polled = len(waits["status"]) / self._seconds
         show("A second", f"{saved:.0f} saves, {ended:.1f} ends, {polled:.0f} polls")
         show("Read back", f"{len(waits[audience.READ_BACK])} of {len(ends)} jobs")
-        elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
         restarts = sum(each.epoch > 1 for each in self._crowd.sightings("start", start))
-        lost = self._logged(Role.SITE, "Lost broker")
         show(
             "Trouble",
             f"{elections}, {lost} controllers' links lost, {restarts} restarts, {gave_up} users gave up",
         )
+        if victims:
+            self._show_failover(killed_at)
+            self._pool.start(*victims)
 
     def pause(self) -> None:
         time.sleep(SETTLE_SECONDS)
@@ -143,10 +150,21 @@ class Bench:
         for kind in ("output", "save"):
             first = {each.job: each for each in reversed(self._crowd.sightings(kind, woke))}
             waits = [first[job].at - woke if job in first else inf for job in running]
-            late = sum(wait > PROMISED_SECONDS for wait in waits)
-            show(f"Waking to each job's {kind}", f"{spread(waits)}, {late} after {PROMISED_SECONDS:.0f} s")
+            show(f"Waking to each job's {kind}", lateness(waits))
             if kind == "output":
                 show("Of that, at the vault", spread([each.seconds for each in first.values()]))
+
+    def _show_failover(self, killed_at: float) -> None:
+        """A job that ends needs no save."""
+        time.sleep(SETTLE_SECONDS)
+        waits, ending = (
+            self._crowd.waits_to_save(killed_at, self._options.seconds),
+            {job for _, job in self._ends},
+        )
+        runners = {each.job: each.host for each in self._crowd.sightings("start")}
+        for title, is_hit in (("its campus", True), ("the others", False)):
+            jobs = (job for job in waits.keys() - ending if runners[job].startswith(BIGGEST_CAMPUS) is is_hit)
+            show(f"Failover to a save, {title}", lateness([waits[job] for job in jobs]))
 
     def _uneven_interval(self) -> float:
         """Jobs that start together would otherwise save in waves."""
@@ -206,12 +224,13 @@ def main() -> None:
     parser.add_argument("--followers", type=int, default=0, help="of the output of jobs that do not end")
     parser.add_argument("--ramp", type=float, default=20, help="seconds over which those begin")
     parser.add_argument("--array", type=int, default=20, help="new jobs that share one upload of inputs")
+    parser.add_argument("--failover", action="store_true")
     parser.add_argument("--pause", type=float, default=0, help="seconds")
     parser.add_argument("--segments", type=int, default=65, help="of output, behind each job that ends")
     parser.add_argument("--seconds", type=float, default=25)
     parser.add_argument("--imitators", type=int, default=6, help="processes for the hosts")
     options = parser.parse_args()
-    if options.ends * options.seconds + options.followers > options.jobs:
+    if options.ends * options.seconds * (1 + options.failover) + options.followers > options.jobs:
         parser.error("more jobs would end or be followed than there are: raise --jobs, or lower --seconds")
     campuses = labs_of(int(options.jobs * SLOTS_A_JOB / options.slots))
     with local_pool(empty_fleet(campuses), brokers=3) as pool:
