@@ -18,12 +18,17 @@ class Cpu(Struct, frozen=True, array_like=True):
         return f"{crc32(self.features + self.registers.encode()):08x}"
 
     def lacks(self, other: "Cpu") -> str:
-        missing = int.from_bytes(other.features, "little") & ~int.from_bytes(self.features, "little")
-        if names := names_of(missing):
-            return f"a CPU with {', '.join(names[:3])}" + f" and {len(names) - 3} more" * (len(names) > 3)
-        # More registers overflow the buffers that a program sized at its start. Only PKRU may be gained.
-        fits = other.registers in ("", self.registers, self.registers.partition("+")[0])
-        return "" if fits else f"the registers of CPU class {other.name}"
+        return _lacks(self, other)
+
+
+@lru_cache(1024)  # a pool has few classes, and a controller asks for every host that it considers
+def _lacks(own: Cpu, other: Cpu) -> str:
+    missing = int.from_bytes(other.features, "little") & ~int.from_bytes(own.features, "little")
+    if names := names_of(missing):
+        return f"a CPU with {', '.join(names[:3])}" + f" and {len(names) - 3} more" * (len(names) > 3)
+    # More registers overflow the buffers that a program sized at its start. Only PKRU may be gained.
+    fits = other.registers in ("", own.registers, own.registers.partition("+")[0])
+    return "" if fits else f"the registers of CPU class {other.name}"
 
 
 class Platform(Struct, frozen=True, array_like=True, cache_hash=True):
@@ -33,14 +38,9 @@ class Platform(Struct, frozen=True, array_like=True, cache_hash=True):
 
     def lacks(self, saved: "Platform") -> str:
         """What a host would need to resume a snapshot that is bound to `saved`. Empty if it can."""
-        return _lacks(self, saved)
-
-
-@lru_cache(1024)  # a pool has few platforms, and a controller asks for every host that it considers
-def _lacks(own: Platform, saved: Platform) -> str:
-    if own.format < saved.format:
-        return "a later release of Tidepool"
-    return saved.os if saved.os not in ("", own.os) else own.cpu.lacks(saved.cpu)
+        if self.format < saved.format:
+            return "a later release of Tidepool"
+        return saved.os if saved.os not in ("", self.os) else self.cpu.lacks(saved.cpu)
 
 
 ANYWHERE = Platform("", Cpu(b"", ""))  # of a snapshot that has only folders, as after exit 85

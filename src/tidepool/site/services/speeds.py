@@ -60,7 +60,7 @@ class Speeds:
         self._returns[host] = [*self._returns.get(host, ()), self._clock.now][-FLAPS:]
 
     def flaps(self, host: Host) -> bool:
-        times = self._returns.get(host, ())
+        times = self._returns.get(host, [])
         return len(times) == FLAPS and self._clock.now < times[0] + MEMORY_SECONDS
 
     def rate_of(self, host: Host, peer: Host | None = None) -> float:
