@@ -2,6 +2,8 @@
 
 import shutil
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -110,6 +112,24 @@ async def test_nor_does_it_make_a_job_succeed_whose_other_calls_are_handed_over(
     for _ in range(10):
         outcome = await (await start(script, work=work)).finish()
         assert outcome.exit_code == 1 and "85" in outcome.detail
+
+
+@pytest.mark.parametrize("case", ["after", "beside", "own 85", "harmless"])
+def test_no_other_programs_call_excuses_an_exit_that_was_called_off_unheard(case):
+    alone = [
+        "bwrap",
+        "--unshare-all",
+        "--as-pid-1",
+        "--die-with-parent",
+        "--dev-bind",
+        "/",
+        "/",
+        "--proc",
+        "/proc",
+    ]
+    command = [*alone, sys.executable, Path(__file__).with_name("late_listener.py"), case]
+    verdict = subprocess.check_output(command, text=True, timeout=100)
+    assert verdict.startswith("sound" if case == "harmless" else "a process exited with 85")
 
 
 CASE = "sh -c 'cat $1; echo >>$0; echo $0; [ $(wc -l <$0) = 3 ] || exit 85'"

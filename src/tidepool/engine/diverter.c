@@ -1,7 +1,9 @@
 /* A library of process 1, which sends a thread from a trapped call into the shim. See identity/traps.py.
  *
- * It traces the thread only for that moment. A tracer that stayed would make ignored signals cut calls short. */
+ * A new program is led there by a few instructions that are written after its call. Any other thread is traced, which
+ * wakes each side several times, and only for that moment: a tracer that stayed would make ignored signals cut calls short. */
 // cc: -shared -fPIC -nostdlib -ffreestanding -fno-stack-protector
+#include <linux/audit.h>
 #include <linux/ptrace.h>
 #include <linux/seccomp.h>
 #include <linux/wait.h>
@@ -11,7 +13,19 @@
 enum { R10 = 7, R9, R8, RAX, RCX, RDX, RSI, RDI, ORIG_RAX, RIP, REGISTERS = 27 };
 enum { RESTART = -512, ALWAYS_RESTART = -513 }; /* results that the kernel acts on if the thread is about to stop */
 enum { TRAPPED = 4, STOPPED, LAST_SIGNAL = 64, AT_CALL = 0x85 };
-#define SEND 0xc0182101
+enum { HELD = 1, SERVED = 2, AFTER_A_CALL_OFF = 4, RESTORED = 0x7d1e }; /* also in traps.py */
+enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, FIRST_WAY_IN = 16, JUMP = 0xe9, ALL_SAMPLED = 64, ONE_SAMPLED_IN = 32 };
+
+static long listener, shim_size;
+static const char *shim;
+static struct seccomp_notif *call;
+static struct caller { long site; uint8_t before[sizeof((struct place){0}.before)]; } *caller;
+
+EXPORT void set_up(int descriptor, const char *code, int size, struct seccomp_notif *held, struct caller *found) {
+    listener = descriptor, shim = code, shim_size = size, call = held, caller = found;
+}
+
+static long respond(long result) { return SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result})); }
 
 static long next_stop(long thread) {
     struct { int number, error, code, unused, pid, user, status, rest[25]; } event;
@@ -37,32 +51,112 @@ static int make_room(long thread, const long *trapped) {
     for (long stops = 0, stop = AT_CALL; stops < 2; stops += stop == AT_CALL) /* a SIGSTOP takes effect on release */
         if (SYS(ptrace, PTRACE_SYSCALL, thread, 0, stop <= LAST_SIGNAL ? stop : 0) || (stop = next_stop(thread)) < 0) return 0;
     SYS(ptrace, PTRACE_SETSIGMASK, thread, sizeof mask, &mask);
-    return !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && at[RAX] == CODE;
+    /* A lead may have mapped it just before the snapshot. */
+    return !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && (at[RAX] == CODE || at[RAX] == -EEXIST);
 }
 
-struct caller { long site; uint8_t before[sizeof((struct place){0}.before)]; };
+static int has_shim(long thread) {
+    uint8_t byte = 0;
+    return transfer(__NR_process_vm_readv, thread, &byte, CODE + FIRST_WAY_IN, 1) && byte == JUMP;
+}
+
+/* The ways in come last, since they say that it is there. */
+static int give_shim(long thread) {
+    const long head = 64, rest = shim_size - head;
+    long here[] = {(long)shim + head, rest, (long)shim, head}, there[] = {CODE + head, rest, CODE, head};
+    return SYS(process_vm_writev, thread, here, 2, there, 2) == shim_size;
+}
+
+static void note_caller(long site) {
+    caller->site = site;
+    transfer(__NR_process_vm_readv, call->pid, caller->before, site - sizeof caller->before, sizeof caller->before);
+}
 
 /* Returns a negative error if the thread cannot be traced, and 1 if it was killed while it was. */
-EXPORT long divert(long listener, long call, long thread, long number, long way_in, const char *shim, long size,
-                   struct caller *caller) {
-    long at[REGISTERS], error = SYS(ptrace, PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD);
-    char byte = 0;
+EXPORT int divert(int way_in) {
+    long thread = call->pid, at[REGISTERS], error = SYS(ptrace, PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD);
     caller->site = 0;
     if (error) return error;
     SYS(ptrace, PTRACE_INTERRUPT, thread);
-    SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call, ALWAYS_RESTART}));
+    respond(ALWAYS_RESTART);
     /* Before Linux 5.19 a signal can take it away meanwhile. It will be back. */
-    if (next_stop(thread) >= 0 && !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && at[ORIG_RAX] == number &&
+    if (next_stop(thread) >= 0 && !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && at[ORIG_RAX] == call->data.nr &&
         (at[RAX] == RESTART || at[RAX] == ALWAYS_RESTART)) {
-        caller->site = at[RIP] - 2;
-        transfer(__NR_process_vm_readv, thread, caller->before, caller->site - sizeof caller->before, sizeof caller->before);
-        if (transfer(__NR_process_vm_readv, thread, &byte, CODE, 1) ||
-            (make_room(thread, at) && transfer(__NR_process_vm_writev, thread, shim, CODE, size)))
-            at[RAX] = number, at[RCX] = at[RIP], at[RIP] = way_in;
+        note_caller(at[RIP] - 2);
+        if (has_shim(thread) || (make_room(thread, at) && give_shim(thread)))
+            at[RAX] = call->data.nr, at[RCX] = at[RIP], at[RIP] = CODE + way_in;
         else
             at[RAX] = -ENOMEM;
         at[ORIG_RAX] = -1;
         SYS(ptrace, PTRACE_SETREGS, thread, 0, at);
     }
     return SYS(ptrace, PTRACE_DETACH, thread) != 0;
+}
+
+/* It maps room for the shim, asks for that by a call that is trapped, and enters it. It changes no flag. */
+extern const char lead[];
+__asm__(".section .rodata\n .hidden lead\n lead: lea -128(%rsp), %rsp\n"
+        "push %rax\n push %rdi\n push %rsi\n push %rdx\n push %r10\n push %r8\n push %r9\n"
+        "push $9\n pop %rax\n movabs $" TEXT(CODE) ", %rdi\n mov $0x10000, %esi\n push $7\n pop %rdx\n"
+        "mov $0x100022, %r10d\n push $0\n pop %r9\n syscall\n"
+        "push $13\n pop %rax\n syscall\n lea 32(%rdi), %rdi\n call *%rdi\n"
+        ".if . - lead - " TEXT(LEAD) "\n .error \"LEAD is not its size\"\n .endif\n .text\n");
+
+static long open_in_proc(long thread) {
+    char path[32], *at = path + sizeof path;
+    for (*--at = 0; thread; thread /= 10) *--at = '0' + thread % 10;
+    return SYS(open, memcpy(at - 6, "/proc/", 6), O_PATH | O_CLOEXEC);
+}
+
+static long in_file(long number, long folder, const char *name, const void *buffer, long size, long offset) {
+    long file = SYS(openat, folder, name, O_CLOEXEC | (number == __NR_pwrite64 ? O_WRONLY : O_RDONLY));
+    long done = sys6(number, file, (long)buffer, size, offset, 0, 0);
+    return SYS(close, file), done == size;
+}
+
+/* The thread must have no handlers. Nothing else may run the code meanwhile, and the shim takes the lead out again by
+ * dropping its page. So the thread must also be alone, and the page be as its file has it, and read-only. */
+EXPORT int lead_in(void) {
+    long thread = call->pid, next = call->data.instruction_pointer, folder;
+    uint64_t page;
+    struct stat threads;
+    char code[LEAD];
+    if (next % PAGE > PAGE - LEAD || !transfer(__NR_process_vm_readv, thread, code, next, LEAD)) return 0;
+    note_caller(next - 2);
+    if (!is_same(code, lead, LEAD)) { /* which it is if the call was restarted */
+        int is_written = (folder = open_in_proc(thread)) >= 0 && !SYS(newfstatat, folder, "task", &threads) &&
+                         threads.st_nlink == 3 && !transfer(__NR_process_vm_writev, thread, code, next, 1) &&
+                         in_file(__NR_pread64, folder, "pagemap", &page, 8, next / PAGE * 8) && page >> 61 == 5 &&
+                         in_file(__NR_pwrite64, folder, "mem", lead, LEAD, next);
+        SYS(close, folder);
+        if (!is_written) return 0;
+    }
+    return respond(call->data.nr), 1;
+}
+
+static int is_trapped(void) {
+    switch (call->data.nr) { case __NR_exit: case __NR_exit_group: case __NR_fallocate: return 0; }
+    return call->data.arch == AUDIT_ARCH_X86_64 && !(call->data.nr == __NR_rt_sigaction && call->data.args[0] == RESTORED);
+}
+
+/* Waits for something that Python must hear of. A program that lacks the shim has set no handler, or it would have it. */
+EXPORT int receive(int tells_all) {
+    static uint64_t last, starts;
+    for (;;) {
+        long error = SYS(ioctl, listener, RECEIVE, memset(call, 0, sizeof *call));
+        if (error == -EINTR) continue;
+        if (error) return AFTER_A_CALL_OFF;
+        int news = last && call->id != last + 1 ? AFTER_A_CALL_OFF : 0;
+        last = call->id, caller->site = 0;
+        if (!is_trapped()) return news | HELD;
+        if (call->data.nr == __NR_rt_sigaction && call->data.args[0] == CODE) {
+            if (!has_shim(call->pid)) give_shim(call->pid);
+            respond(0);
+        } else if (has_shim(call->pid) || !lead_in()) {
+            return news | HELD;
+        } else if (++starts < ALL_SAMPLED || starts % ONE_SAMPLED_IN == 0) {
+            news |= SERVED;
+        }
+        if (news || tells_all) return news;
+    }
 }

@@ -8,6 +8,10 @@ __asm__(".text\n"
         ".endm\n"
         "way_in from_site, on_site\n .hidden from_site\n"
         "way_in from_trap, on_trap\n"
+        /* From a lead, with its return address and what it has pushed. */
+        ".globl from_start\n from_start: pop %rcx\n lea -" TEXT(LEAD) "(%rcx), %rcx\n"
+        "pop %r9\n pop %r8\n pop %r10\n pop %rdx\n pop %rsi\n pop %rdi\n pop %rax\n lea 128(%rsp), %rsp\n"
+        "lea on_start(%rip), %r11\n jmp 1f\n"
         "way_in from_restore, on_restore\n"
         "1: lea -128(%rsp), %rsp\n pushf\n cld\n push %rbx\n"
         "push %rcx\n push %r9\n push %r8\n push %r10\n push %rdx\n push %rsi\n push %rdi\n push %rax\n"
@@ -23,6 +27,7 @@ static int is_ours(const struct call *call) {
     case __NR_getdents: case __NR_getdents64: case __NR_getrusage: case __NR_times: case __NR_rt_sigaction:
         return 1;
     case __NR_clock_gettime: return (int)call->a < 0 || (int)call->a == 2 || (int)call->a == 3;
+    case __NR_mmap: return call->c & PROT_EXEC && call->d & MAP_DENYWRITE; /* as only the loader asks */
     case __NR_wait4: return call->d != 0;
     case __NR_waitid: return call->e != 0;
     case __NR_open: return !(call->b & not_plain_reading);
@@ -39,6 +44,7 @@ static __attribute__((noinline)) long make(struct call *call) {
     case __NR_statx: return shown_statx(call->a, (char *)call->b, call->c, call->d, (void *)call->e);
     case __NR_getdents: return list_folder_in_old_format(call->a, (char *)call->b, (unsigned)call->c);
     case __NR_getdents64: return list_folder(call->a, (char *)call->b, (unsigned)call->c);
+    case __NR_mmap: return map_library(call);
     case __NR_rt_sigaction: return sigaction_call(call);
     case __NR_open: case __NR_openat: return open_call(call);
     case __NR_lseek: case __NR_pread64: return correct_if_stat_file((int)call->a), as_asked(call);
@@ -47,9 +53,10 @@ static __attribute__((noinline)) long make(struct call *call) {
 }
 
 static __attribute__((noinline)) long settle_and_make(struct call *call) {
-    if (!STATE->has_table && map_table(TABLE_PATH)) return -ENOMEM;
+    int is_new = !STATE->has_table;
+    if (is_new && map_table(TABLE_PATH)) return -ENOMEM;
     STATE->has_table = 1;
-    rewrite_sites(call);
+    rewrite_sites(call, is_new);
     return make(call);
 }
 
@@ -76,6 +83,12 @@ long on_site(struct call *call) {
 }
 
 long on_trap(struct call *call) { return with_room(call, settle_and_make); }
+
+long on_start(struct call *call) {
+    const long page = (long)call->next & -PAGE;
+    if (SYS(madvise, page, PAGE, MADV_DONTNEED_LOCKED)) SYS(madvise, page, PAGE, MADV_DONTNEED);
+    return on_trap(call);
+}
 
 /* The engine calls this in each process that it restores, before any of the job's code runs. */
 long on_restore(struct call *call) {

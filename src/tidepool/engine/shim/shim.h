@@ -19,6 +19,10 @@
 #define BILLION 1000000000L
 #define TICK (BILLION / 100)
 #define HANDLERS 128
+#define SIGNALS 64
+#define LEAD 59 /* the size of what process 1 writes after a new program's first call */
+#define QUOTED(text) #text
+#define TEXT(macro) QUOTED(macro)
 #define COUNT(array) (long)(sizeof(array) / sizeof *(array))
 
 /* These six are also in layout.py. */
@@ -38,9 +42,9 @@ struct place { uint32_t offset; uint16_t file, number; uint8_t before[24]; }; /*
 
 /* Each process's own. */
 struct state {
-    long handlers[HANDLERS];
+    long handlers[HANDLERS + SIGNALS];
     struct additions *additions[16];
-    int64_t checked[256];
+    int64_t checked[128];
     uint8_t *stubs[16], *vdso_copy;
     char *stacks[64];
     int has_table, has_small_stacks, is_rewriting;

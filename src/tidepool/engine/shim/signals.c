@@ -15,7 +15,7 @@ struct action { unsigned long handler, flags, restorer, mask; };
 
 /* Thunk N stands for the program's handler N. It leaves no frame, so the handler finds the stack as the kernel made it. */
 __asm__(".text\n .globl thunks\n .hidden thunks\n .balign 8\n thunks:\n"
-        ".set index, 0\n .rept 128\n mov $index, %al\n jmp 1f\n .balign 8\n .set index, index + 1\n .endr\n"
+        ".set index, 0\n .rept 192\n mov $index, %al\n jmp 1f\n .balign 8\n .set index, index + 1\n .endr\n"
         "1: push %rdi\n push %rsi\n push %rdx\n movzbl %al, %edi\n lea 40(%rdx), %rsi\n call before_handler\n"
         "pop %rdx\n pop %rsi\n pop %rdi\n mov %rax, %r11\n xor %eax, %eax\n jmp *%r11\n");
 
@@ -77,34 +77,35 @@ long before_handler(long index, struct sigcontext *at) {
     return STATE->handlers[index];
 }
 
-/* Slots are never reused, since a child of vfork shares them but has handlers of its own. */
+/* Slots are not reused, since a child of vfork shares them but has handlers of its own. Once they run out, each signal
+ * has one more. */
 static int wrap(int signal, struct action *action) {
     if (signal == SIGURG && action->handler > 1 && action->flags & SA_ONSTACK) STATE->has_small_stacks = 1;
-    if (action->handler <= 1 || action->flags & SA_RESTART) return 0;
-    for (long i = 0; i < HANDLERS; i++) {
-        unsigned long found = __sync_val_compare_and_swap(&STATE->handlers[i], 0, action->handler);
-        if (found && found != action->handler) continue;
-        action->handler = (long)thunks + i * THUNK, action->flags |= SA_RESTART;
-        return 1;
-    }
-    return 0;
+    if (action->handler <= 1 || action->flags & SA_RESTART || signal < 1 || signal > SIGNALS) return 0;
+    long i = 0;
+    for (unsigned long found; i < HANDLERS; i++)
+        if (!(found = __sync_val_compare_and_swap(&STATE->handlers[i], 0, action->handler)) || found == action->handler) break;
+    if (i == HANDLERS) STATE->handlers[i += signal - 1] = action->handler;
+    action->handler = (long)thunks + i * THUNK, action->flags |= SA_RESTART;
+    return 1;
 }
 
 long sigaction_call(const struct call *call) {
     struct action wanted, *old = (void *)call->c;
+    long its_own = STATE->handlers[HANDLERS + ((call->a - 1) & (SIGNALS - 1))];
     if (call->b) {
         if (SYS(rt_sigaction, 0, call->b, 0, 8) == -EFAULT) return -EFAULT;
         wanted = *(struct action *)call->b;
-        wrap(call->a, &wanted);
+        if (call->d == 8) wrap(call->a, &wanted);
     }
     long error = SYS(rt_sigaction, call->a, call->b ? &wanted : NULL, old, call->d);
-    if (!error && old && old->handler - (long)thunks < HANDLERS * THUNK)
-        old->handler = STATE->handlers[(old->handler - (long)thunks) / THUNK], old->flags &= ~SA_RESTART;
+    unsigned long i = error || !old ? -1 : (old->handler - (long)thunks) / THUNK;
+    if (i < HANDLERS + SIGNALS) old->handler = i < HANDLERS ? STATE->handlers[i] : its_own, old->flags &= ~SA_RESTART;
     return error;
 }
 
 void wrap_handlers(void) {
     struct action action;
-    for (long signal = 1; signal <= 64; signal++)
+    for (long signal = 1; signal <= SIGNALS; signal++)
         if (!SYS(rt_sigaction, signal, 0, &action, 8) && wrap(signal, &action)) SYS(rt_sigaction, signal, &action, 0, 8);
 }

@@ -77,21 +77,39 @@ static int is_writable(uint8_t *at) {
 
 struct pages { uint8_t *start, *end; };
 
-static void divert(uint8_t *move, uint8_t *by, uint8_t *site, uint8_t *next, struct pages pages) {
-    uint8_t *last = by > move ? by : move, *stub, *end;
-    if (!pages.start) pages = (struct pages){(uint8_t *)((long)move & -PAGE), last + 5};
-    if (is_writable(move)) return; /* code that a program writes, it may also move */
-    if (SYS(mprotect, pages.start, pages.end - pages.start, PROT_READ | PROT_WRITE | PROT_EXEC)) return;
-    if ((stub = new_stub(site))) {
-        end = (uint8_t *)memcpy(stub, move, site - move) + (site - move);
-        end = emit(end, "\x48\xb9", (long)next, 8);      /* mov to rcx */
-        end = emit(end, "\x49\xbb", (long)from_site, 8); /* mov to r11 */
-        emit(end, "\x41\xff\xe3", 0, 0);                 /* jmp to r11 */
-        put_jump(by ? by : move, stub);
-        if (by) __atomic_exchange_n((uint16_t *)move, 0xeb | (by - (move + 2)) << 8, __ATOMIC_SEQ_CST);
-    }
-    SYS(mprotect, pages.start, pages.end - pages.start, PROT_READ | PROT_EXEC);
+struct site { uint8_t *at, *next; long number; };
+
+static void divert(struct site site) {
+    uint8_t *move = long_move(site.at, site.number), *by = NULL, *stub, *end;
+    if ((!move && !(moves_register(move = site.at - 3) && (by = padding(site.at)))) || !(stub = new_stub(site.at))) return;
+    end = (uint8_t *)memcpy(stub, move, site.at - move) + (site.at - move);
+    end = emit(end, "\x48\xb9", (long)site.next, 8); /* mov to rcx */
+    end = emit(end, "\x49\xbb", (long)from_site, 8); /* mov to r11 */
+    emit(end, "\x41\xff\xe3", 0, 0);                 /* jmp to r11 */
+    put_jump(by ? by : move, stub);
+    if (by) __atomic_exchange_n((uint16_t *)move, 0xeb | (by - (move + 2)) << 8, __ATOMIC_SEQ_CST);
 }
+
+/* False if those pages may not be changed now. Code that a program writes, it may also move. */
+static int open_pages(struct pages pages, uint64_t *mask) {
+    uint64_t all = -1;
+    SYS(rt_sigprocmask, 2, &all, mask, 8);
+    if (!__atomic_exchange_n(&STATE->is_rewriting, 1, __ATOMIC_ACQUIRE)) {
+        if (!is_writable(pages.start) && !is_writable(pages.end - 1) &&
+            !SYS(mprotect, pages.start, pages.end - pages.start, PROT_READ | PROT_WRITE | PROT_EXEC))
+            return 1;
+        __atomic_store_n(&STATE->is_rewriting, 0, __ATOMIC_RELEASE);
+    }
+    return SYS(rt_sigprocmask, 2, mask, 0, 8), 0;
+}
+
+static void close_pages(struct pages pages, uint64_t *mask) {
+    SYS(mprotect, pages.start, pages.end - pages.start, PROT_READ | PROT_EXEC);
+    __atomic_store_n(&STATE->is_rewriting, 0, __ATOMIC_RELEASE);
+    SYS(rt_sigprocmask, 2, mask, 0, 8);
+}
+
+static uint8_t *page_of(uint8_t *at) { return (uint8_t *)((long)at & -PAGE); }
 
 static int is_kernels(uint8_t *page) { return SYS(madvise, page, PAGE, MADV_DODUMP) == -EINVAL; }
 
@@ -120,19 +138,14 @@ static uint8_t *in_copy(struct pages vdso, uint8_t *at) {
 static int is_readable(uint8_t *site) { return SYS(rt_sigaction, 0, site - MOST_MOVED, 0, 8) != -EFAULT; }
 
 static void rewrite_site(struct call *call) {
-    uint8_t *site = call->next - 2, *move, *by = NULL;
-    struct pages vdso = {NULL, NULL};
-    uint64_t all = -1, mask;
-    if (call->number == __NR_clock_gettime && (vdso = vdso_around(site)).start) call->next = in_copy(vdso, call->next);
+    uint8_t *site = call->next - 2, *move;
+    struct pages pages = {NULL, NULL};
+    uint64_t mask;
+    if (call->number == __NR_clock_gettime && (pages = vdso_around(site)).start) call->next = in_copy(pages, call->next);
     if (!is_readable(site)) return;
-    if (!(move = long_move(site, call->number)) && !(moves_register(move = site - 3) && (by = padding(site)))) return;
-    SYS(rt_sigprocmask, 2, &all, &mask, 8);
-    if (!__atomic_exchange_n(&STATE->is_rewriting, 1, __ATOMIC_ACQUIRE)) {
-        if (by ? moves_register(move) && by == padding(site) : move == long_move(site, call->number))
-            divert(move, by, site, call->next, vdso);
-        __atomic_store_n(&STATE->is_rewriting, 0, __ATOMIC_RELEASE);
-    }
-    SYS(rt_sigprocmask, 2, &mask, 0, 8);
+    if (!(move = long_move(site, call->number)) && !(moves_register(move = site - 3) && padding(site))) return;
+    if (!pages.start) pages = (struct pages){page_of(move), site + 1};
+    if (open_pages(pages, &mask)) divert((struct site){site, call->next, call->number}), close_pages(pages, &mask);
 }
 
 static int is_at(const struct place *place, uint8_t *site) {
@@ -140,18 +153,49 @@ static int is_at(const struct place *place, uint8_t *site) {
            is_same(site - MOST_MOVED, place->before, MOST_MOVED);
 }
 
-/* With it go the places in the same library at which process 1 has often trapped the job's other programs. */
-void rewrite_sites(struct call *call) {
-    struct place *places = (void *)((char *)TABLE + TABLE->size), *end = places + PAGE / sizeof *places, own = {0};
+/* Those at which process 1 has often trapped the job's programs. */
+#define EACH_PLACE \
+    for (struct place *each_ = (void *)((char *)TABLE + TABLE->size), *end_ = each_ + PAGE / sizeof *each_, place; \
+         each_ < end_ && (place = *each_).file; each_++)
+
+/* In code that nothing has run yet, or touched, so that it can all be opened at once. `base` is where offset 0 would be. */
+static void rewrite_new_code(uint8_t *base, long file, struct pages within) {
+    struct pages pages = {within.end, within.start};
+    uint64_t mask;
+    EACH_PLACE {
+        uint8_t *site = base + place.offset;
+        if (place.file != file || site - MOST_MOVED < within.start || site + 8 > within.end || !is_at(&place, site)) continue;
+        if (site - MOST_MOVED < pages.start) pages.start = page_of(site - MOST_MOVED);
+        if (site >= pages.end) pages.end = site + 1;
+    }
+    if (pages.start >= pages.end || !open_pages(pages, &mask)) return;
+    EACH_PLACE {
+        uint8_t *site = base + place.offset;
+        if (place.file == file && site - MOST_MOVED >= pages.start && site < pages.end && is_at(&place, site))
+            divert((struct site){site, site + 2, place.number});
+    }
+    close_pages(pages, &mask);
+}
+
+long map_library(const struct call *call) {
+    uint8_t *at = (uint8_t *)as_asked(call);
+    struct stat status;
+    if ((long)at >= 0 && call->c == (PROT_READ | PROT_EXEC) && !SYS(fstat, call->e, &status))
+        rewrite_new_code(at - call->f, status.st_ino % 0xffff + 1, (struct pages){at, at + call->b});
+    return (long)at;
+}
+
+/* With it go the listed places of the same library. */
+void rewrite_sites(struct call *call, int is_new) {
+    struct place own = {0};
     uint8_t *site = call->next - 2;
-    for (struct place *each = places; each < end && each->file && !own.file; each++)
-        if (is_at(each, site)) own = *each;
+    EACH_PLACE if (!own.file && is_at(&place, site)) own = place;
+    if (own.file && is_new)
+        return rewrite_new_code(site - own.offset, own.file, (struct pages){site - own.offset, site + REACH});
     rewrite_site(call);
     if (!own.file || is_at(&own, site)) return; /* or one that cannot be rewritten would pay for this at each call */
-    for (struct place *each = places; each < end && each->file; each++) {
-        struct place other = *each;
-        uint8_t *its = site - own.offset + other.offset;
-        BARRIER();
-        if (other.file == own.file && is_at(&other, its)) rewrite_site(&(struct call){other.number, .next = its + 2});
+    EACH_PLACE {
+        uint8_t *its = site - own.offset + place.offset;
+        if (place.file == own.file && is_at(&place, its)) rewrite_site(&(struct call){place.number, .next = its + 2});
     }
 }

@@ -46,7 +46,7 @@ class Allocations:
         """Which fails, but shows the listener where the calls' numbers begin."""
         libc.syscall(_FALLOCATE, -1, 0, 0, LARGE_BYTES)
 
-    def note(self, thread: int, arguments: "list[int]") -> None:
+    def note(self, thread: int, number: int, arguments: "list[int]") -> None:
         path, length = f"/proc/{thread}/fd/{arguments[0] & 0xFFFFFFFF}", arguments[3]
         try:
             space, file = os.statvfs(path), os.stat(path)
@@ -59,9 +59,3 @@ class Allocations:
         has = min(file.st_blocks * 512, max(file.st_size - arguments[2], 0))  # at most, of that range
         if length - has > space.f_bavail * space.f_frsize - LARGE_BYTES:
             self._end("no_room")
-
-    def called_off(self) -> None:
-        pass
-
-    def repeated(self, thread: int) -> None:
-        pass

@@ -7,7 +7,9 @@ import _thread
 import os
 import time
 
+from tidepool.host.runtime.init.call_offs import CallOffs
 from tidepool.host.runtime.init.leavings import Leavings, program_of
+from tidepool.host.runtime.init.procfs import ancestors_of, live_pids, read_proc, status_of
 from tidepool.host.runtime.init.seccomp import (
     ALLOW,
     AND,
@@ -30,7 +32,6 @@ RESTART_CODE = 85
 OWN_MEANING = b"TIDEPOOL_OWN_85=1"
 CRASHES = (-4, -5, -11, 132, 133, 139)  # what a C library does when its `_exit` returns, and a shell's word
 SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.002, 5.0
-REPEAT_SECONDS = 1.0
 _EXITS = {"x86_64": ((60, 231), (1, 252)), "aarch64": ((93, 94), (1, 248))}[os.uname().machine]
 _IF_85 = step(LOAD, ARGUMENTS) + step(AND, 0xFF) + step(IF_EQUAL, RESTART_CODE, 0, 1) + NOTIFY + ALLOW
 
@@ -43,9 +44,7 @@ class _LeftOff:
         self.program = program_of(pid)
         self.overtakers: list[list[bytes]] = []  # programs that began after it, and have exited with 85 too
         self.name = read_proc(pid, "comm").decode(errors="replace").strip()
-        self.ancestors = set()
-        while pid := status_of(pid, b"PPid"):
-            self.ancestors.add(pid)
+        self.ancestors = ancestors_of(pid)
         self.runs: dict[Run, set[str]] = {}  # each with the processes that were there at its exit
 
 
@@ -60,14 +59,13 @@ class Exits:
         self._lock = _thread.allocate_lock()
         self._left_off: list[_LeftOff] = []
         self._leavings = Leavings()
-        self._called_off: list[float] = []  # when; each may have been an exit
-        self._handling: dict[str, str] = {}  # the signals that each process caught at the latest
+        self.call_offs = CallOffs()
         self._at = 0.0
         self._is_awaiting = False
 
     def objection(self) -> str:
         """To a checkpoint or a success, until the job has itself started again whatever exited with 85."""
-        for name in [each.name for each in self._left_off[:1]] + [""] * bool(self._called_off):
+        for name in [each.name for each in self._left_off[:1]] + [""] * self.call_offs.are_in_doubt():
             return (
                 f"{name or 'a process'} exited with 85, to be started again, but the command did not pass "
                 "that code on. A pipeline needs `set -o pipefail`. If the job deals with that code itself, "
@@ -75,32 +73,25 @@ class Exits:
             )
         return ""
 
-    def note(self, thread: int, arguments: "list[int]") -> None:
+    def note(self, thread: int, number: int, arguments: "list[int]") -> None:
         pid = str(thread)
-        self._excuse_call_offs()
         if OWN_MEANING not in read_proc(pid, "environ").split(b"\0"):
             self._add(pid)
 
-    def called_off(self) -> None:
-        with self._lock:
-            self._called_off.append(time.monotonic())
-            self._handling = {pid: status_of(pid, b"SigCgt") for pid in live_pids()}
-            self._tell(self.objection())
+    def called_off(self, is_excusable: bool = True) -> None:
+        self._judge_call_offs(lambda: self.call_offs.add(is_excusable))
 
     def repeated(self, thread: int) -> None:
-        """Another call may have been the one called off, if its process was there and handles signals.
+        self._judge_call_offs(lambda: self.call_offs.note_call(str(thread)))
 
-        A shell's child has the shell's handlers until it executes its program, so they must be the same.
-        """
-        caught = status_of(str(thread), b"SigCgt")
-        if caught.strip("0") and caught == self._handling.get(status_of(str(thread), b"Tgid")):
-            self._excuse_call_offs()
+    def all_are_heard(self) -> None:
+        self._judge_call_offs(self.call_offs.all_are_heard)
 
-    def _excuse_call_offs(self) -> None:
-        """A call has been handed over, so those that were called off just before were attempts at it."""
+    def _judge_call_offs(self, step: "Callable[[], None]") -> None:
         with self._lock:
-            if self._called_off:
-                self._called_off = [at for at in self._called_off if at < time.monotonic() - REPEAT_SECONDS]
+            before = self.objection()
+            step()
+            if self.objection() != before:
                 self._tell(self.objection())
 
     def meant(self, code: int) -> int:
@@ -115,11 +106,11 @@ class Exits:
             )
             if self._may_be_asked or not is_one_program or self._leavings.are_used():
                 return 0
-        return RESTART_CODE if self._called_off and code in CRASHES else code
+        return RESTART_CODE if self.call_offs.are_in_doubt() and code in CRASHES else code
 
     def forget(self) -> None:
         with self._lock:
-            self._left_off, self._called_off = [], []
+            self._left_off, self.call_offs = [], CallOffs()
 
     def _add(self, pid: str) -> None:
         process, run, pids = status_of(pid, b"Tgid"), _run_of(pid), live_pids()
@@ -176,19 +167,3 @@ def _run_of(pid: str) -> "Run":
         return (line, read_proc(pid, "environ"), os.readlink(f"/proc/{pid}/cwd")) if is_its_own else None
     except OSError:
         return None
-
-
-def status_of(pid: str, key: bytes) -> str:
-    return read_proc(pid, "status").partition(b"\n%s:\t" % key)[2].partition(b"\n")[0].decode()
-
-
-def live_pids() -> "set[str]":
-    return set(filter(str.isdigit, os.listdir("/proc")))
-
-
-def read_proc(pid: str, name: str) -> bytes:
-    try:
-        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
-            return file.readall()
-    except OSError:
-        return b""

@@ -22,7 +22,7 @@ def main(
     exits = Exits(lambda text: init.report(f"left_off {text}"), may_be_asked=True)
     allocations = Allocations(disk, init.end)
     try:
-        seccomp.listen([exits, allocations, init.IDLE_DISK])
+        seccomp.listen([exits, allocations, init.IDLE_DISK], exits)
         allocations.make_one()
     except OSError as error:
         init.end(f"cannot_watch {error.strerror}")

@@ -4,10 +4,11 @@ import _thread
 import ctypes
 import os
 import struct
+import time
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    import signal
     from typing import Protocol
 
     Rules = dict[int, dict[int, bytes]]  # by architecture and call
@@ -16,19 +17,25 @@ if TYPE_CHECKING:
     class Watcher(Protocol):
         rules: Rules
 
-        def note(self, thread: int, arguments: list[int]) -> None:
+        def note(self, thread: int, number: int, arguments: list[int]) -> None:
             """While the thread is held. The kernel then carries the call out."""
 
+    class Doubter(Protocol):
         def called_off(self) -> None:
             """By a signal, before anyone saw which call it was."""
 
         def repeated(self, thread: int) -> None:
             """After each call, whoever watches for it."""
 
+        def all_are_heard(self) -> None:
+            """Of the calls that were called off until now."""
 
-_SECCOMP, NATIVE, COMPATIBLE = {
-    "x86_64": (317, 0xC000003E, 0x40000003),
-    "aarch64": (277, 0xC00000B7, 0x40000028),
+else:
+    import _signal as signal
+
+_SECCOMP, _GETTID, _TIMER_CREATE, _TIMER_SET, NATIVE, COMPATIBLE = {
+    "x86_64": (317, 186, 222, 223, 0xC000003E, 0x40000003),
+    "aarch64": (277, 178, 107, 110, 0xC00000B7, 0x40000028),
 }[os.uname().machine]
 LOAD, AND, IF_EQUAL, IF_ABOVE, IF_AT_LEAST, IF_ANY_BIT = 0x20, 0x54, 0x15, 0x25, 0x35, 0x45
 NUMBER, ARCHITECTURE, ARGUMENTS = 0, 4, 16  # offsets to load from
@@ -38,7 +45,9 @@ _SPEC_ALLOW, _NEW_LISTENER = 4, 8
 _WAIT_KILLABLE = 32  # once a call has been taken up, no signal repeats it. From Linux 5.19.
 _RECEIVE, _SEND = 0xC0502100, 0xC0182101
 _CONTINUE = 1
-_NOTIFICATION = struct.Struct("QIIiIQ6Q")
+NOTIFICATION = struct.Struct("QIIiIQ6Q")
+_TO_ONE_THREAD = 4
+SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.05, 2.5  # between a listener's alarms
 
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -61,38 +70,68 @@ class Fixed:
     def __init__(self, rules: "Rules") -> None:
         self.rules = rules
 
-    def note(self, thread: int, arguments: "list[int]") -> None:
-        pass
-
-    def called_off(self) -> None:
-        pass
-
-    def repeated(self, thread: int) -> None:
+    def note(self, thread: int, number: int, arguments: "list[int]") -> None:
         pass
 
 
-def listen(watchers: "list[Watcher]") -> None:
-    """To all that this thread starts. It has the filter too, so the listener never hangs up."""
+def listen(watchers: "list[Watcher]", doubter: "Doubter") -> None:
+    """To all that the main thread starts. It has the filter too, so the listener never hangs up."""
+    signal.signal(signal.SIGWINCH, lambda *_: None)
+    _thread.start_new_thread(_serve, (install([each.rules for each in watchers]), watchers, doubter))
 
-    def serve(listener: int) -> None:
-        for notification in notifications(listener):
-            if notification:
-                show(watchers, notification)
-                respond(listener, notification[0])
-            else:
-                for watcher in watchers:
-                    watcher.called_off()
 
-    _thread.start_new_thread(serve, (install([watcher.rules for watcher in watchers]),))
+def _serve(listener: int, watchers: "list[Watcher]", doubter: "Doubter") -> None:
+    """The kernel tells of each call-off, but perhaps late. It numbers calls in turn, so a gap tells at once.
+
+    It interrupts the wait for a call only when it has nothing left to tell, which an alarm thus finds out.
+    """
+    heard = skipped = last = 0
+    buffer, alarm = ctypes.create_string_buffer(NOTIFICATION.size), _Alarm()
+    while True:
+        known = max(heard, skipped)
+        ctypes.memset(buffer, 0, NOTIFICATION.size)
+        is_call = not libc.ioctl(listener, ctypes.c_ulong(_RECEIVE), buffer)
+        if is_call:
+            notification = parse(buffer.raw)
+            skipped += (notification[0] - last - 1) % (1 << 64) if last else 0
+            last = notification[0]
+        elif isinstance(OSError(ctypes.get_errno(), ""), InterruptedError):
+            doubter.all_are_heard()
+            alarm.set()
+        else:
+            heard += 1
+        if max(heard, skipped) > known:
+            doubter.called_off()
+        if is_call:
+            show(watchers, notification)
+            doubter.repeated(notification[1])
+            respond(listener, notification[0])
+
+
+class _Alarm:
+    """Interrupts the thread that makes it, less often as the job grows older."""
+
+    def __init__(self) -> None:
+        self._began, self._timer = time.monotonic(), ctypes.c_int(-1)
+        event = struct.pack("Q3i44x", 0, signal.SIGWINCH, _TO_ONE_THREAD, libc.syscall(_GETTID))
+        libc.syscall(_TIMER_CREATE, time.CLOCK_MONOTONIC, event, ctypes.byref(self._timer))
+        self.set()
+
+    def set(self) -> None:
+        gap = min(max((time.monotonic() - self._began) / 8, SHORTEST_GAP_SECONDS), LONGEST_GAP_SECONDS)
+        libc.syscall(_TIMER_SET, self._timer, 0, struct.pack("4q", *divmod(int(gap * 1e9), 10**9) * 2), None)
+
+
+def parse(raw: bytes) -> "Notification":
+    call, thread, _, number, architecture, _, *arguments = NOTIFICATION.unpack_from(raw)
+    return call, thread, architecture, number, arguments
 
 
 def show(watchers: "list[Watcher]", notification: "Notification") -> None:
     _, thread, architecture, number, arguments = notification
     for watcher in watchers:
         if number in watcher.rules.get(architecture, ()):
-            watcher.note(thread, arguments)
-    for watcher in watchers:
-        watcher.repeated(thread)
+            watcher.note(thread, number, arguments)
 
 
 def install(all_rules: "list[Rules]") -> int:
@@ -108,35 +147,6 @@ def install(all_rules: "list[Rules]") -> int:
         if listener >= 0:
             return listener
     raise OSError(ctypes.get_errno(), f"seccomp is refused: {os.strerror(ctypes.get_errno())}")
-
-
-def notifications(listener: int) -> "Iterator[Notification | None]":
-    """With None for calls that a signal has called off, before any later call.
-
-    The kernel tells of each once, but perhaps late. It numbers calls in turn, so a gap tells at once.
-    """
-    heard = skipped = last = 0
-    while True:
-        known = max(heard, skipped)
-        if notification := _receive(listener):
-            skipped += (notification[0] - last - 1) % (1 << 64) if last else 0
-            last = notification[0]
-        else:
-            heard += 1
-        if max(heard, skipped) > known:
-            yield None
-        if notification:
-            yield notification
-
-
-def _receive(listener: int) -> "Notification | None":
-    """None if a signal has called it off."""
-    notification = ctypes.create_string_buffer(_NOTIFICATION.size)
-    while libc.ioctl(listener, ctypes.c_ulong(_RECEIVE), notification):
-        if not isinstance(OSError(ctypes.get_errno(), ""), InterruptedError):
-            return None
-    call, thread, _, number, architecture, _, *arguments = _NOTIFICATION.unpack(notification)
-    return call, thread, architecture, number, arguments
 
 
 def respond(listener: int, call: int, result: "int | None" = None) -> None:

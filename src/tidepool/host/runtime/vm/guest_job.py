@@ -113,7 +113,7 @@ class Job:
         self._environment = order["environment"]
         self._exits = Exits()
         allocations = Allocations(drive.size, lambda _: drive.look(is_full=True))
-        seccomp.listen([self._exits, allocations])
+        seccomp.listen([self._exits, allocations], self._exits)
         allocations.make_one()
 
     def run(self) -> News:

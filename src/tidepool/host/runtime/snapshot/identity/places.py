@@ -17,7 +17,6 @@ class Places:
         """That writes to the page after the table."""
         self._write = write
         self._counts: dict[tuple[int, int, bytes], int] = {}
-        self._files: dict[tuple[int, int], int] = {}
         self._listed = 0
 
     def note(self, thread: int, number: int, site: int, before: bytes) -> None:
@@ -30,7 +29,7 @@ class Places:
         try:
             mapping = next(each for each in Process(thread).mappings if each.start <= site < each.end)
             if mapping.inode and mapping.rights == "r-xp":
-                file = self._files.setdefault((mapping.device, mapping.inode), len(self._files) + 1)
+                file = mapping.inode % 0xFFFF + 1  # also in engine/shim/sites.c
                 place = PLACE.pack((site - mapping.start + mapping.offset) % 2**32, file, number, before)
                 self._write(place, self._listed * PLACE.size)
                 self._listed += 1

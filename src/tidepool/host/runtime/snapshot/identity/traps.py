@@ -11,7 +11,9 @@ import struct
 import time
 
 from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
+from tidepool.host.runtime.snapshot.identity.exposed import Exposed
 from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, WAYS_IN
 from tidepool.host.runtime.snapshot.identity.places import Places
 from tidepool.host.runtime.snapshot.identity.shim import Shim
@@ -30,7 +32,10 @@ _JUMP = 0x05
 _SIGACTION = 13
 _ALWAYS_RESTART = -513  # a result that the kernel acts on if the thread is about to stop
 _ANY_THREAD = 0x40000000
-_CALLER = struct.Struct("q24s")  # also in engine/diverter.c
+_EXECUTABLE, _OF_THE_LOADER = 4, 0x800  # PROT_EXEC, and MAP_DENYWRITE
+# These are also in engine/diverter.c.
+_CALLER = struct.Struct("q24s")
+_HELD, _SERVED, _AFTER_A_CALL_OFF = 1, 2, 4
 _NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH
 # These three are also in engine/edits/identity.toml.
 _ENGINE = 0x6F00_0000  # where it is linked
@@ -48,6 +53,10 @@ def _passes_if(index: int, value: int, equals: bool = True) -> bytes:
     return _argument(index) + low + step(LOAD, ARGUMENTS + 8 * index + 4) + high + ALLOW
 
 
+def _passes_unless_it_has(index: int, bit: int) -> bytes:
+    return _argument(index) + step(IF_ANY_BIT, bit, 1) + ALLOW
+
+
 def _passes_from(start: int, size: int) -> bytes:
     high = step(LOAD, _ADDRESS + 4) + step(IF_EQUAL, start >> 32, 0, 4)
     low = step(LOAD, _ADDRESS) + step(seccomp.AND, -size % 2**32) + step(IF_EQUAL, start % 2**32, 0, 1)
@@ -62,6 +71,7 @@ def _rules() -> dict[int, bytes]:
         **dict.fromkeys((78, 217), b""),  # getdents
         **dict.fromkeys((98, 100, _SIGACTION), b""),  # getrusage, times
         228: _argument(0) + is_cpu_clock + ALLOW,  # clock_gettime
+        9: _passes_unless_it_has(2, _EXECUTABLE) + _passes_unless_it_has(3, _OF_THE_LOADER),  # mmap
         61: _passes_if(3, 0),  # wait4, if it asks for the usage
         247: _passes_if(4, 0),  # waitid
         2: _argument(1) + only_reads,  # open, which may be of /proc/PID/stat
@@ -80,48 +90,79 @@ def _rules() -> dict[int, bytes]:
 
 
 def listen(
-    shim: Shim, places: Places, watchers: "list[seccomp.Watcher]"
+    shim: Shim, places: Places, watchers: "list[seccomp.Watcher]", exits: Exits
 ) -> "Callable[[Callable[[], int]], int]":
-    """Returns what starts a process under the filter. The rest of process 1 stays free of it.
-
-    No signal calls a handover off for good here, since the shim has every call restarted.
-    """
-
-    def serve() -> None:
-        for notification in filter(None, seccomp.notifications(listener)):
-            if notification[3] in rules.get(notification[2], ()):
-                traps.answer(listener, notification)
-            else:
-                seccomp.show(watchers, notification)
-                seccomp.respond(listener, notification[0])
-
-    traps, rules, filtered = Traps(shim, places), {seccomp.NATIVE: _rules()}, Worker()
+    """Returns what starts a process under the filter. The rest of process 1 stays free of it."""
+    rules, filtered, exposed = {seccomp.NATIVE: _rules()}, Worker(), Exposed(exits)
+    watchers = [*watchers, exposed]
     listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
     seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6
     seccomp.libc.syscall(_SIGACTION, _SIGCHLD, struct.pack("4Q", 0, _NOT_FOR_STOPS, 0, 0), None, 8)
-    _thread.start_new_thread(serve, ())
+    _thread.start_new_thread(Traps(listener, shim, places, exposed).serve, (rules, watchers))
     return lambda start: filtered.begin(start)()
 
 
 class Traps:
-    def __init__(self, shim: Shim, places: Places) -> None:
-        self._places, self._caller = places, ctypes.create_string_buffer(_CALLER.size)
-        self._code, self._divert = shim.code(), ctypes.CDLL(DIVERTER).divert
-        self._divert.argtypes = [*[ctypes.c_ulong] * 5, ctypes.c_char_p, ctypes.c_long, ctypes.c_void_p]
+    def __init__(self, listener: int, shim: Shim, places: Places, exposed: Exposed) -> None:
+        self._listener, self._places, self._exposed = listener, places, exposed
+        self._caller = ctypes.create_string_buffer(_CALLER.size)
+        self._call = ctypes.create_string_buffer(seccomp.NOTIFICATION.size)
+        self._diverter = ctypes.CDLL(DIVERTER)
+        self._code = shim.code()
+        self._diverter.set_up(listener, self._code, len(self._code), self._call, self._caller)
 
-    def answer(self, listener: int, notification: "seccomp.Notification") -> None:
-        call, thread, _, number, arguments = notification
+    def serve(self, rules: "seccomp.Rules", watchers: "list[seccomp.Watcher]") -> None:
+        """The diverter starts most new programs by itself, and hands on a sample for their places."""
+        while True:
+            news = self._diverter.receive(self._exposed.are_any())
+            if news & _AFTER_A_CALL_OFF:
+                self._exposed.called_off()
+            self._exposed.look()
+            call, thread, architecture, number, _ = notification = seccomp.parse(self._call.raw)
+            if news & _SERVED:
+                self._note_place(thread, number)
+            elif news & _HELD and number in rules.get(architecture, ()):
+                self._answer(notification)
+            elif news & _HELD:
+                seccomp.show(watchers, notification)
+                seccomp.respond(self._listener, call)
+
+    def _answer(self, notification: "seccomp.Notification") -> None:
+        _, thread, _, number, arguments = notification
         is_restored = number == _SIGACTION and arguments[0] == _RESTORED
-        way_in, code = CODE + WAYS_IN["from_restore" if is_restored else "from_trap"], self._code
-        order = (listener, call, thread, number, way_in, code, len(code), self._caller)
-        while (result := self._divert(*order)) < 0:
-            if result == -errno.ESRCH or _answer_under_tracer(listener, call, thread):
+        while (result := self._diverter.divert(WAYS_IN["from_restore" if is_restored else "from_trap"])) < 0:
+            if result == -errno.ESRCH or self._answer_under_tracer(notification):
                 return
-        site, before = _CALLER.unpack(self._caller)
         if result:
             _pass_on_its_end(thread)
-        elif site and not is_restored:
+        elif not is_restored:
+            self._note_place(thread, number)
+
+    def _note_place(self, thread: int, number: int) -> None:
+        site, before = _CALLER.unpack(self._caller)
+        if site:
             self._places.note(thread, number, site, before)
+
+    def _answer_under_tracer(self, notification: "seccomp.Notification") -> bool:
+        """False if it is worth trying again to hold the thread."""
+        call, thread, _, number, arguments = notification
+        try:
+            if not (tracer := int((own := _status_of(thread))["TracerPid"])):
+                return _has_gone(self._listener, call)
+            facts = _status_of(tracer)
+        except OSError:
+            return _has_gone(self._listener, call)
+        if not int(facts["CapPrm"], 16):  # the job's own debugger
+            if int(own["SigCgt"], 16) or not self._diverter.lead_in():
+                if number == _SIGACTION:
+                    self._exposed.note_wide(thread, arguments[1])
+                seccomp.respond(self._listener, call)
+        elif facts["State"].startswith("S"):  # the engine, which sleeps only once it has asked for a stop
+            seccomp.respond(self._listener, call, _ALWAYS_RESTART)
+        else:
+            time.sleep(0.0001)
+            return False
+        return True
 
 
 def _pass_on_its_end(thread: int) -> None:
@@ -140,25 +181,3 @@ def _status_of(thread: int) -> dict[str, str]:
 
 def _has_gone(listener: int, call: int) -> bool:
     return bool(seccomp.libc.ioctl(listener, ctypes.c_ulong(_IS_WAITING), struct.pack("Q", call)))
-
-
-def _answer_under_tracer(listener: int, call: int, thread: int) -> bool:
-    """False if it is worth trying again to hold the thread."""
-    try:
-        if not (tracer := int(_status_of(thread)["TracerPid"])):
-            return _has_gone(listener, call)
-        facts = _status_of(tracer)
-    except OSError:
-        return _has_gone(listener, call)
-    if not int(facts["CapPrm"], 16):
-        seccomp.respond(
-            listener, call
-        )  # the job's own debugger, under which a program sees the host as it is
-    elif facts["State"].startswith("S"):
-        seccomp.respond(
-            listener, call, _ALWAYS_RESTART
-        )  # the engine, which sleeps only once it has asked for a stop
-    else:
-        time.sleep(0.0001)
-        return False
-    return True

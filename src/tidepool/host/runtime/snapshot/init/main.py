@@ -110,13 +110,14 @@ def main(
         allocations = Allocations(disk, init.end)
         watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK]
         if first_pid:
-            seccomp.listen(watchers)
+            exits.call_offs.first_pid = first_pid
+            seccomp.listen(watchers, exits)
             allocations.make_one()
             snapshots.command = first_pid
             start(command, environment, first_pid, oom_score, nice)
         else:
             init.withdraw()
-            snapshots.restore(traps.listen(identity.shim, identity.places, watchers))
+            snapshots.restore(traps.listen(identity.shim, identity.places, watchers, exits))
     except criu.Crashed as error:
         init.end(f"cannot_restore the engine ended with {error}")
     except Exception as error:
