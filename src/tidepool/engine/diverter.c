@@ -14,7 +14,7 @@ enum { R10 = 7, R9, R8, RAX, RCX, RDX, RSI, RDI, ORIG_RAX, RIP, REGISTERS = 27 }
 enum { RESTART = -512, ALWAYS_RESTART = -513 }; /* results that the kernel acts on if the thread is about to stop */
 enum { TRAPPED = 4, STOPPED, LAST_SIGNAL = 64, AT_CALL = 0x85 };
 enum { HELD = 1, SERVED = 2, AFTER_A_CALL_OFF = 4, RESTORED = 0x7d1e }; /* also in traps.py */
-enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, FIRST_WAY_IN = 16, JUMP = 0xe9, ALL_SAMPLED = 64, ONE_SAMPLED_IN = 32 };
+enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, FIRST_WAY_IN = 16, JUMP = 0xe9, ALL_SAMPLED = 64, ONE_SAMPLED_IN = 128 };
 
 static long listener, shim_size;
 static const char *shim;
