@@ -34,10 +34,12 @@ def no_longer_for_filters(monkeypatch):
     monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
 
 
-async def test_a_filter_gets_longer_than_a_helper(start, monkeypatch):
+@pytest.mark.parametrize("filter", ["exec 3>open; sleep 1; cat", 'read n; sleep 1; echo "$n"'])
+async def test_a_filter_gets_longer_than_a_helper(start, monkeypatch, filter):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
     monkeypatch.setattr(leftovers, "FILTER_SECONDS", 400.0)
-    job = await start(["bash", "-c", "sleep 500 & echo 5050 > >(exec 3>open; sleep 1; cat)"])
+    script = f"sleep 500 & echo 5050 > >(: >up; {filter}); until [ -e up ]; do sleep 0.01; done"
+    job = await start(["bash", "-c", script])
     assert ((await job.finish()).is_success, job.stdout) == (True, "5050\n")
 
 

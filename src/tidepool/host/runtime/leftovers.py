@@ -1,6 +1,6 @@
 """Processes that outlive the job's command get a grace period, and are then killed.
 
-One that may hold some of the job's output gets longer, and the job does not succeed without it.
+One that may hold some of the job's output gets longer. If it shows that it does, the job fails without it.
 """
 
 import fcntl
@@ -44,7 +44,8 @@ class Leftovers:
                     sum(process_tree.cpu_seconds(pid) - used[pid] for pid in left) > IDLE_SHARE * waited
                 )
                 filters = [pid for pid in left if _is_unfinished_filter(pid, are_busy)]
-                if not filters or waited >= FILTER_SECONDS or stopped.is_set():
+                may_print = filters or any(map(_may_yet_print, left))
+                if not may_print or waited >= FILTER_SECONDS or stopped.is_set():
                     break
             stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS))
         else:
@@ -68,6 +69,15 @@ def _is_unfinished_filter(pid: int, is_busy: bool) -> bool:
         if inputs := list(filter(_is_piped_input, links)):
             return writes or any(map(_has_unread, inputs)) or (is_busy and _has_reader(f"{folder}/1"))
         return is_busy and writes  # it may have closed its input
+    return False
+
+
+def _may_yet_print(pid: int) -> bool:
+    """A filter that sleeps on what it has read looks like a monitor that inherited a drained pipe."""
+    folder = f"/proc/{process_tree.living_thread(pid)}/fd"
+    with suppress(OSError):
+        is_fed = any(_is_piped_input(f"{folder}/{number}") for number in os.listdir(folder))
+        return is_fed and _has_reader(f"{folder}/1")
     return False
 
 

@@ -18,9 +18,12 @@ from tidepool.host.runtime.snapshot.init.part import Part, passing
 _MASTER = os.makedev(5, 2)
 _MAJORS = {os.major(_MASTER), *range(136, 144)}
 _TCGETS, _TCSETS, _ITS_DEVICE, _HAS_PACKETS = 0x5401, 0x5402, 0x80045432, 0x80045438
+_ITS_SLAVE, _FLOW, _STOP, _START = 0x5441, 0x540A, 0, 1
 _SETTINGS = struct.Struct("4IB19s")  # the modes of input, output, control and lines; the special characters
 _BY_LINES = 2
 _FULL = 4095  # the kernel does not count what waits behind this much
+# Behind that it makes buffers until they pass a limit. Small ones fill up to it, and then one of the largest fits.
+_SMALL, _LARGE = 256, 1792
 _END_OF_FILE = b"\0"  # as the kernel stores it
 
 
@@ -54,7 +57,8 @@ class Terminals(Part):
         for device, texts in record.items():
             _, (first, second) = terminals[device]
             with Borrowed(first) as master, Borrowed(second) as slave, _Raw(slave):
-                _fill(master, slave, [bytes.fromhex(text)[:_FULL] for text in texts])
+                _fill_master(master, bytes.fromhex(texts[0]))
+                _fill_slave(master, slave, bytes.fromhex(texts[1])[:_FULL])
 
 
 class _Raw:
@@ -97,22 +101,53 @@ def _copy_texts(master: int, slave: int, has_both_ends: bool) -> "list[bytes] | 
         if not any(sizes := [unread(master), unread(slave)]):
             return []
         has_only_an_end = sizes[1] == len(_END_OF_FILE) and are_ready[1] & select.POLLIN
-        can_write = has_both_ends and all(events & select.POLLOUT for events in are_ready)
-        if not can_write or max(sizes) >= _FULL or (is_by_lines and sizes[1] and not has_only_an_end):
+        is_lost = sizes[1] and (not are_ready[0] & select.POLLOUT or (is_by_lines and not has_only_an_end))
+        if not has_both_ends or sizes[1] >= _FULL or is_lost:
             return None
+        os.close(_open_slave(master))  # if that is refused, nothing has been taken out yet
+        texts = [b"", b""]
         try:
-            _fill(master, slave, texts := [os.read(master, sizes[0]), os.read(slave, sizes[1])])
+            while _events(master) & select.POLLIN and unread(master):
+                texts[0] += os.read(master, unread(master))
+            if is_stopped := not _events(slave) & select.POLLOUT:
+                fcntl.ioctl(slave, _FLOW, _START)
+            _fill_master(master, texts[0])
+            if is_stopped:
+                fcntl.ioctl(slave, _FLOW, _STOP)
+            texts[1] = os.read(slave, sizes[1])
+            _fill_slave(master, slave, texts[1])
         except OSError as error:
             raise Crashed(f"a terminal's text taken out ({error})") from None
-        return texts
+        return None if is_stopped else texts
 
 
-def _fill(master: int, slave: int, texts: "list[bytes]") -> None:
-    for reader, writer, text in ((master, slave, texts[0]), (slave, master, texts[1])):
-        if text and os.write(writer, text) < len(text):
-            raise BlockingIOError("no room")
-        while unread(reader) < len(text):  # the settings apply when it arrives
-            time.sleep(0.0001)
+def _open_slave(master: int) -> int:
+    """The job's own would block if there were no room."""
+    return fcntl.ioctl(master, _ITS_SLAVE, os.O_WRONLY | os.O_NONBLOCK | os.O_NOCTTY | os.O_CLOEXEC)
+
+
+def _fill_master(master: int, text: bytes) -> None:
+    """In the pieces of which the most fit, since the job's own writes may have been such."""
+    writer, at = _open_slave(master), 0
+    try:
+        while at < len(text):
+            size = _LARGE if at >= _FULL and len(text) - at <= 2 * _LARGE else _SMALL
+            at += os.write(writer, text[at : min(at + size, _FULL) if at < _FULL else at + size])
+            _wait_for(master, min(at, _FULL))
+    finally:
+        os.close(writer)
+
+
+def _fill_slave(master: int, slave: int, text: bytes) -> None:
+    if text and os.write(master, text) < len(text):
+        raise BlockingIOError("no room")
+    _wait_for(slave, len(text))
+
+
+def _wait_for(reader: int, size: int) -> None:
+    """The settings apply when text arrives."""
+    while unread(reader) < size:
+        time.sleep(0.0001)
 
 
 def _events(terminal: int) -> int:
