@@ -59,6 +59,31 @@ is not saved there. Confirming that capture once the program starts again would 
 
 The third row left a hole: a hidden exit that a signal calls off, within a second before another process's large `fallocate`. Such an excuse is now judged as it is with `restart_files`.
 
+## Whose call it was
+
+The kernel says only that *a* call was called off. Excusing it by a later call [was unsound](bugs/2404-exit-85-excused-by-the-next-program.md), however the caller was compared.
+
+| Option | Verdict |
+|---|---|
+| Hand over only exits, and refuse a large `fallocate` | Every call-off is then an exit. But the `fallocate` tool and musl's `posix_fallocate` would fail. |
+| Hand over every exit, to learn who died without one | A signal could then crash any program at its end. |
+| **Suspect every process that was there** | An exit that fails crashes its process. So a suspect that ends unseen leaves the job in doubt for good. |
+
+A suspect is acquitted by a call of its own that is handed over, by sleeping where it cannot be in a handler, or by living for 2 s more. That last is the one assumption left:
+that no handler takes longer, while another process makes a large `fallocate`.
+
+The suspects are all who lived at the last roll, and every pid given out since. A roll counts only once no older call-off can be unheard. A first design had process 1 make a call of its own
+for that, but a pause could call that one off too. Now an alarm interrupts the listener, which the kernel allows only when it has nothing left to tell. The price is on the safe side: a job fails if a
+signal calls off a large `fallocate`, or an exit 85 that the script deals with, within 5 s of any process's end.
+
+After a restore the shim has every call restarted, and call-offs were ignored. That left three holes. A test of each failed before:
+
+| Where the shim wrapped no handler | Now |
+|---|---|
+| Past 128 different handlers | Each signal has a slot more. |
+| Under a debugger, where process 1 could not trace | It [needs no tracing](snapshot-identity.md#starting-without-tracing) until the first handler is set. |
+| In a 32-bit program, or where a debugger came later | Process 1 sees the handler being set. While such a process lives, any call-off leaves the job in doubt. |
+
 ## Logs that the restart would empty
 
 The same hold shows where the job's output goes. If a file behind `>` or `2>` has something in it, an exit with 85 that the pool asked for is no safe point, and the job goes back.

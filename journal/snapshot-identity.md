@@ -78,6 +78,12 @@ An idle machine is far worse in elapsed time than a busy one. These are the medi
 Before any restore, the same runs gave -9 to +16%, which shows the noise. The likely cause of the shell's loss is that each of a program's eight or so
 handovers wakes an idle virtual core. Holding both threads on one core would avoid that, but could undo a parent's own pinning of its child. It was not tried.
 
+### Starting without tracing
+
+That cause was right: tracing a thread wakes each side five times. A new program has one thread and no handlers, so nothing else can run its code. Process 1 now writes 59 bytes after its first
+trapped call, and answers. They map the shim and enter it, and the shim drops that page again. Both handovers stay on one core. The loader's `mmap` of a library is trapped too,
+so the shim rewrites the library's places before it runs, with one `mprotect`.
+
 ### Many files
 
 With 249,900 files in one half-read folder on ext4, every name came back once, in order and with its inode, through two restores. The records take 28 MB. The
@@ -93,8 +99,4 @@ process 1. The machine's load was about 40.
 ## Left open
 
 The host's `/usr` is too large to walk at each snapshot, so only its files and folders that are in use keep their identity. A thread has only one tracer, so
-a program under the job's own debugger sees the real host.
-
-The listener ignores calls that a signal has called off, which in a job's first run it must take for [hidden exits](hidden-exits.md). That looked like a hole, but
-the shim has such a call restarted: 50 exits of 50 were seen under a timer of 50 µs. It is one only where the shim wraps no handler: in a debugged or 32-bit
-program, or past a process's 128th different handler. Counting call-offs there would fail sound jobs, since most are of `stat` and `open`.
+a program under the job's own debugger sees the real host from places that were not rewritten before it set a handler.

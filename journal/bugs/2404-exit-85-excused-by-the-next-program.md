@@ -1,10 +1,14 @@
 # 2404: a hidden exit 85 was excused by the next program's call
 
-State: fixed, by reading. No release had it.
+State: fixed. No release had it.
 
-**Found by** the test of hidden exits, which failed once on a busy machine: `./timed; fallocate ...` succeeded. It was not reproduced.
+**Found by** the test of hidden exits, which failed once on a busy machine: `./timed; fallocate ...` succeeded.
 
-**Likely cause.** A signal called the exit off, and process 1 heard of that late. The shell had by then forked its next child, which still had the shell's handlers.
-So that child's `fallocate` passed for a repeat of the call that was called off.
+**Cause.** A signal called the exit off, and process 1 heard of that late. Any call that it then got, from a process with handlers, passed for a repeat of that one.
 
-**Fix.** A call counts as a repeat only if its process still catches the same signals, which executing a program resets.
+**A first fix,** by reading alone, asked that the process still catch the same signals. A test that holds the listener up showed three ways round that: a later program with
+the same handlers, one that runs beside it, and another's own exit 85.
+
+**Fix.** [Every process that was there is a suspect](../hidden-exits.md#whose-call-it-was), until it is seen to go on.
+
+**Test.** `tests/runtime/test_hidden_exits.py`, through `late_listener.py`. All three passed for sound before.

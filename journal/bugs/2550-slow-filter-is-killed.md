@@ -19,7 +19,8 @@ Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes
 A second reader found two more cases. Jobs give way to the owner, so a filter may compute and get no CPU: one that is runnable at every look now counts as busy.
 And one that has closed its FIFO has no input to show: a file of `/work` that is open for writing now suffices while the leftovers are busy.
 
-A filter that only sleeps on what it has read, or has neither its input and stdout nor a result open, is still killed after 30 s. Nothing tells it from a monitor, so the guarantees say so, and `status` names it.
+A filter that only sleeps on what it has read was at first still killed after 30 s, where 0.4.0 had waited. Nothing tells it from a monitor that inherited a drained pipe.
+But waiting and failing are two decisions. Now both get the 10 minutes, and neither fails its job. So such a monitor ends its job 10 minutes late, and not 30 s.
 
 **Weighed, and not built.** A pipe's access time would say whether it was read since the process began, but only to a clock tick, and a restore loses it. The counts in `/proc/PID/io` include the loader's reads.
 

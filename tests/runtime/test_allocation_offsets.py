@@ -14,5 +14,5 @@ def test_blocks_outside_its_range_do_not_count(monkeypatch, offset, reports):
     with monkeypatch.context() as patch:
         patch.setattr(os, "stat", lambda _: SimpleNamespace(st_size=size, st_blocks=size // 512))
         patch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_blocks=1, f_bavail=2, f_frsize=LARGE_BYTES))
-        Allocations(2**40, said.append).note(1, [3, 0, offset, size])
+        Allocations(2**40, said.append).note(1, 285, [3, 0, offset, size])
     assert said == reports

@@ -22,7 +22,7 @@ _ITS_SLAVE, _FLOW, _STOP, _START = 0x5441, 0x540A, 0, 1
 _SETTINGS = struct.Struct("4IB19s")  # the modes of input, output, control and lines; the special characters
 _BY_LINES = 2
 _FULL = 4095  # the kernel does not count what waits behind this much
-# Behind that it makes buffers until they pass a limit. Small ones fill up to it, and then one of the largest fits.
+# Behind that it makes buffers until they pass a limit. Small ones reach it, and then a large one fits.
 _SMALL, _LARGE = 256, 1792
 _END_OF_FILE = b"\0"  # as the kernel stores it
 
