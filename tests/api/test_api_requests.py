@@ -54,6 +54,8 @@ def ask_properly(client, name, job="1", **headers):
         routes.SUBMIT: {"spec": {"command": ["true"]}},
         routes.SUBMIT_BATCH: {"submissions": []},
         routes.SET_USER: {"name": "mallory", "admin": True},
+        routes.ADD_USERS: {"users": [{"name": "mallory"}]},
+        routes.SET_GROUP: {"name": "mine", "shares": 9},
         routes.ADD_TOKEN: {"secret": secret},
         routes.REVOKE_JOIN_TOKEN: {"secret": secret},
         routes.ADD_JOIN_TOKEN: {"secret": secret, "grant": {"role": "broker", "campus": "north"}},

@@ -7,7 +7,7 @@ from typing import Any
 import click
 
 from tidepool.cli.describe import headline
-from tidepool.cli.options import complete_job, connect
+from tidepool.cli.options import complete_job, connect, user_option
 from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note
 from tidepool.client import Client, Code, JobState, JobView, TidepoolError
@@ -31,8 +31,15 @@ NAMED_JOBS = 5
     is_flag=True,
     help="Also take the files of jobs that failed or were cut short. They may be torn.",
 )
+@user_option
 def fetch(
-    job: str, directory: Path, checkpoint: bool, partial: bool, into: str | None, **options: Any
+    job: str,
+    directory: Path,
+    checkpoint: bool,
+    partial: bool,
+    into: str | None,
+    user: str | None,
+    **options: Any,
 ) -> None:
     """Download a job's results into DIR (default: here).
 
@@ -40,7 +47,7 @@ def fetch(
     """
     if checkpoint and partial:
         raise click.UsageError("Give --checkpoint or --partial, and not both.")
-    client = connect()
+    client = connect(user)
     whole = client.status(job)
     if into and whole.counts is not None:
         options["into"] = as_text(into)

@@ -8,7 +8,7 @@ import click
 
 from tidepool.cli import EXIT_FAILED
 from tidepool.cli.describe import headline, row_of
-from tidepool.cli.options import DURATION, complete_job, connect, json_option, state_option
+from tidepool.cli.options import DURATION, complete_job, connect, json_option, state_option, user_option
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, JobState, JobView, Stream, TidepoolError
 from tidepool.client.ahead import ahead
@@ -32,13 +32,14 @@ STUCK = (JobState.HELD, JobState.STRANDED)
     "--live", is_flag=True, help="Add the running instance's latest lines, marked as not committed."
 )
 @state_option
-def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | None) -> None:
+@user_option
+def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | None, user: str | None) -> None:
     """Print a job's committed output, byte for byte.
 
     Output is committed with each saved checkpoint, and at the end. A job that has printed since a save over
     ten minutes old is saved first. For an array, prints each job's in turn.
     """
-    client = connect(endless=follow)
+    client = connect(user, endless=follow)
     stream = Stream.STDERR if stderr else Stream.STDOUT
 
     def beginning(view: JobView) -> OutputPart | None:

@@ -1,4 +1,4 @@
-"""`tidepool hosts`, `pool` and `users`."""
+"""`tidepool hosts` and `pool`."""
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -9,10 +9,10 @@ from msgspec import structs
 
 from tidepool.cli.describe import tally
 from tidepool.cli.options import connect, json_option
-from tidepool.cli.text import fields, print_json, table
+from tidepool.cli.text import fields, print_json, table, utc
 from tidepool.model.fleet import HostInfo
 from tidepool.model.units import counted, format_rate, format_size
-from tidepool.model.views import CampusView, UserView
+from tidepool.model.views import CampusView
 
 UNDIALLABLE = "it only dials out"
 
@@ -46,11 +46,13 @@ def pool(as_json: bool) -> None:
         return
     headings = ("CAMPUS", "LABS", "HOSTS", "BUSY", "RESTORES", "UPLINK", "BUSIEST LINK", "CONTROLLER")
     click.echo(table(headings, map(_campus_row, view.campuses)) + "\n")
+    group = f" in {me.group}" if me.group else ""
     summary = [
         ("Jobs", tally(view.jobs) or "none"),
         ("Queue", f"{counted(view.users_waiting, 'user')} waiting; the limit is {view.max_queued:,} jobs"),
         ("Brokers", ", ".join(view.brokers)),
-        ("You", f"{me.name}, using {_usage(me)} of storage"),
+        ("You", f"{me.name}{group}, using {format_size(me.used)} of {format_size(me.quota)} of storage"),
+        ("Token", me.token and f"{me.token.id}, expires {utc(me.token.expires_at) or 'never'}"),
     ]
     networks = {campus.name: campus.network for campus in view.campuses}
     relayed = (
@@ -59,28 +61,6 @@ def pool(as_json: bool) -> None:
     slow = sorted({host for each in networks.values() for host in (*each.slow, *each.flapping)})
     notes = [("Relayed", ", ".join(relayed)), ("Slow hosts", ", ".join(slow)), ("Warning", view.warning)]
     click.echo(fields(summary + [(label, text) for label, text in notes if text]))
-
-
-@click.command()
-@json_option
-def users(as_json: bool) -> None:
-    """List the users, with their shares, storage and jobs (administrators only)."""
-    found = connect().admin.users()
-    if as_json:
-        print_json(found)
-        return
-    rows = (
-        (
-            user.name,
-            "admin" if user.admin else "user",
-            user.tokens,
-            user.shares,
-            _usage(user),
-            tally(user.jobs),
-        )
-        for user in found
-    )
-    click.echo(table(("USER", "ROLE", "TOKENS", "SHARES", "STORAGE", "JOBS"), rows))
 
 
 def _platform_of(host: HostInfo) -> dict[str, str | None]:
@@ -140,7 +120,3 @@ def _campus_row(campus: CampusView) -> tuple[object, ...]:
         f"{link}, {campus.link_use[link]:.0%} of budget" if link and campus.link_use[link] else None,
         campus.controller or "none in touch",
     )
-
-
-def _usage(user: UserView) -> str:
-    return f"{format_size(user.used)} of {format_size(user.quota)}"

@@ -1,6 +1,7 @@
 """Plain text for a terminal. Whatever a user or a host wrote is shown, never interpreted."""
 
 import re
+import time
 from collections.abc import Iterable, Sequence
 
 import click
@@ -19,6 +20,10 @@ def printable(text: str) -> str:
     if text.isprintable():
         return text
     return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in text)
+
+
+def utc(wall: float | None) -> str | None:
+    return None if wall is None else time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(wall))
 
 
 def note(message: str) -> None:

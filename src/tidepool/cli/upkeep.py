@@ -1,7 +1,6 @@
 """The commands that look after a running pool. docs/administering.md says when to use each."""
 
 import math
-import re
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -9,24 +8,18 @@ from pathlib import Path
 
 import click
 
-from tidepool.cli.options import DURATION, Parsed, connect, json_option
+from tidepool.cli.options import DURATION, connect, json_option
 from tidepool.cli.text import note, print_json, table
 from tidepool.client import Client
 from tidepool.config.fleet_file import read_fleet
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.units import counted
-from tidepool.model.upkeep import MONTH_PATTERN, BrokerHealth, DrainView, no_such_place
+from tidepool.model.upkeep import BrokerHealth, DrainView, no_such_place
 
 POLL_SECONDS = 0.5
 
 _timeout = click.option("--timeout", type=DURATION, help="Give up waiting after this long, and exit 1.")
-
-
-def _month(text: str) -> str:
-    if not re.fullmatch(MONTH_PATTERN, text):
-        raise TidepoolError(Code.INVALID, f"{text[:40]!r} is not a month. Write one such as 2027-01.")
-    return text
 
 
 @click.group()
@@ -41,38 +34,6 @@ def fleet_apply(file: Path) -> None:
     plans = read_fleet(file).plans
     connect().admin.apply_fleet(plans)
     click.echo(f"Applied the plans of {', '.join(plan.name for plan in plans)}.")
-
-
-@click.command()
-@click.option("--from", "first", type=Parsed("month", _month), help="The first month to count, as 2027-01.")
-@click.option("--to", "last", type=Parsed("month", _month), help="The last month to count.")
-@json_option
-def usage(first: str | None, last: str | None, as_json: bool) -> None:
-    """Show the hours that users ran, and that each campus and lab lent.
-
-    Only an administrator sees other users'. Months are in UTC, and by default all count.
-    """
-    if first and last and first > last:
-        raise click.UsageError("--from is later than --to.")
-    found = connect().admin.usage(first, last)
-    if as_json:
-        print_json(found)
-        return
-    users = ((u.user, u.campus, _hours(u.slot_seconds), _hours(u.core_seconds)) for u in found.users)
-    campuses = ((c.campus, *_lent_and_used(c.lent_slot_seconds, c.used_slot_seconds)) for c in found.campuses)
-    labs = (
-        (
-            lab.lab,
-            lab.campus,
-            _hours(lab.lent_host_seconds),
-            *_lent_and_used(lab.lent_slot_seconds, lab.used_slot_seconds),
-        )
-        for lab in found.labs
-    )
-    slots = ("SLOT-HOURS LENT", "USED", "SHARE")
-    click.echo(table(("USER", "CAMPUS", "SLOT-HOURS", "CORE-HOURS"), users) + "\n")
-    click.echo(table(("CAMPUS", *slots), campuses) + "\n")
-    click.echo(table(("LAB", "CAMPUS", "HOST-HOURS LENT", *slots), labs))
 
 
 @click.command()
@@ -197,11 +158,3 @@ def _unsettled(found: dict[Address, BrokerHealth | None]) -> list[str]:
         *(f"{each.name} is not ready ({each.state.rstrip('.')})" for each in unready),
         *(f"the vault of {name} lags" for name in sorted(_lagging(found.values()))),
     ]
-
-
-def _hours(seconds: float) -> str:
-    return f"{seconds / 3600:,.2f}"
-
-
-def _lent_and_used(lent: float, used: float) -> tuple[str, str, str | None]:
-    return _hours(lent), _hours(used), f"{used / lent:.0%}" if lent else None

@@ -1,6 +1,6 @@
 """What only an administrator may do."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing
 
 import msgspec
@@ -10,9 +10,20 @@ from tidepool.client.calls import Caller
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
 from tidepool.model import routes
+from tidepool.model.access import (
+    MAX_NEW_USERS,
+    AuditEntry,
+    AuditQuery,
+    GroupRequest,
+    GroupView,
+    NewUser,
+    NewUsersRequest,
+    TokenView,
+)
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.ids import Address, UserName
+from tidepool.model.ids import Address, GroupName, TokenId, UserName
+from tidepool.model.limits import MAX_PAGE, user_name
 from tidepool.model.routes import (
     ContainerRequest,
     FleetRequest,
@@ -45,24 +56,68 @@ class Admin:
         quota: int | None = None,
         shares: int | None = None,
         admin: bool | None = None,
+        group: GroupName | None = None,
     ) -> UserView:
-        """Make the user, or change the settings that are given."""
-        return self._call(routes.SET_USER, UserRequest(name, admin=admin, shares=shares, quota=quota))
+        """Make the user, or change the settings that are given. An empty `group` is none."""
+        return self._call(routes.SET_USER, UserRequest(name, admin, shares, quota, group))
 
-    def add_token(self, user: UserName) -> ClientConfig:
+    def add_users(
+        self, users: Sequence[NewUser], *, expires_in: float | None = None
+    ) -> dict[UserName, ClientConfig]:
+        """Make or change many users at once, and give each a client file as `add_token` does."""
+        brokers, users = (
+            self._brokers(),
+            [replace(each, secret=each.secret or _new_secret()) for each in users],
+        )
+        self.set_users(users, expires_in=expires_in)
+        return {user_name(u.name): ClientConfig(brokers, u.secret or "", self._config.ca) for u in users}
+
+    def set_users(self, users: Sequence[NewUser], *, expires_in: float | None = None) -> None:
+        """Likewise, with a token only for those who have a `secret`."""
+        for start in range(0, len(users), MAX_NEW_USERS):
+            self._call(
+                routes.ADD_USERS, NewUsersRequest(tuple(users[start : start + MAX_NEW_USERS]), expires_in)
+            )
+
+    def groups(self) -> tuple[GroupView, ...]:
+        return self._call(routes.GROUPS, Nothing()).groups
+
+    def set_group(self, name: GroupName, *, shares: int) -> GroupView:
+        return self._call(routes.SET_GROUP, GroupRequest(name, shares))
+
+    def add_token(self, user: UserName, *, expires_in: float | None = None) -> ClientConfig:
         """A client file with a new token for that user, and the pool's current brokers."""
         secret = _new_secret()
-        self._call(routes.ADD_TOKEN, TokenRequest(secret), user)
+        self._call(routes.ADD_TOKEN, TokenRequest(secret, expires_in), user)
         return ClientConfig(self._brokers(), secret, self._config.ca)
+
+    def tokens(self) -> tuple[TokenView, ...]:
+        """Users' tokens and join tokens, without their secrets."""
+        return self._call(routes.TOKENS, Nothing()).tokens
+
+    def revoke_token(self, token: TokenId) -> TokenView:
+        return self._call(routes.REVOKE_TOKEN, Nothing(), token)
+
+    def audit(
+        self, *, user: str | None = None, action: str | None = None, since: float | None = None
+    ) -> Iterator[AuditEntry]:
+        """Newest first. The arguments are as in `AuditQuery`."""
+        query = AuditQuery(user_name(user) if user and "@" in user else user, action, since, limit=MAX_PAGE)
+        while True:
+            page = self._call(routes.AUDIT, query)
+            yield from page.entries
+            if page.next is None:
+                return
+            query = replace(query, after=page.next)
 
     def revoke_user(self, user: UserName) -> UserView:
         """Revoke all of the user's tokens. Their jobs stay."""
         return self._call(routes.REVOKE_USER, Nothing(), user)
 
-    def add_join_token(self, grant: JoinGrant) -> str:
+    def add_join_token(self, grant: JoinGrant, *, expires_in: float | None = None) -> str:
         """A self-contained token with which nodes join as the grant says."""
         secret = _new_secret()
-        self._call(routes.ADD_JOIN_TOKEN, JoinTokenRequest(secret, grant))
+        self._call(routes.ADD_JOIN_TOKEN, JoinTokenRequest(secret, grant, expires_in))
         return JoinToken.make(grant.role, self._brokers(grant.campus), self._config.ca, secret).encode()
 
     def revoke_join_token(self, token: str) -> None:

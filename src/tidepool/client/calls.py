@@ -7,7 +7,7 @@ import msgspec
 
 from tidepool.client.transport import Transport
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.limits import check_job_id, check_key, check_name, check_spec
+from tidepool.model.limits import check_job_id, check_key, check_spec, name_in_path
 from tidepool.model.routes import LINGER_HEADER, MAX_BATCH, MAX_BODY_BYTES, A, BatchRequest, Q, Route
 from tidepool.model.views import Request, SubmitRequest
 
@@ -103,5 +103,5 @@ def _path(template: str, subject: str) -> str:
     if "{job}" in template:
         check_job_id(subject)
     if "{name}" in template:
-        check_name("name", subject)
+        subject = name_in_path(subject)
     return template.format(job=subject, name=subject)

@@ -19,6 +19,7 @@ from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.client.waiting import Waiting
 from tidepool.model import routes
+from tidepool.model.access import Me
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId, UserName, task_of
@@ -47,7 +48,6 @@ from tidepool.model.views import (
     RerunRequest,
     Saving,
     SubmitRequest,
-    UserView,
 )
 
 RESUME_TRIES = 3
@@ -532,7 +532,7 @@ class Client:
     def pool(self) -> PoolView:
         return self._call(routes.POOL, Nothing())
 
-    def me(self) -> UserView:
+    def me(self) -> Me:
         return self._call(routes.ME, Nothing())
 
     def _pages(self, route: Route[Listing, JobPage], subject: str, query: Listing) -> Iterator[JobView]:

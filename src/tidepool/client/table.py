@@ -5,7 +5,7 @@ import io
 import logging
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from difflib import get_close_matches
 from itertools import islice
@@ -23,7 +23,7 @@ _AS_DISPLAYED = re.compile(  # 1,5 or 1.234,5 or 1 200 or (3), a typographic min
     r"[-+]?[\d.]+[,\xa0\u202f]\d[\d.,\xa0\u202f]*([eE][-+]?\d+)?|\([\d.,]+\)|\u2212[\d.,]+"
     r"|#(N/A|[A-Z/0]+[!?])"
 )
-_TOTAL = re.compile(r"(grand )?totals?:?", re.IGNORECASE)
+TOTAL = re.compile(r"(grand )?totals?:?", re.IGNORECASE)
 
 log = logging.getLogger(__name__)
 
@@ -76,23 +76,17 @@ class Table:
 
 def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
     """The columns that `templates` name tell the header from any title above it, and so the separator too."""
-    text = _text_of(path)
+    text = text_of(path)
     wanted = {name for template in templates for name in names_in(template)}
-    own = _OWN_SEPARATOR.match(text)
-    candidates = [
-        (len(wanted.intersection(map(str.strip, cells))), -line, len(cells), separator)
-        for separator in (own[1] if own else SEPARATORS)
-        for line, cells in islice(_records(text, separator, path, strict=False), bool(own), MOST_TITLE_ROWS)
-    ]
-    _, above, _, separator = max(candidates, key=lambda each: each[:3], default=(0, 0, 0, ","))
-    records = ((line, cells) for line, cells in _records(text, separator, path) if line >= -above)
-    _, header = next(records, (0, []))
+    separator, start = find_header(text, path, lambda cells: len(wanted.intersection(map(str.strip, cells))))
+    below = ((line, cells) for line, cells in records(text, separator, path) if line >= start)
+    _, header = next(below, (0, []))
     columns = [name.strip() for name in header]
     for name, count in Counter(filter(None, columns)).items():
         if count > 1:
-            raise _invalid(f"{path}, line {-above}: {count} columns are called {name[:80]!r}. Rename them.")
+            raise _invalid(f"{path}, line {start}: {count} columns are called {name[:80]!r}. Rename them.")
     table = Table([], [], str(path))
-    for line, cells in islice(records, MAX_ARRAY + 1):
+    for line, cells in islice(below, MAX_ARRAY + 1):
         table.places.append(place := f"{path}, line {line} (row {len(table.rows) + 1})")
         if any(map(str.strip, cells[len(columns) :])):
             raise _invalid(
@@ -105,11 +99,23 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
         )
     table.number_rows(templates)
     used = table.require_columns(templates)
-    if -above > min(-each[1] for each in candidates):
-        log.warning("%s: line %d is taken as the header, and all above it is left out.", path, -above)
+    if start > find_header(text, path, lambda _: 0)[1]:
+        log.warning("%s: line %d is taken as the header, and all above it is left out.", path, start)
     for doubt in _doubts(table, used):
         log.warning("%s", doubt)
     return table
+
+
+def find_header(text: str, path: Path | str, score: Callable[[list[str]], int]) -> tuple[str, int]:
+    """The separator and the line whose cells score best, or else the first line."""
+    own = _OWN_SEPARATOR.match(text)
+    candidates = (
+        (score(cells), -line, len(cells), separator)
+        for separator in (own[1] if own else SEPARATORS)
+        for line, cells in islice(records(text, separator, path, strict=False), bool(own), MOST_TITLE_ROWS)
+    )
+    _, above, _, separator = max(candidates, key=lambda each: each[:3], default=(0, 0, 0, ","))
+    return separator, -above
 
 
 def _doubts(table: Table, used: list[str]) -> Iterator[str]:
@@ -121,11 +127,11 @@ def _doubts(table: Table, used: list[str]) -> Iterator[str]:
             yield f"{place} has nothing in {name!r}. If it is no job, delete it."
         for place, row in islice((each for each in table if _AS_DISPLAYED.fullmatch(each[1][name])), 1):
             yield f"{place}: the job gets {row[name]!r} as it stands, which few programs take for a number."
-    if _TOTAL.fullmatch(next(iter(table.rows[-1].values()), "")):
+    if TOTAL.fullmatch(next(iter(table.rows[-1].values()), "")):
         yield f"{table.places[-1]} looks like a total. If it is no job, delete it."
 
 
-def _text_of(path: Path | str) -> str:
+def text_of(path: Path | str) -> str:
     try:
         with open(path, "rb") as file:
             content = file.read(MAX_FILE_BYTES + 1)
@@ -141,7 +147,7 @@ def _text_of(path: Path | str) -> str:
         raise _invalid(f'{path}, line {line}: not UTF-8. Save the sheet as "CSV UTF-8".') from None
 
 
-def _records(
+def records(
     text: str, separator: str, path: Path | str, strict: bool = True
 ) -> Iterator[tuple[int, list[str]]]:
     """Those that are not blank, each with the line that it starts on."""

@@ -25,7 +25,7 @@ from tidepool.client.numbering import Change, Numbering
 from tidepool.client.progress import ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, UserName
-from tidepool.model.limits import check_name
+from tidepool.model.limits import user_name
 from tidepool.model.problem import HTTP_STATUS, error_in
 from tidepool.model.routes import ACT_AS_HEADER, FORGOTTEN, POSITION_HEADER, STAMP_HEADER
 from tidepool.net.addresses import LEADER_HEADER, split_address
@@ -104,8 +104,7 @@ class Transport:
         self._context = _trusting(config.ca)
         self._authorization = {"Authorization": f"Bearer {config.token}"}
         if as_user is not None:
-            check_name("user name", as_user)
-            self._authorization[ACT_AS_HEADER] = as_user
+            self._authorization[ACT_AS_HEADER] = user_name(as_user)
         self._patience = patience
         self._on_outage = on_outage
         self._told = False  # of the present outage, which all threads share

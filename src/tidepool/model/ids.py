@@ -7,6 +7,8 @@ HostName: TypeAlias = str
 LabName: TypeAlias = str
 CampusName: TypeAlias = str
 UserName: TypeAlias = str
+GroupName: TypeAlias = str  # any text; empty for none
+TokenId: TypeAlias = str  # the start of its hash
 Address: TypeAlias = str  # "host:port"
 Digest: TypeAlias = str  # BLAKE3, in hex
 RunId: TypeAlias = str  # random, made when an agent starts, never stored by it
@@ -15,6 +17,9 @@ Ticket: TypeAlias = str  # one prepared directory in one run of one agent; it st
 # Ids and names become file names, so whatever comes from outside is held to these.
 JOB_ID_PATTERN = r"\A[1-9][0-9]{0,17}(\.(0|[1-9][0-9]{0,8}))?\Z"
 NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+_ADDRESS_PATTERN = r"\A(?=.{3,128}\Z)[a-z0-9][a-z0-9._+'-]*@[a-z0-9-]+(\.[a-z0-9-]+)*\Z"
+USER_PATTERN = f"{NAME_PATTERN}|{_ADDRESS_PATTERN}"
+TOKEN_ID_CHARACTERS = 12
 DIGEST_PATTERN = r"\A[0-9a-f]{64}\Z"
 
 

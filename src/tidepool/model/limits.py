@@ -8,7 +8,7 @@ from pathlib import PurePosixPath
 import msgspec
 
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN
+from tidepool.model.ids import DIGEST_PATTERN, JOB_ID_PATTERN, NAME_PATTERN, USER_PATTERN, GroupName, UserName
 from tidepool.model.restart_files import is_glob
 from tidepool.model.software_links import MAX_SOFTWARE_LINKS
 from tidepool.model.spec import (
@@ -26,6 +26,7 @@ MAX_ARRAY = 1_000_000
 MAX_SPEC_BYTES = 128 << 10  # the command, the environment and the rest, encoded
 MAX_NAME_CHARACTERS = 200
 MAX_KEY_CHARACTERS = 200
+MAX_GROUP_CHARACTERS = 100
 MAX_FILES = 250_000  # in a job's inputs, its directory, a checkpoint and its results alike
 MAX_RESULT_PATTERNS = 1_000
 MAX_RESTART_GLOBS = 32
@@ -144,6 +145,34 @@ def check_name(what: str, name: str) -> None:
             f"{name[:80]!r} is not a valid {what}. Use 1 to 63 letters, digits, dots, dashes and "
             "underscores, starting with a letter or a digit."
         )
+
+
+def user_name(text: str) -> UserName:
+    """A mail address is the same user in any case."""
+    name = text.lower() if "@" in text and text.isascii() else text
+    if not re.match(USER_PATTERN, name):
+        raise _invalid(
+            f"{text[:80]!r} is not a valid user name. Use a mail address, or 1 to 63 letters, digits, dots, "
+            "dashes and underscores, starting with a letter or a digit."
+        )
+    return name
+
+
+def name_in_path(text: str) -> str:
+    """Of a user, a node or a token."""
+    if "@" in text:
+        return user_name(text)
+    check_name("name", text)
+    return text
+
+
+def group_name(text: str) -> GroupName:
+    name = " ".join(text.split())
+    if not (0 < len(name) <= MAX_GROUP_CHARACTERS and name.isprintable()):
+        raise _invalid(
+            f"A group's name is 1 to {MAX_GROUP_CHARACTERS} printable characters, not {text[:80]!r}."
+        )
+    return name
 
 
 def checked_timezone(name: str) -> str:

@@ -8,6 +8,19 @@ from typing import Annotated, Any, Generic, TypeAlias, TypeVar
 
 from msgspec import Meta, Struct
 
+from tidepool.model.access import (
+    AuditPage,
+    AuditQuery,
+    GroupRequest,
+    Groups,
+    GroupView,
+    Lifetime,
+    Me,
+    NewUsersRequest,
+    Secret,
+    Tokens,
+    TokenView,
+)
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobState, Stream
@@ -53,7 +66,6 @@ Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
 Offset: TypeAlias = Annotated[int, Meta(ge=0, le=1 << 62)]
 Limit: TypeAlias = Annotated[int, Meta(ge=1, le=MAX_PAGE)]
 Month: TypeAlias = Annotated[str, Meta(pattern=MONTH_PATTERN)]
-Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
 
 
 class Nothing(Request, frozen=True):
@@ -147,15 +159,17 @@ class UsageQuery(Request, frozen=True):
     last: Month | None = None
 
 
-class TokenRequest(Request, frozen=True):
+class TokenRequest(Request, frozen=True, omit_defaults=True):
     """The caller makes up the random secret, so that a repeat adds no second one."""
 
     secret: Secret
+    expires_in: Lifetime | None = None
 
 
-class JoinTokenRequest(Request, frozen=True):
+class JoinTokenRequest(Request, frozen=True, omit_defaults=True):
     secret: Secret
     grant: JoinGrant
+    expires_in: Lifetime | None = None
 
 
 class FleetRequest(Request, frozen=True):
@@ -237,7 +251,7 @@ REMOVE = Route("DELETE", _JOB, Nothing, Affected, "Forget what is over, with its
 HOSTS = Route("GET", "/v1/hosts", HostsQuery, HostPage, "List the hosts")
 POOL = Route("GET", "/v1/pool", Nothing, PoolView, "Show the campuses, links and queue")
 OVERVIEW = Route("GET", "/v1/overview", Nothing, Overview, "Show each host's state, the risks and shares")
-ME = Route("GET", "/v1/me", Nothing, UserView, "Show your quota and usage")
+ME = Route("GET", "/v1/me", Nothing, Me, "Show your quota, usage and token")
 USAGE = Route("GET", "/v1/usage", UsageQuery, Usage, "Show the time that was used and lent")
 DEFAULT_IMAGE = Route("GET", "/v1/image", Nothing, DefaultImage, "Show the image for VMs that name none")
 SET_DEFAULT_IMAGE = Route("POST", "/v1/image", ImageRequest, Nothing, "Set that image", admin=True)
@@ -249,6 +263,12 @@ SET_DEFAULT_CONTAINER = Route(
 )
 USERS = Route("GET", "/v1/users", Nothing, Users, "List the users", admin=True)
 SET_USER = Route("POST", "/v1/users", UserRequest, UserView, "Make or change a user", admin=True)
+ADD_USERS = Route("POST", "/v1/users/batch", NewUsersRequest, Nothing, "Add many, with tokens", admin=True)
+GROUPS = Route("GET", "/v1/groups", Nothing, Groups, "List the groups", admin=True)
+SET_GROUP = Route("POST", "/v1/groups", GroupRequest, GroupView, "Set a group's shares", admin=True)
+TOKENS = Route("GET", "/v1/tokens", Nothing, Tokens, "List users' tokens and join tokens", admin=True)
+REVOKE_TOKEN = Route("DELETE", "/v1/tokens/{name}", Nothing, TokenView, "Revoke one by its id", admin=True)
+AUDIT = Route("GET", "/v1/audit", AuditQuery, AuditPage, "Show who did what, newest first", admin=True)
 ADD_TOKEN = Route("POST", _TOKENS, TokenRequest, UserView, "Give a user a token", admin=True)
 REVOKE_USER = Route("DELETE", _TOKENS, Nothing, UserView, "Revoke all of a user's tokens", admin=True)
 ADD_JOIN_TOKEN = Route("POST", "/v1/join-tokens", JoinTokenRequest, Nothing, "Let nodes join", admin=True)

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import CampusName, HostName, JobId, LabName, UserName
+from tidepool.model.ids import CampusName, GroupName, HostName, JobId, LabName, UserName
 
 HEALTH_PATH = "/v1/broker"  # which each broker answers for itself
 MONTH_PATTERN = r"^[0-9]{4}-(0[1-9]|1[0-2])$"
@@ -58,6 +58,15 @@ class UserUsage(Struct, frozen=True):
     core_seconds: float = 0.0
 
 
+class GroupUsage(Struct, frozen=True):
+    """As `UserUsage`, for those who were in the group at the time. The empty name is for everyone else."""
+
+    group: GroupName
+    campus: CampusName
+    slot_seconds: float = 0.0
+    core_seconds: float = 0.0
+
+
 class LabUsage(Struct, frozen=True):
     """A host is lent while it is ready and not drained, with or without a job."""
 
@@ -77,12 +86,13 @@ class CampusUsage(Struct, frozen=True):
 
 
 class Usage(Struct, frozen=True):
-    """`users` is you alone, or for an administrator everyone."""
+    """`users` and `groups` are you and yours alone, or for an administrator all."""
 
     months: tuple[str, ...]  # all that have any record, as 2027-01, in UTC
     users: tuple[UserUsage, ...]
     campuses: tuple[CampusUsage, ...]
     labs: tuple[LabUsage, ...]
+    groups: tuple[GroupUsage, ...] = ()
 
 
 class BrokerHealth(Struct, frozen=True):

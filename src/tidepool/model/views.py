@@ -6,7 +6,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta, Struct
 
 from tidepool.model.fleet import CampusPlan, HostInfo
-from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, UserName
+from tidepool.model.ids import Address, CampusName, GroupName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
 from tidepool.model.network import NetworkReport
 from tidepool.model.spec import FILES, Bundle, Excerpt, JobSpec, Resources
@@ -218,13 +218,14 @@ class PoolView(Struct, frozen=True):
     inside_brokers: dict[CampusName, tuple[Address, ...]] = {}  # as each campus reaches its own, behind NAT
 
 
-class UserRequest(Request, frozen=True):
+class UserRequest(Request, frozen=True, omit_defaults=True):
     """Makes the user, or changes the settings that are given."""
 
     name: UserName
     admin: bool | None = None
     shares: int | None = None
     quota: int | None = None
+    group: GroupName | None = None  # empty for none
 
 
 class UserView(Struct, frozen=True):
@@ -233,8 +234,9 @@ class UserView(Struct, frozen=True):
     shares: int
     quota: int
     used: int
-    tokens: int
+    tokens: int  # that have not expired
     jobs: dict[JobState, int]
+    group: GroupName = ""
 
 
 class Role(StrEnum):

@@ -12,7 +12,7 @@ class Withdrawn(StrEnum):
 
     JOB = "job"  # named USER/ID, and then as in `broker/core/cancellations.py`
     MEMBER = "member"
-    JOIN_TOKEN = "join"  # by its hash, or by the CAMPUS/NAME of the controller that has used it up
+    TOKEN = "join"  # any one, by its hash; or the CAMPUS/NAME of the controller that has used one up
     USER_TOKENS = "tokens"
     ADMIN_ROLE = "admin"
 

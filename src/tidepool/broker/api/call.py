@@ -7,6 +7,7 @@ from typing import TypeAlias, TypeVar
 import msgspec
 from blake3 import blake3
 
+from tidepool.broker.api.access import audited
 from tidepool.broker.api.subjects import subject_of_key, subjects_of
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.callers import ChangeId, ForgottenError, NeedsPositionError
@@ -56,18 +57,20 @@ class Call:
                 subjects.append(subject_of_key(user, key))
             asked = msgspec.json.encode((route.method, route.path, user, self.subject, request))
             fingerprint = blake3(asked).digest(8)
+
+            def step() -> A:
+                return audited(core, self.token, user, route, self.subject, lambda: use(core, user))
+
             try:
                 if self.change_id is None:
-                    answer = core.callers.in_order(
-                        self.sent_after, fingerprint, subjects, lambda: use(core, user)
-                    )
+                    answer = core.callers.in_order(self.sent_after, fingerprint, subjects, step)
                     return answer, str(core.callers.position)
                 outcome = core.callers.once(
                     core.accounts.authenticate(self.token).name,
                     self.change_id,
                     fingerprint,
                     subjects,
-                    lambda: msgspec.msgpack.encode(use(core, user)),
+                    lambda: msgspec.msgpack.encode(step()),
                 )
             except ForgottenError as error:
                 return error, FORGOTTEN

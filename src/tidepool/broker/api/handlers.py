@@ -5,6 +5,7 @@ from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
+from tidepool.broker.api import access
 from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.rows import table_of, with_rows
@@ -13,6 +14,7 @@ from tidepool.broker.core.control import Control
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
+from tidepool.model.access import Act, Groups
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
 from tidepool.model.job import Stream, lost_output, readable_head
@@ -34,11 +36,11 @@ from tidepool.model.routes import (
     Route,
     StatusQuery,
     TailQuery,
-    TokenRequest,
     Users,
 )
+from tidepool.model.spec import JobSpec
 from tidepool.model.upkeep import Drains, Platforms
-from tidepool.model.views import JobPage, JobView, Member, Request, Role, UserRequest, UserView
+from tidepool.model.views import JobPage, JobView, Member, Request, Role
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
 HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
@@ -112,7 +114,7 @@ async def _tasks(call: Call, query: routes.TasksQuery) -> JobPage:
 
 async def _output(call: Call, query: OutputQuery) -> OutputPart:
     view, era = await call.watch(
-        lambda core, user: (_one_job(core, user, call.subject), core.era),
+        lambda core, user: (_job_to_read(core, user, call), core.era),
         lambda seen: seen[0].is_over or seen[0].output.head(query.stream).length > query.offset,
         query.wait,
     )
@@ -138,7 +140,7 @@ async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -
 
 
 async def _tail(call: Call, query: TailQuery) -> LiveTail:
-    view = await call.run(lambda core, user: _one_job(core, user, call.subject))
+    view = await call.run(lambda core, user: _job_to_read(core, user, call))
     tail = await call.leadership.tail(view.user, view.id, query.stream, query.offset)
     if tail is None:
         return LiveTail(view.epoch, query.offset, b"", in_reach=False)
@@ -151,26 +153,26 @@ async def _overview(call: Call, _: Nothing) -> Overview:
     return replace(overview, absent_servers=(*brokers, *overview.absent_servers))
 
 
+def _job_to_read(core: BrokerCore, user: UserName, call: Call) -> JobView:
+    view = _one_job(core, user, call.subject)
+    core.accounts.note_read(call.token, user, Act.JOB_LOGS, view.id)
+    return view
+
+
+async def _spec(call: Call, _: Nothing) -> JobSpec:
+    def read(core: BrokerCore, user: UserName) -> JobSpec:
+        spec = core.reports.spec(user, call.subject)
+        core.accounts.note_read(call.token, user, Act.JOB_SPEC, call.subject)
+        return spec
+
+    return await call.run(read)
+
+
 def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
     view = core.reports.status(user, job)
     if view.counts is not None:
         raise TidepoolError(Code.INVALID, f"{job} is an array. Ask for one of its jobs, such as {job}.0.")
     return view
-
-
-def _set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
-    core.accounts.set_user(request)
-    return core.reports.user(request.name)
-
-
-def _add_token(core: BrokerCore, _user: UserName, name: str, request: TokenRequest) -> UserView:
-    core.accounts.add_token(name, request.secret)
-    return core.reports.user(name)
-
-
-def _revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing) -> UserView:
-    core.accounts.revoke(name)
-    return core.reports.user(name)
 
 
 async def _revoke_member(call: Call, request: Nothing) -> Member:
@@ -241,7 +243,7 @@ _stop(routes.SAVE, lambda control, user, job, admin, r: control.save(user, job, 
 _step(routes.SAVING, lambda core, user, job, _: core.control.saving(user, job))
 _change(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
 _change(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
-_step(routes.SPEC, lambda core, user, job, _: core.reports.spec(user, job))
+_serve(routes.SPEC, _spec)
 _step(routes.HISTORY, lambda core, user, job, _: core.reports.history(user, job))
 _step(
     routes.HISTORIES,
@@ -259,7 +261,7 @@ _step(
 )
 _step(routes.POOL, lambda core, *_: core.reports.pool())
 _serve(routes.OVERVIEW, _overview)
-_step(routes.ME, lambda core, user, *_: core.reports.user(user))
+_serve(routes.ME, lambda call, _: call.run(lambda core, user: access.me(core, user, call.token)))
 _step(routes.USAGE, lambda core, user, _, q: core.meter.report(core.accounts.get(user), q.first, q.last))
 _step(routes.PLATFORMS, lambda core, *_: Platforms(core.drainer.platforms()))
 _step(routes.DRAINS, lambda core, *_: Drains(core.drainer.views()))
@@ -270,11 +272,17 @@ _step(routes.SET_DEFAULT_IMAGE, _set_default_image)
 _step(routes.DEFAULT_CONTAINER, lambda core, *_: DefaultContainer(core.storage.default_container))
 _step(routes.SET_DEFAULT_CONTAINER, _set_default_container)
 _step(routes.USERS, lambda core, *_: Users(core.reports.users()))
-_step(routes.SET_USER, _set_user)
-_step(routes.ADD_TOKEN, _add_token)
-_step(routes.REVOKE_USER, _revoke_user)
+_step(routes.SET_USER, access.set_user)
+_step(routes.ADD_USERS, access.add_users)
+_step(routes.ADD_TOKEN, access.add_token)
+_step(routes.REVOKE_USER, access.revoke_user)
+_step(routes.TOKENS, access.tokens)
+_step(routes.REVOKE_TOKEN, access.revoke_token)
+_step(routes.GROUPS, lambda core, *_: Groups(core.groups.views()))
+_step(routes.SET_GROUP, lambda core, _, __, request: core.groups.set_shares(request.name, request.shares))
+_step(routes.AUDIT, lambda core, _, __, query: core.audit.page(query))
 _step(routes.MEMBERS, _members)
 _serve(routes.REVOKE_MEMBER, _revoke_member)
-_act(routes.ADD_JOIN_TOKEN, lambda core, request: core.members.add_join_token(request.grant, request.secret))
+_act(routes.ADD_JOIN_TOKEN, lambda core, r: core.members.add_join_token(r.grant, r.secret, r.expires_in))
 _act(routes.REVOKE_JOIN_TOKEN, lambda core, request: core.members.revoke_join_token(request.secret))
 _act(routes.APPLY_FLEET, _apply_fleet)

@@ -11,7 +11,7 @@ from aiohttp import web
 from tidepool.broker.core.callers import ChangeId
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Stamp
-from tidepool.model.limits import check_job_id, check_name
+from tidepool.model.limits import check_job_id, name_in_path, user_name
 from tidepool.model.routes import (
     ACT_AS_HEADER,
     CHANGE_FORM,
@@ -33,9 +33,7 @@ UNREADABLE = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 def acting_as(request: web.Request) -> str | None:
     name = request.headers.get(ACT_AS_HEADER)
-    if name is not None:
-        check_name("user name", name)
-    return name
+    return None if name is None else user_name(name)
 
 
 def stamp_shown(request: web.Request) -> Stamp | None:
@@ -94,8 +92,7 @@ def _seconds(fields: Mapping[str, str], name: str) -> int:
 
 def subject_of(request: web.Request) -> str:
     if (name := request.match_info.get("name")) is not None:
-        check_name("name", name)
-        return name
+        return name_in_path(name)
     job = request.match_info.get("job", "")
     if job:
         check_job_id(job)

@@ -1,7 +1,8 @@
 """What each change is about. Changes that share no subject may be carried out in either order."""
 
-from tidepool.broker.core.accounts import hash_token
 from tidepool.broker.core.callers import WHOLE, Subject
+from tidepool.broker.core.tokens import hash_token, id_of
+from tidepool.model.access import NewUsersRequest
 from tidepool.model.ids import UserName
 from tidepool.model.routes import BatchRequest, JoinTokenRequest, TokenRequest
 from tidepool.model.views import Request, RerunRequest, SubmitRequest, UserRequest
@@ -20,8 +21,10 @@ def subjects_of(path: str, user: UserName, named: str, request: Request) -> list
         parts = request.submissions if isinstance(request, BatchRequest) else (request,)
         keys = (each.key for each in parts if isinstance(each, SubmitRequest | RerunRequest))
         return [*jobs, *(subject_of_key(user, key) for key in keys if key is not None)]
+    if isinstance(request, NewUsersRequest):
+        return [("users", WHOLE), ("tokens", WHOLE)]
+    if isinstance(request, JoinTokenRequest | TokenRequest):
+        return [("tokens", id_of(hash_token(request.secret))), *[(kind, named)] * bool(named)]
     if isinstance(request, UserRequest):
-        named = request.name
-    elif kind == "join-tokens" and isinstance(request, JoinTokenRequest | TokenRequest):
-        named = hash_token(request.secret)
+        named = request.name.lower() if "@" in request.name else request.name
     return [(kind, named or WHOLE)]

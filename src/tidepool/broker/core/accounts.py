@@ -1,26 +1,27 @@
-"""Users and their tokens. The ledger holds only a token's hash. The API decides who may call this."""
+"""Users and their tokens. The API decides who may call this."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from blake3 import blake3
 from msgspec.structs import replace
 
+from tidepool.broker.core.audit import Audit
+from tidepool.broker.core.groups import Groups
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Account, Snapshot, Table
+from tidepool.broker.core.tokens import Tokens, hash_token, id_of
 from tidepool.broker.signer import Signer
 from tidepool.model import limits
+from tidepool.model.access import Act, NewUser, TokenView
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import UserName
+from tidepool.model.ids import GroupName, JobId, TokenId, UserName
+from tidepool.model.units import format_size
 from tidepool.model.views import UserRequest
 from tidepool.model.withdrawals import Withdrawn
 
 ADMIN = "admin"  # whose token every broker can derive
 RESCUE_COUNTER = "rescue"  # rises, past any earlier ledger's, when the pool is left with no administrator
 MAX_TOKENS_PER_USER = 64  # so that revoking them all is one write
-
-
-def hash_token(token: str) -> str:
-    return blake3(token.encode(errors="backslashreplace")).hexdigest()
+TOKENS_A_STEP = 20  # each has up to three rows
 
 
 class Accounts:
@@ -28,11 +29,17 @@ class Accounts:
         self,
         snapshot: Snapshot,
         outbox: Outbox,
+        audit: Audit,
+        issued: Tokens,
+        groups: Groups,
         signer: Signer,
         default_quota: int,
-        set_shares: Callable[[UserName, int], None],
+        set_shares: Callable[[UserName, int, GroupName], None],
     ) -> None:
         self._outbox = outbox
+        self._audit = audit
+        self._issued = issued
+        self._groups = groups
         self._signer = signer
         self._default_quota = default_quota
         self._set_shares = set_shares
@@ -43,7 +50,8 @@ class Accounts:
             self._tokens[user].append(digest)
         self._demoted = dict(snapshot.rows(Table.DEMOTED, int))
         for account in self._accounts.values():
-            set_shares(account.name, account.shares)
+            groups.count_user(account.group, +1)
+            set_shares(account.name, account.shares, account.group)
 
     @property
     def rescue_token(self) -> str | None:
@@ -61,12 +69,13 @@ class Accounts:
                 Code.UNAUTHENTICATED,
                 "This pool does not know your token, or it was revoked. Ask an administrator for a new one.",
             )
+        self._issued.refuse_if_expired(digest, "Your token")
         return replace(self._accounts[user], admin=False) if digest in self._demoted else self._accounts[user]
 
     def may_report_withdrawals(self, token: str) -> bool:
         """An administrator's client is heard, but in a review not before the controllers' revocations."""
-        user, doubt = self._bearers.get(hash_token(token)), self._outbox.doubt
-        if user is None or doubt.copied or not self._accounts[user].admin:
+        user, doubt = self._bearers.get(digest := hash_token(token)), self._outbox.doubt
+        if user is None or doubt.copied or not self._accounts[user].admin or self._issued.has_expired(digest):
             return False
         return not (doubt.review and doubt.review.awaited) or self.may_end_review(token)
 
@@ -79,6 +88,10 @@ class Accounts:
     def demote_admin_tokens(self) -> None:
         """They keep an ordinary user's rights. ADMIN gets a new one."""
         era = self._outbox.floors.sequence
+        self._outbox.boundary()
+        self._audit.record(
+            Act.POOL_RECOVER, "", "the ledger went back in time, so entries may be missing here"
+        )
         for digest, user in self._bearers.items():
             if self._accounts[user].admin and digest not in self._demoted:
                 self._outbox.boundary()
@@ -107,6 +120,12 @@ class Accounts:
             account.require_admin()
         return account.name if as_user is None else self.get(as_user).name
 
+    def note_read(self, token: str, owner: UserName, act: Act, job: JobId) -> None:
+        """Call it once the read is allowed. Its answer then waits for the entry to be durable (rule 9)."""
+        if (reader := self._bearers[digest := hash_token(token)]) != owner:
+            with self._audit.acting(reader, id_of(digest)):
+                self._audit.record_read(act, job, owner)
+
     def get(self, user: UserName) -> Account:
         if user not in self._accounts:
             raise TidepoolError(Code.NOT_FOUND, f"There is no user {user[:80]!r}.")
@@ -116,94 +135,167 @@ class Accounts:
         return sorted(self._accounts)
 
     def count_tokens(self, user: UserName) -> int:
-        return len(self._tokens[user])
+        return sum(not self._issued.has_expired(digest) for digest in self._tokens[user])
+
+    def token_view(self, digest: str) -> TokenView:
+        return self._issued.dated(digest, TokenView(id_of(digest), "user", self._bearers[digest]))
+
+    def token_views(self, only: TokenId | None = None) -> dict[str, TokenView]:
+        """By their hashes."""
+        digests = (digest for user in self.names() for digest in self._tokens[user])
+        return {digest: self.token_view(digest) for digest in digests if only in (None, id_of(digest))}
 
     def set_user(self, request: UserRequest) -> Account:
         """Makes the user, or changes the settings that are given."""
-        limits.check_name("user name", request.name)
-        old = self._accounts.get(request.name) or Account(request.name, False, 1, self._default_quota)
-        account = Account(
-            request.name,
-            old.admin if request.admin is None else request.admin,
-            old.shares if request.shares is None else request.shares,
-            old.quota if request.quota is None else request.quota,
-        )
-        limits.check_range("shares", account.shares, 1, limits.MAX_SHARES)
-        limits.check_range("quota, in bytes,", account.quota, 0, limits.MAX_SIZE_BYTES)
-        if not account.admin:
-            self._require_another_admin(old)
+        account = self._as_asked(request)
+        old = self._accounts.get(account.name)
+        if account == old:
+            return account
+        is_demoted = old is not None and old.admin and not account.admin
+        if is_demoted:
+            self._require_another_admin(account.name, self._tokens[account.name])
         self._outbox.boundary()
-        if old.admin and not account.admin:
+        if is_demoted:
             self._outbox.withdraw(Withdrawn.ADMIN_ROLE, account.name)
         self._accounts[account.name] = account
         self._tokens.setdefault(account.name, [])
-        self._set_shares(account.name, account.shares)
+        self._groups.count_user(account.group, +1)
+        self._groups.count_user(old.group if old else "", -1)
+        self._set_shares(account.name, account.shares, account.group)
         self._outbox.put(Table.USER.key(account.name), account)
-        if old.admin and not account.admin:
+        changes = _changes(old or self._new(account.name), account)
+        self._audit.record(Act.USER_CHANGE if old else Act.USER_ADD, account.name, changes, account.name)
+        if is_demoted:
             self.keep_an_admin()
         return account
 
-    def add_token(self, user: UserName, token: str) -> None:
+    def add_users(self, users: Sequence[NewUser], expires_in: float | None) -> None:
+        """It may take many writes, and a repeat does only what is left."""
+        requests = [UserRequest(each.name, None, each.shares, each.quota, each.group) for each in users]
+        names = [self._as_asked(request).name for request in requests]
+        secrets = [(name, each.secret) for name, each in zip(names, users, strict=True) if each.secret]
+        if len(set(names)) < len(names) or len({secret for _, secret in secrets}) < len(secrets):
+            raise TidepoolError(Code.INVALID, "Each user must be named once, and have a secret of their own.")
+        for name, secret in secrets:
+            self._require_can_add(name, hash_token(secret))
+        for request in requests:
+            self.set_user(request)
+        for name, secret in secrets:
+            self.add_token(name, secret, expires_in)
+
+    def _new(self, name: UserName) -> Account:
+        return Account(name, False, 1, self._default_quota)
+
+    def _as_asked(self, request: UserRequest) -> Account:
+        name = limits.user_name(request.name)
+        old = self._accounts.get(name) or self._new(name)
+        account = Account(
+            name,
+            old.admin if request.admin is None else request.admin,
+            old.shares if request.shares is None else request.shares,
+            old.quota if request.quota is None else request.quota,
+            old.group if request.group is None else request.group and self._groups.named(request.group),
+        )
+        limits.check_range("shares", account.shares, 1, limits.MAX_SHARES)
+        limits.check_range("quota, in bytes,", account.quota, 0, limits.MAX_SIZE_BYTES)
+        return account
+
+    def add_token(self, user: UserName, token: str, expires_in: float | None = None) -> None:
         """`token` must be unguessable, as from `secrets.token_urlsafe(32)`."""
         self.get(user)
-        digest = hash_token(token)
-        if self._bearers.get(digest) == user:
-            return
-        if digest in self._bearers:
-            raise TidepoolError(Code.CONFLICT, "That token belongs to another user. Make a new one.")
-        if len(self._tokens[user]) >= MAX_TOKENS_PER_USER:
-            raise TidepoolError(
-                Code.TOO_LARGE, f"{user} has {MAX_TOKENS_PER_USER} tokens, the limit. Revoke them first."
-            )
-        self._outbox.boundary()
-        self._store_token(user, digest)
+        self._require_can_add(user, digest := hash_token(token))
+        if digest not in self._bearers:
+            self._outbox.boundary()
+            if len(self._tokens[user]) >= MAX_TOKENS_PER_USER:
+                self._drop_token(next(filter(self._issued.has_expired, self._tokens[user])))
+            self._store_token(user, digest, expires_in)
 
-    def _store_token(self, user: UserName, digest: str) -> None:
+    def _require_can_add(self, user: UserName, digest: str) -> None:
+        if self._bearers.get(digest, user) != user:
+            raise TidepoolError(Code.CONFLICT, "That token belongs to another user. Make a new one.")
+        if (
+            digest not in self._bearers
+            and user in self._tokens
+            and self.count_tokens(user) >= MAX_TOKENS_PER_USER
+        ):
+            raise TidepoolError(
+                Code.TOO_LARGE, f"{user} has {MAX_TOKENS_PER_USER} tokens, the limit. Revoke some first."
+            )
+
+    def _store_token(self, user: UserName, digest: str, expires_in: float | None = None) -> None:
         self._bearers[digest] = user
         self._tokens[user].append(digest)
         self._outbox.put(Table.TOKEN.key(digest), user)
+        self._issued.issue(digest, expires_in, user=user)
 
     def revoke(self, user: UserName) -> None:
         """Revokes all of the user's tokens. Their jobs carry on."""
-        self._require_another_admin(self.get(user))
+        self.get(user)
+        self._revoke(user, list(self._tokens[user]), Withdrawn.USER_TOKENS, user)
+
+    def revoke_digest(self, digest: str) -> None:
+        if user := self._bearers.get(digest):
+            self._revoke(user, [digest], Withdrawn.TOKEN, digest)
+
+    def _revoke(self, user: UserName, digests: list[str], kind: Withdrawn, name: str) -> None:
+        self._require_another_admin(user, digests)
         self._outbox.boundary()
-        self._outbox.withdraw(Withdrawn.USER_TOKENS, user)
-        self._drop_tokens(user)
-        if self.get(user).admin:
+        if len(digests) > TOKENS_A_STEP:
+            self._outbox.cut()
+        self._outbox.withdraw(kind, name)
+        for digest in digests:
+            self._drop_token(digest)
+            self._audit.record(Act.TOKEN_REVOKE, id_of(digest), user=user)
+        if self._accounts[user].admin:
             self.keep_an_admin()
 
-    def _drop_tokens(self, user: UserName) -> None:
-        for digest in self._tokens[user]:
-            del self._bearers[digest]
-            self._outbox.delete(Table.TOKEN.key(digest))
-            if self._demoted.pop(digest, None):
-                self._outbox.delete(Table.DEMOTED.key(digest))
-        self._tokens[user] = []
+    def _drop_token(self, digest: str) -> None:
+        self._tokens[self._bearers.pop(digest)].remove(digest)
+        self._outbox.delete(Table.TOKEN.key(digest))
+        self._issued.forget(digest)
+        if self._demoted.pop(digest, None):
+            self._outbox.delete(Table.DEMOTED.key(digest))
 
     def keep_an_admin(self) -> None:
         """A repeated withdrawal can leave none, as the ledger has lost the one who took over."""
-        admins, review = self._admins(), self._outbox.doubt.review
+        admins, review = set(map(self._bearers.get, self._admin_tokens())), self._outbox.doubt.review
         if ADMIN in admins or (admins and not review):
             return
         floors, last = self._outbox.floors, self._outbox.last_issued(RESCUE_COUNTER)
         if not (review and review.has_new_token):  # whose holder is repeating revocations of older ones
             self._outbox.skip(RESCUE_COUNTER, max(1, self._outbox.next_position + floors.skip - last))
         if ADMIN in self._accounts and not self._accounts[ADMIN].admin:
-            self._drop_tokens(ADMIN)
+            for digest in list(self._tokens[ADMIN]):
+                self._drop_token(digest)
         self.set_user(UserRequest(ADMIN, admin=True))
         token = self._signer.rescue_token(self._outbox.last_issued(RESCUE_COUNTER))
         self._store_token(ADMIN, hash_token(token))
 
-    def _admins(self) -> set[UserName]:
-        admins = (name for name, account in self._accounts.items() if account.admin)
-        return {name for name in admins if any(each not in self._demoted for each in self._tokens[name])}
+    def _admin_tokens(self) -> set[str]:
+        """Without those that expire, or time alone could leave the pool with no administrator."""
+        digests = (
+            each for name, account in self._accounts.items() if account.admin for each in self._tokens[name]
+        )
+        return {each for each in digests if each not in self._demoted and self._issued.end_of(each) is None}
 
-    def _require_another_admin(self, leaving: Account) -> None:
+    def _require_another_admin(self, user: UserName, leaving: list[str]) -> None:
         if (
-            leaving.admin
-            and not self._admins() - {leaving.name}
+            self._accounts[user].admin
+            and self._admin_tokens().issubset(leaving)
             and not (self._outbox.is_repeating or self._outbox.doubt.review)
         ):
             raise TidepoolError(
-                Code.CONFLICT, f"{leaving.name} is the only administrator. Give another one a token first."
+                Code.CONFLICT,
+                f"{user} is the only administrator with a token that never expires. Give another one such a "
+                "token first.",
             )
+
+
+def _changes(old: Account, new: Account) -> str:
+    changes = (
+        (old.admin != new.admin, "administrator" if new.admin else "no administrator"),
+        (old.group != new.group, f"group {new.group}" if new.group else "no group"),
+        (old.shares != new.shares, f"shares {new.shares}"),
+        (old.quota != new.quota, f"quota {format_size(new.quota)}"),
+    )
+    return ", ".join(words for has_changed, words in changes if has_changed)

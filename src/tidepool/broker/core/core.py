@@ -6,6 +6,7 @@ from functools import partial
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.admission import Admission
 from tidepool.broker.core.assignments import Assignments
+from tidepool.broker.core.audit import Audit
 from tidepool.broker.core.callers import Callers
 from tidepool.broker.core.changes import Changes
 from tidepool.broker.core.control import Control
@@ -14,6 +15,7 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.drains import Drainer
 from tidepool.broker.core.exports import Exports
+from tidepool.broker.core.groups import Groups
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.labels import Labels
@@ -26,6 +28,7 @@ from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.survey import Surveyor
+from tidepool.broker.core.tokens import Tokens
 from tidepool.broker.core.trust import LedgerTrust
 from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.uplinks import UplinkDivider
@@ -64,11 +67,21 @@ class BrokerCore:
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
         outbox = self._outbox = Outbox(snapshot, term, signer, clock)
+        audit = self.audit = Audit(snapshot, outbox, clock)
+        tokens = Tokens(snapshot, outbox, audit, clock)
+        groups = self.groups = Groups(snapshot, outbox, audit, lambda group, shares: None)
         accounts = self.accounts = Accounts(
-            snapshot, outbox, signer, settings.default_quota, queue.set_shares
+            snapshot,
+            outbox,
+            audit,
+            tokens,
+            groups,
+            signer,
+            settings.default_quota,
+            lambda user, shares, group: queue.set_shares(user, shares),
         )
         self.callers = Callers(snapshot, outbox, clock)
-        members = self.members = Members(snapshot, outbox)
+        members = self.members = Members(snapshot, outbox, audit, tokens)
         directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)
         histories = Histories(snapshot, outbox, directory, clock)
         jobs = self._jobs = Jobs(snapshot, outbox, queue, histories, settings.volume_jobs)
@@ -122,7 +135,7 @@ class BrokerCore:
         self.surveyor = Surveyor(self.reports, jobs, histories, queue, accounts, directory, clock)
         self.drainer = Drainer(members, directory, jobs, dispatcher)
         self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
-        self.meter = Meter(snapshot, outbox, jobs, directory, clock)
+        self.meter = Meter(snapshot, outbox, accounts, jobs, directory, clock)
         self.file_is_unused: Callable[[str, int], bool] = lambda name, sequence: False  # the shell knows
         self.is_resting: Callable[[str], bool] = lambda chore: False  # likewise
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
@@ -148,6 +161,8 @@ class BrokerCore:
     def is_dormant(self, key: str) -> bool:
         """Whether that record of the ledger is likely to stay as it is for weeks."""
         table, _, name = key.partition("/")
+        if table == Table.AUDIT:
+            return self.audit.is_finished(name)
         if table == Table.USAGE:
             return name[:7] < month_of(self._clock.wall)
         return table in _STILL_TABLES or (table in _JOBS_TABLES and self._jobs.is_over(name))

@@ -4,13 +4,15 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from tidepool.broker.core.accounts import hash_token
+from tidepool.broker.core.audit import Audit
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.broker.core.tokens import Tokens, hash_token, id_of
 from tidepool.model import limits
+from tidepool.model.access import Act, TokenView
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.ids import Address, CampusName, LabName
+from tidepool.model.ids import Address, CampusName, LabName, TokenId
 from tidepool.model.views import JoinGrant, Member, Role
 from tidepool.model.withdrawals import Withdrawn
 
@@ -19,10 +21,12 @@ _A_CAMPUS = "a campus"
 
 
 class Members:
-    def __init__(self, snapshot: Snapshot, outbox: Outbox) -> None:
+    def __init__(self, snapshot: Snapshot, outbox: Outbox, audit: Audit, issued: Tokens) -> None:
         self.on_member: Callable[[Member], None] = lambda member: None  # enrolled or revoked
         self.on_plans: Callable[[], None] = lambda: None
         self._outbox = outbox
+        self._audit = audit
+        self._issued = issued
         self._grants = dict(snapshot.rows(Table.JOIN, JoinGrant))
         self._unused = set(snapshot.raw(Table.UNUSED))
         self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
@@ -83,29 +87,43 @@ class Members:
         """Those that an administrator has applied."""
         return tuple(self._plans[campus] for campus in sorted(self._plans))
 
-    def add_join_token(self, grant: JoinGrant, token: str) -> None:
+    def add_join_token(self, grant: JoinGrant, token: str, expires_in: float | None = None) -> None:
         """`token` must be unguessable. It admits one server, or any number of hosts until it is revoked."""
         _check_lab(grant.role, grant.lab)
         names = _check_names(_place_names(grant.campus, grant.lab), self._meanings)
         digest = hash_token(token)
         if self._grants.get(digest, grant) != grant:
             raise TidepoolError(Code.CONFLICT, "That token is bound to another place. Make a new one.")
+        if digest in self._grants:
+            return
         self._outbox.boundary()
         self._meanings.update(names)
-        if grant.role is not Role.HOST and digest not in self._grants:
+        self._issued.issue(digest, expires_in, _described(grant))
+        if grant.role is not Role.HOST:
             self._unused.add(digest)
             self._outbox.put(Table.UNUSED.key(digest), True)
         self._grants[digest] = grant
         self._outbox.put(Table.JOIN.key(digest), grant)
 
+    def token_views(self, only: TokenId | None = None) -> dict[str, TokenView]:
+        """By their hashes."""
+        views = {}
+        for digest, grant in self._grants.items():
+            if only in (None, id_of(digest)):
+                state = "valid" if grant.role is Role.HOST or self._is_unused(digest, grant) else "used"
+                view = TokenView(id_of(digest), grant.role.value, None, grant.campus, grant.lab, state=state)
+                views[digest] = self._issued.dated(digest, view)
+        return views
+
     def grant_of(self, token: str) -> JoinGrant:
-        grant = self._grants.get(hash_token(token))
+        grant = self._grants.get(digest := hash_token(token))
         if grant is None:
             raise TidepoolError(
                 Code.UNAUTHENTICATED,
                 "This pool does not know that join token, or it was revoked. "
                 "Ask an administrator for a new one.",
             )
+        self._issued.refuse_if_expired(digest, "That join token")
         return grant
 
     def revoke_join_token(self, token: str) -> None:
@@ -134,10 +152,12 @@ class Members:
                 self.revoke_join_digest(digest)
 
     def revoke_join_digest(self, digest: str) -> None:
-        if self._grants.pop(digest, None):
+        if grant := self._grants.pop(digest, None):
             self._outbox.boundary()
-            self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
+            self._outbox.withdraw(Withdrawn.TOKEN, digest)
             self._outbox.delete(Table.JOIN.key(digest))
+            self._issued.forget(digest)
+            self._audit.record(Act.TOKEN_REVOKE, id_of(digest), _described(grant))
             self._use_up(digest)
             self._meanings = self._names_in_use(self._plans.values())
 
@@ -162,11 +182,12 @@ class Members:
                 f"Get another from `tidepool token {grant.role}`.",
             )
         is_new = name not in self._members
-        member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address, inside=inside))
+        with self._audit.acting(name, id_of(digest)):
+            member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address, inside=inside))
         if grant.role is not Role.HOST and is_new:  # a ledger that loses this write revokes the token
-            self._outbox.withdraw(Withdrawn.JOIN_TOKEN, digest)
+            self._outbox.withdraw(Withdrawn.TOKEN, digest)
         if grant.role is Role.SITE and is_new:  # and its review waits for this controller
-            self._outbox.withdraw(Withdrawn.JOIN_TOKEN, f"{grant.campus}/{name}")
+            self._outbox.withdraw(Withdrawn.TOKEN, f"{grant.campus}/{name}")
         self._use_up(digest)
         return member
 
@@ -184,7 +205,7 @@ class Members:
             )
         _check_names(_member_names(member), self._meanings)
         if known != member:
-            self._store(member)
+            self._store(member, None if known and known.key == member.key else Act.NODE_JOIN)
         return member
 
     def learn_key(self, member: Member, key: str) -> None:
@@ -199,7 +220,7 @@ class Members:
         if not member.revoked:
             if member.role is Role.BROKER and self.brokers() == (member.address,):
                 raise TidepoolError(Code.CONFLICT, f"{name} is the only broker. Add another one first.")
-            self._store(replace(member, revoked=True))
+            self._store(replace(member, revoked=True), Act.NODE_REVOKE)
             self._outbox.withdraw(Withdrawn.MEMBER, name)
         return self._members[name]
 
@@ -214,6 +235,8 @@ class Members:
         self._meanings = others | _check_names(names, others)
         for plan in plans:
             self._outbox.boundary()
+            if self._plans.get(plan.name) != plan:
+                self._audit.record(Act.POOL_FLEET, plan.name)
             self._plans[plan.name] = plan
             self._outbox.put(Table.PLAN.key(plan.name), plan)
         self.on_plans()
@@ -222,6 +245,7 @@ class Members:
         if drained == (name in self.drained):
             return
         self._outbox.boundary()
+        self._audit.record(Act.NODE_DRAIN if drained else Act.NODE_UNDRAIN, name)
         if drained:
             self.drained[name] = campus
             self._outbox.put(Table.DRAIN.key(name), campus)
@@ -249,12 +273,15 @@ class Members:
         self._barred.add(name)
         self._outbox.withdraw(Withdrawn.MEMBER, name)
         self._outbox.put(Table.BARRED.key(name), True)
+        self._audit.record(Act.NODE_REVOKE, name, "a name that the pool does not know")
         return Member(name, Role.HOST, "", revoked=True)
 
-    def _store(self, member: Member) -> None:
+    def _store(self, member: Member, act: Act | None = None) -> None:
         self._outbox.boundary()
         self._remember(member)
         self._outbox.put(Table.MEMBER.key(member.name), member)
+        if act:
+            self._audit.record(act, member.name, _described(member))
         self.on_member(member)
 
     def _remember(self, member: Member) -> None:
@@ -267,6 +294,10 @@ class Members:
         names += (name for plan in plans for name in _plan_names(plan))
         names += (name for member in self._members.values() for name in _member_names(member))
         return dict(names)
+
+
+def _described(node: JoinGrant | Member) -> str:
+    return f"{node.role} {f'in {node.lab} ' if node.lab else ''}on {node.campus}"
 
 
 def _check_names(names: list[tuple[str, str]], meanings: dict[str, str]) -> dict[str, str]:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
 from tidepool.broker.core.archive import rows_in
+from tidepool.broker.core.audit import pages_to_add
 from tidepool.broker.core.family import Volume
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, WITHDRAWAL_COUNTER
@@ -73,6 +74,8 @@ class _Merger:
         for user, account in self._theirs.rows(Table.USER, Account):
             if user not in self._ours.raw(Table.USER):  # with no access, which nobody here could have revoked
                 yield {Table.USER.key(user): _encode(replace(account, admin=False))}
+        for key, page in pages_to_add(self._ours, self._theirs).items():
+            yield {key: page}
         for number, rows in sorted(self._lost_submissions().items()):
             yield from self._submission(number, rows)
         for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):

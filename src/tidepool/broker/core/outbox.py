@@ -63,7 +63,7 @@ def last_withdrawal_in(snapshot: Snapshot) -> int:
 class Outbox:
     def __init__(self, snapshot: Snapshot, term: str, signer: Signer, clock: Clock) -> None:
         self._clock = clock
-        self._term = term
+        self.term = term
         self._signer = signer
         self._terms = dict(snapshot.rows(Table.TERM, int))
         self._counters = dict(snapshot.rows(Table.COUNTER, int))
@@ -77,6 +77,7 @@ class Outbox:
         self.is_repeating = False
         # For a change that knows its answer in its first write, and that another leader may finish.
         self.answer_early: Callable[[object], None] | None = None
+        self.before_cut: Callable[[], None] | None = None  # called once, to add to the batch that is ending
         self.routes: dict[CampusName, tuple[LinkId, int]] = {}  # to each served campus, with its generation
         self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
         self._sealed: list[Batch] = []
@@ -95,7 +96,7 @@ class Outbox:
         self._bytes += len(key) + len(value)
 
     def touch(self) -> None:
-        self.put(Table.TERM.key(self._term), self._sequence + 1)
+        self.put(Table.TERM.key(self.term), self._sequence + 1)
 
     def delete(self, key: str) -> None:
         self._batch.writes[key] = None
@@ -223,7 +224,7 @@ class Outbox:
         return self._sequence + 1
 
     def stamp(self) -> Stamp:
-        return self._signer.stamp(self.position, self._term)
+        return self._signer.stamp(self.position, self.term)
 
     def witness(self, stamp: Stamp) -> None:
         """Halts the broker for good if the stamp is genuine and the ledger lacks its write."""
@@ -265,13 +266,16 @@ class Outbox:
             raise TidepoolError(Code.UNAVAILABLE, self.doubt.explain())
 
     def _seal(self) -> None:
+        if last_writes := self.before_cut:
+            self.before_cut = None
+            last_writes()
         batch = self._batch
         if self._post:
             stamp = self.stamp()
             batch.messages = [(link, _stamped(item, stamp, self._clock.wall)) for link, item in self._post]
         if batch.writes:
-            self._sequence = self._terms[self._term] = self._sequence + 1
-            self.put(Table.TERM.key(self._term), self._sequence)
+            self._sequence = self._terms[self.term] = self._sequence + 1
+            self.put(Table.TERM.key(self.term), self._sequence)
         self._sealed.append(batch)
         self._begin_batch()
 

@@ -232,6 +232,7 @@ class Reports:
             self._storage.used(name),
             self._accounts.count_tokens(name),
             _nonzero(self._jobs.portfolios[name].counts),
+            account.group,
         )
 
     def users(self) -> tuple[UserView, ...]:

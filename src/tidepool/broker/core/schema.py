@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
-from tidepool.model.ids import Address, JobId, UserName
+from tidepool.model.ids import Address, GroupName, JobId, UserName
 from tidepool.model.job import JobState
 from tidepool.model.problem import Problem
 from tidepool.model.reasons import Reason
@@ -42,6 +42,9 @@ class Table(StrEnum):
     UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
+    ISSUED = "issued"  # the hash of a user's token or a join token: Issued
+    GROUP = "group"  # group: its shares, unless they are 1
+    AUDIT = "audit"  # its number: a page of the audit log
     DEMOTED = "demoted"  # the hash of an administrator's token from before a recovery: `Floors.sequence`
     CALLER = "caller"  # user/caller: LastChange
     JOIN = "join"  # a join token's hash: JoinGrant
@@ -51,7 +54,7 @@ class Table(StrEnum):
     OFFER = "offer"  # host: Offer
     PLAN = "plan"  # campus: CampusPlan
     DRAIN = "drain"  # lab or host: its campus
-    USAGE = "usage"  # month/user/USER/campus or month/lab/LAB/campus: a UserUsage's or LabUsage's seconds
+    USAGE = "usage"  # month/KIND/NAME/campus: the seconds of a UserUsage, a GroupUsage or a LabUsage
     POSTING = "posting"  # campus: Appointment
     ATTENDANCE = "attendance"  # campus: Attendance
     INPUTS = "inputs"  # user/digest: Inputs
@@ -153,12 +156,19 @@ class Account(Struct, frozen=True):
     admin: bool
     shares: int
     quota: int
+    group: GroupName = ""
 
     def require_admin(self) -> None:
         if not self.admin:
             raise TidepoolError(
                 Code.FORBIDDEN, "Only an administrator may do this. Use the administrator's client file."
             )
+
+
+class Issued(Struct, frozen=True):
+    at: float
+    by: str
+    expires_at: float | None
 
 
 class LastChange(Struct, frozen=True, array_like=True, gc=False):

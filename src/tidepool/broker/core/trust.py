@@ -375,12 +375,13 @@ class LedgerTrust:
                 self._control.cancel_again(name)
             case Withdrawn.MEMBER:
                 self._members.revoke(name)
-            case Withdrawn.JOIN_TOKEN if "/" in name:
+            case Withdrawn.TOKEN if "/" in name:
                 campus, _, name = name.partition("/")
                 if self._members.get(name) is None:
                     self._members.add(Member(name, Role.SITE, campus))
-            case Withdrawn.JOIN_TOKEN:
+            case Withdrawn.TOKEN:
                 self._members.revoke_join_digest(name)
+                self._accounts.revoke_digest(name)
             case Withdrawn.USER_TOKENS:
                 self._accounts.revoke(name)
             case Withdrawn.ADMIN_ROLE:

@@ -12,6 +12,7 @@ from datetime import UTC, datetime
 from operator import add
 from typing import NamedTuple, TypeAlias
 
+from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import Directory, tally
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
@@ -20,7 +21,7 @@ from tidepool.broker.core.schema import ONLY, Account, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName, JobId, LabName, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
-from tidepool.model.upkeep import CampusUsage, LabUsage, Usage, UserUsage
+from tidepool.model.upkeep import CampusUsage, GroupUsage, LabUsage, Usage, UserUsage
 
 CHARGE_SECONDS = 1.0
 LONGEST_CHARGE_SECONDS = 5.0  # a leader that was paused does not know what ran meanwhile
@@ -28,8 +29,9 @@ STORE_SECONDS = 60.0
 IDLE_TAB_SECONDS = 5.0  # between writes of the tab while no job runs
 FRESH_SECONDS = 2.0  # of a report, so that watchers cannot cause more writes than this allows
 
-USER, LAB = "user", "lab"
-Totals: TypeAlias = dict[tuple[str, ...], list[float]]  # by month, USER or LAB, its name and the campus
+SLASH = "\x1f"  # in a group's name, as a key's parts are joined by the real one
+USER, GROUP, LAB = "user", "group", "lab"
+Totals: TypeAlias = dict[tuple[str, ...], list[float]]  # by month, kind, name and the campus
 
 
 _Tab: TypeAlias = list[tuple[tuple[str, ...], list[float]]]
@@ -44,9 +46,16 @@ class _Load(NamedTuple):
 
 class Meter:
     def __init__(
-        self, snapshot: Snapshot, outbox: Outbox, jobs: Jobs, directory: Directory, clock: Clock
+        self,
+        snapshot: Snapshot,
+        outbox: Outbox,
+        accounts: Accounts,
+        jobs: Jobs,
+        directory: Directory,
+        clock: Clock,
     ) -> None:
         self._outbox = outbox
+        self._accounts = accounts
         self._jobs = jobs
         self._directory = directory
         self._clock = clock
@@ -85,15 +94,19 @@ class Meter:
             self._store()
         sums: Totals = {}
         for (month, kind, name, campus), seconds in self._stored.items():
-            is_shown = kind == LAB or asker.admin or name == asker.name
+            name = name.replace(SLASH, "/")
+            is_shown = kind == LAB or asker.admin or name == (asker.group if kind == GROUP else asker.name)
             if is_shown and (first or month) <= month <= (last or month):
                 _add(sums, (kind, name, campus), seconds)
         rows = sorted(sums.items())
         labs = tuple(
             LabUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == LAB
         )
-        users = (UserUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == USER)
-        return Usage(tuple(sorted({key[0] for key in self._stored})), tuple(users), _by_campus(labs), labs)
+        users = [UserUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == USER]
+        groups = [GroupUsage(name, campus, *each) for (kind, name, campus), each in rows if kind == GROUP]
+        groups += _in_no_group(users, groups) if asker.admin else ()
+        months = tuple(sorted({key[0] for key in self._stored}))
+        return Usage(months, tuple(users), _by_campus(labs), labs, tuple(groups))
 
     def _follow(self, job: JobId, record: JobRecord | None) -> None:
         if old := self._running.pop(job, None):
@@ -120,7 +133,7 @@ class Meter:
         for (user, campus), jobs in self._user_jobs.items():
             if campus in self._outbox.routes:
                 cores = self._user_cores[user, campus]
-                _add(self._unstored, (month, USER, user, campus), [jobs * seconds, cores * seconds])
+                self._charge_user(month, user, campus, [jobs * seconds, cores * seconds])
         for campus in self._outbox.routes:
             hosts = self._directory.campuses[campus]
             for lab in sorted(hosts.labs):
@@ -129,9 +142,14 @@ class Meter:
                     _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
         for (user, campus, lab, cores), more in self._corrections.items():
             if more and campus in self._outbox.routes:
-                _add(self._unstored, (month, USER, user, campus), [more, cores * more])
+                self._charge_user(month, user, campus, [more, cores * more])
                 _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, more])
         self._corrections.clear()
+
+    def _charge_user(self, month: str, user: UserName, campus: CampusName, seconds: list[float]) -> None:
+        _add(self._unstored, (month, USER, user, campus), seconds)
+        if group := self._accounts.get(user).group:
+            _add(self._unstored, (month, GROUP, group.replace("/", SLASH), campus), seconds)
 
     def _store(self) -> None:
         """In one batch with the tab's removal, or a new leader would count something twice."""
@@ -151,6 +169,17 @@ def month_of(wall: float) -> str:
 def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:
     before = totals.get(key)
     totals[key] = list(map(add, before, seconds)) if before else seconds
+
+
+def _in_no_group(users: list[UserUsage], groups: list[GroupUsage]) -> list[GroupUsage]:
+    """As what is left, so that the two tables add up to the same, also for months that knew no groups."""
+    sums: Totals = {}
+    for sign, rows in ((1, users), (-1, groups)):
+        for row in rows:
+            _add(sums, (row.campus,), [sign * row.slot_seconds, sign * row.core_seconds])
+    return [
+        GroupUsage("", campus, *seconds) for (campus,), seconds in sorted(sums.items()) if seconds[0] > 0.01
+    ]
 
 
 def _by_campus(labs: Iterable[LabUsage]) -> tuple[CampusUsage, ...]:

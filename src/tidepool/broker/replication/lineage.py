@@ -10,9 +10,10 @@ from typing import TypeAlias
 
 import msgspec
 
-from tidepool.broker.core.schema import ONLY, Appointment, Doubt, Table
+from tidepool.broker.core.audit import pages_to_add
+from tidepool.broker.core.schema import ONLY, Appointment, Doubt, Snapshot, Table
 from tidepool.broker.ledger.checksum import KEY, Checksum, terms, with_checksum
-from tidepool.broker.ledger.cold import files_in
+from tidepool.broker.ledger.cold import files_in, without_files
 from tidepool.broker.ledger.interface import Record
 
 HALT = Table.HALT.key(ONLY)
@@ -20,7 +21,7 @@ _BELIEVED = "believed"  # it means nothing once the ledger has been witnessed
 _FOUNDED = "founded"  # a write, and a hash of the ledger's substance as it was then
 # What a leader writes by itself, with no user and no job. Any other record is substance.
 _BOOKS = {KEY, _BELIEVED, _FOUNDED, Table.TERM, Table.HALT, Table.DOUBT, Table.POSTING, Table.ATTENDANCE}
-_BOOKS |= {Table.OFFER, Table.TAB, Table.USAGE, Table.GIVEN_UP}
+_BOOKS |= {Table.OFFER, Table.TAB, Table.USAGE, Table.GIVEN_UP, Table.AUDIT}
 
 Write: TypeAlias = tuple[str, int]  # the key of its term, and its sequence
 
@@ -77,6 +78,7 @@ def give_way(records: list[Record], newer: list[Record]) -> list[Record]:
     for key, value in records:
         if key.startswith(tables) and Table.WITHDRAWAL.key(number := key.partition("/")[2]) not in taken:
             taken[Table.OWED.key(number)] = value
+    taken |= pages_to_add(Snapshot(without_files(newer)), Snapshot(without_files(records)))
     if (idle_since := _idle_since(records)) and has(newer, idle_since):
         taken |= _promises(records, taken)
     return with_checksum((taken | _substance_at(last_write(newer), taken.items())).items())

@@ -10,7 +10,7 @@ from typing import NamedTuple, Self
 
 from msgspec import Struct
 
-from tidepool.model.ids import JOB_ID_PATTERN, NAME_PATTERN, Digest, JobId, UserName
+from tidepool.model.ids import JOB_ID_PATTERN, USER_PATTERN, Digest, JobId, UserName
 
 
 class Section(StrEnum):
@@ -19,7 +19,7 @@ class Section(StrEnum):
     LEDGER = "ledger"  # one cold file, which belongs to no user
 
 
-_is_user = re.compile(NAME_PATTERN).match
+_is_user = re.compile(USER_PATTERN).match
 _is_numbered_digest = re.compile(r"\A[0-9]{1,18}-[0-9a-f]{64}\Z").match
 _IS_NAME = {
     Section.JOBS: re.compile(JOB_ID_PATTERN).match,

@@ -8,6 +8,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.labels import label_for
 from tidepool.broker.core.uplinks import Shares, Way
 from tidepool.broker.vault.namespace import Namespace, Section
+from tidepool.model.access import Act
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Gap, Output
@@ -105,6 +106,7 @@ class ReadResults(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_owner(core.accounts.acting_user(self.token, self.as_user), self.job)
+        core.accounts.note_read(self.token, record.user, Act.JOB_FETCH, self.job)
         return Answer(Grant(Namespace.of_job(record.user, record.id), record.results))
 
 
@@ -117,6 +119,7 @@ class ReadCheckpoint(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
         bundle = core.exports.files(user, self.job, self.bundle)
+        core.accounts.note_read(self.token, user, Act.JOB_FETCH, self.job)
         return Answer(Grant(inputs_namespace(core, user, bundle.digest), bundle))
 
 
@@ -209,7 +212,7 @@ class BookCatchUp(_Question, frozen=True):
         return Answer(rate=core.uplinks.book_catch_up(self.broker))
 
 
-Routine: TypeAlias = WriteForJob | ReadInputs | ReadResults  # every job's, and they change nothing
+Routine: TypeAlias = WriteForJob | ReadInputs | ReadResults  # every job's, and they change no job
 
 
 class Several(_Question, frozen=True):

@@ -1,0 +1,89 @@
+"""What the routes about users, tokens and the audit log do."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from msgspec.structs import asdict
+
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.tokens import hash_token, id_of
+from tidepool.model import routes
+from tidepool.model.access import Act, Me, NewUsersRequest, Tokens, TokenView
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import TokenId, UserName
+from tidepool.model.routes import BatchAnswer, Nothing, Route, TokenRequest
+from tidepool.model.views import Submitted, UserRequest, UserView
+
+A = TypeVar("A")
+
+_ACTS = {
+    routes.SUBMIT: Act.JOB_SUBMIT,
+    routes.SUBMIT_BATCH: Act.JOB_SUBMIT,
+    routes.REMOVE: Act.JOB_REMOVE,
+    routes.SET_DEFAULT_IMAGE: Act.POOL_IMAGE,
+    routes.SET_DEFAULT_CONTAINER: Act.POOL_CONTAINER,
+}
+
+
+def audited(
+    core: BrokerCore, token: str, user: UserName, route: Route[Any, Any], job: str, step: Callable[[], A]
+) -> A:
+    """Carries out any change. Those to users, tokens and nodes make their own entries."""
+    actor = core.accounts.authenticate(token).name
+    act = _ACTS.get(route) or (f"job.{route.path.rpartition('/')[2]}" if "{job}" in route.path else "")
+    made: list[str] = []
+
+    def record() -> None:
+        subject, detail = (job, f"as {made[0]}" if made else "") if job else (", ".join(made)[:80], "")
+        core.audit.record(act, subject, detail, "" if route.admin else user)
+
+    with core.audit.acting(actor, id_of(hash_token(token))):
+        if not (act and (route.admin or actor != user)):
+            return step()
+        with core.audit.recording(record):
+            answer = step()
+            if isinstance(answer, Submitted):
+                made.append(answer.id)
+            elif isinstance(answer, BatchAnswer):
+                made += (each for each in answer.outcomes if isinstance(each, str))
+            return answer
+
+
+def me(core: BrokerCore, user: UserName, token: str) -> Me:
+    return Me(**asdict(core.reports.user(user)), token=core.accounts.token_view(hash_token(token)))
+
+
+def set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
+    return core.reports.user(core.accounts.set_user(request).name)
+
+
+def add_users(core: BrokerCore, _user: UserName, _subject: str, request: NewUsersRequest) -> Nothing:
+    core.accounts.add_users(request.users, request.expires_in)
+    return Nothing()
+
+
+def add_token(core: BrokerCore, _user: UserName, name: str, request: TokenRequest) -> UserView:
+    core.accounts.add_token(name, request.secret, request.expires_in)
+    return core.reports.user(name)
+
+
+def revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing) -> UserView:
+    core.accounts.revoke(name)
+    return core.reports.user(name)
+
+
+def tokens(core: BrokerCore, _user: UserName, _subject: str, _request: Nothing) -> Tokens:
+    return Tokens((*core.accounts.token_views().values(), *core.members.token_views().values()))
+
+
+def revoke_token(core: BrokerCore, _user: UserName, token: TokenId, _request: Nothing) -> TokenView:
+    for views, revoke in (
+        (core.accounts.token_views(token), core.accounts.revoke_digest),
+        (core.members.token_views(token), core.members.revoke_join_digest),
+    ):
+        for digest, view in views.items():
+            revoke(digest)
+            return view
+    raise TidepoolError(
+        Code.NOT_FOUND, f"No token has the id {token}, or it was revoked. `tidepool token list` shows them."
+    )
