@@ -38,6 +38,17 @@ not offered that kind for a second.
 | The same, for a few seconds | After that, every freed slot is a race that the queue wins, since the broker hears first. |
 | **The queue gets only openings that stood free for 3 s** | Each slot is offered to the restores first. While one is stuck, a start is 3 to 6 s late. |
 
+## One owner for reservations
+The leader knew shares and guessed at hosts, while campuses kept hosts for waiting jobs in the order of their coming. So a small job that waited on a campus took the place that a large one had left ([990](bugs/990-shares-ignored-for-larger-jobs.md)).
+
+| Option | Outcome |
+|---|---|
+| Send each waiting job's rank to its campus | By argument: ranks change with every start, and a campus would also need those of the jobs that are still queued. |
+| Have the leader choose every host | By argument: it would need the links, copies and health that only campuses know. |
+| **The leader reserves hosts, and names them to the campus with each job that must leave them alone** | No new message and no state on the campus. A controller of 0.4.0 ignores the field, and loses only the reservation. |
+
+A host is reserved only when a job is about to be overtaken, and counts in its user's share at once. So fairness itself limits how many a user gets, and a pool without rivals idles nothing.
+Campuses still keep hosts for restores, which have no turn to wait for, and clear disks of copies, which the leader cannot see.
+
 ## What it does not do
-A slot counts the same whatever its size, and past use is forgotten. No room is kept back for a large job, so on hosts
-with several slots a stream of small jobs can keep it waiting.
+Past use is forgotten. Where disk runs out before cores and memory do, one job of each size waits on a campus, in the order of their coming.

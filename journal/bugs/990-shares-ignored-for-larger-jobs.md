@@ -1,6 +1,6 @@
 # 990: a user whose jobs are larger than the others' does not get her share
 
-State: partly fixed.
+State: fixed. What follows is the first attempt. [The second](../fair-share.md#one-owner-for-reservations) replaced it, and closed the open case.
 
 **Found by** independent testing of every promise. With 20 shares to 1 and jobs of four cores, she ran 4 jobs against 19.
 

@@ -60,6 +60,7 @@ def test_cores_that_are_gathered_for_a_new_job_go_to_another_campuss_restore():
     [job] = start_on_north(pool, LONG)
     pool.until_state(pool.submit(), "running")
     wide = pool.submit(cores=4)
+    pool.submit()  # which would overtake it
     pool.run(20)
     assert "gathering" in pool.status(wide).reason
     pool.runner(job).kill()
@@ -106,7 +107,6 @@ def test_a_user_whose_jobs_are_large_gets_her_share(size):
     assert ada >= 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 990: only the smallest kind is held back")
 def test_and_when_the_other_has_queued_a_yet_smaller_job():
     ada, _ = contest(20, {"memory": SLOT.memory - MIB, "array": 2000}, cores=4)
     assert ada >= 7

@@ -174,7 +174,7 @@ class Load(Message, frozen=True):
     last_resort: bool = False  # its saves must cross an uplink that is too thin for them
     uplink_granted: tuple[int, int] = (0, 0)  # to checkpoints, out and in; the vaults keep to what is left
     waiting_moves: int = 0  # off drained or closing hosts, that another campus's slot would serve
-    # New jobs that fit none of its free slots, and for which it is making room. None if it never does.
+    # New jobs for which its free slots lack only disk, and it is making room. None if it never does.
     misfits: tuple[JobId, ...] | None = None
     slots_wanted: int = 0  # on other campuses, for restores whose copies are expected back shortly
     network: NetworkReport = NetworkReport()
@@ -200,6 +200,7 @@ class JobNews(Message, frozen=True):
     dispatched: bool = False  # it comes from the queue, and takes one of the campus's openings
     answers: int | None = None  # the `Change.version` that this answers
     refusal: str = ""  # why that change was not applied
+    reserved: tuple[HostName, ...] = ()  # hosts that the queue keeps for other jobs than this dispatched one
 
 
 CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Invite | Witness | Stranger | Load

@@ -54,7 +54,9 @@ class FairQueue(Generic[Kind]):
         self._lines: dict[UserName, dict[Kind, _Line]] = {}
         self._standings: dict[UserName, _Standing] = {}
         self._served = 0
-        self.passed_over: set[Kind] = set()  # of the users who have missed their turns in this round
+        self.passed_over: dict[
+            tuple[UserName, Kind], None
+        ] = {}  # lines that have missed a turn in this round
 
     @property
     def users_waiting(self) -> int:
@@ -63,8 +65,20 @@ class FairQueue(Generic[Kind]):
     def kinds(self, user: UserName) -> Collection[Kind]:
         return self._lines.get(user, {})
 
-    def all_kinds(self) -> Iterator[Kind]:
-        return (kind for lines in self._lines.values() for kind in lines)
+    def places(self, user: UserName, kind: Kind) -> Collection[int]:
+        return self._lines[user][kind].places if kind in self.kinds(user) else ()
+
+    def first(self, user: UserName, kind: Kind) -> int:
+        return self._lines[user][kind].first()
+
+    def rank(self, user: UserName, more_slots: int = 0) -> tuple[float, int, UserName]:
+        """The lowest has the next turn."""
+        standing = self._standing(user)
+        return (standing.slots + more_slots) / standing.shares, standing.last_served, user
+
+    def note_served(self, user: UserName) -> None:
+        self._served += 1
+        self._standing(user).last_served = self._served
 
     def slots(self, user: UserName) -> int:
         return self._standing(user).slots
@@ -96,35 +110,29 @@ class FairQueue(Generic[Kind]):
 
         A kind that has not fitted is taken not to fit for the rest of this round.
         """
-        users = [self._rank(user) for user in self._lines]
+        users = [self.rank(user) for user in self._lines]
         heapq.heapify(users)
         misfits: set[Kind] = set()
-        self.passed_over = set()
+        self.passed_over = {}
         while users:
             user = heapq.heappop(users)[-1]
             turn = self._oldest_that_fits(user, fits, misfits)
             if turn:
-                self._served += 1
-                self._standing(user).last_served = self._served
+                self.note_served(user)
                 yield turn
-                heapq.heappush(users, self._rank(user))
-            else:
-                self.passed_over.update(self.kinds(user))
+                heapq.heappush(users, self.rank(user))
 
     def _oldest_that_fits(
         self, user: UserName, fits: Callable[[Kind], bool], misfits: set[Kind]
     ) -> tuple[Kind, int] | None:
         lines = self._lines.get(user, {})
-        fronts = [(kind, line.first()) for kind, line in lines.items() if kind not in misfits]
+        fronts = [(kind, line.first()) for kind, line in lines.items()]
         for kind, place in sorted(fronts, key=lambda front: front[1]):
-            if fits(kind):
+            if kind not in misfits and fits(kind):
                 return kind, place
             misfits.add(kind)
+            self.passed_over[user, kind] = None
         return None
-
-    def _rank(self, user: UserName) -> tuple[float, int, UserName]:
-        standing = self._standing(user)
-        return standing.slots / standing.shares, standing.last_served, user
 
     def _standing(self, user: UserName) -> _Standing:
         if user not in self._standings:

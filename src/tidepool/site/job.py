@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import bound_platform, disk_to_start, disk_with_copy
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, InstanceReport
-from tidepool.model.ids import CampusName, Ticket
+from tidepool.model.ids import CampusName, HostName, Ticket
 from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal
 from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
@@ -83,6 +83,7 @@ class Run:
         self.platform: Platform | None = None  # that its runner's snapshots are bound to, while it is at work
         self.kept_afar: list[Host] = []  # of other campuses, while it waits for room
         self.asked_afar_at = -inf
+        self.reserved: tuple[HostName, ...] = ()  # for other jobs, by the queue that it has just left
         self.unanswered = 0  # candidates in a row whose host did not answer in time
         self.overdue = 0  # candidates that were not ready in time
         self.started_at: float | None = None  # of the runner, on our clock
@@ -106,7 +107,7 @@ class Run:
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
-        self.platform = None
+        self.platform, self.reserved = None, ()
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
         self._may_have_paused, self._paused_seconds, self.freshness = False, inf, Freshness()
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0

@@ -55,8 +55,11 @@ class Records:
         job = state.jobs.get(record.id)
         if job is None:
             if ours and news.spec:
-                self._adopt(Job(record, news.spec, state.clock.now))
+                self._adopt(job := Job(record, news.spec, state.clock.now))
+                job.run.reserved = news.reserved
             return
+        if news.dispatched:
+            job.run.reserved = news.reserved
         if record.version > job.record.version:
             self._update(job, record)
             if not ours:

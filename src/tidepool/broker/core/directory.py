@@ -4,7 +4,7 @@ Only offers are durable, so that a job too large for the pool is refused even wh
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -53,21 +53,19 @@ class Demand(Struct, frozen=True, cache_hash=True):
         has_disk = self.needs.disk + self.data_disk <= offer.total.disk
         return has_disk and self.needs.within(offer.total) and self.suited_by(offer)
 
-    def displaced_by(self, other: "Demand") -> int:
-        """How many places for such jobs one of another kind takes, if that is larger."""
-        mine, its = self.needs, other.needs
-        times = max(-(-its.cores // mine.cores), -(-its.memory // mine.memory))
-        return times if times > 1 else 0
-
-    def times_in(self, room: Room) -> int:
-        """A released job's own copy may be what takes the disk, and its campus allows for that."""
-        needs, free = self.needs, room.free
-        return min(
-            room.slots,
-            free.memory // needs.memory,
-            room.slots if self.home else free.disk // (needs.disk + self.data_disk),
-            free.cores // needs.cores,
+    def fits_but_for_disk(self, room: Room) -> bool:
+        return (
+            room.slots > 0 and self.needs.cores <= room.free.cores and self.needs.memory <= room.free.memory
         )
+
+    def has_disk_in(self, room: Room) -> bool:
+        """A released job's own copy may be what takes the disk, and its campus allows for that."""
+        return self.home is not None or self.needs.disk + self.data_disk <= room.free.disk
+
+    def left_of(self, room: Room) -> Room:
+        needs, free = self.needs, room.free
+        disk = free.disk - needs.disk - self.data_disk
+        return Room(room.slots - 1, Resources(free.memory - needs.memory, disk, free.cores - needs.cores))
 
 
 @dataclass
@@ -76,46 +74,28 @@ class CampusHosts:
     census: Counter[tuple[Offer | None, HostState, bool]] = field(default_factory=Counter)  # last: is drained
     slots: int = 0  # of ready hosts
     free_slots: int = 0
-    free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # lent hosts with a free slot
+    free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # unreserved, with a free slot
     misfits: set[Demand] = field(default_factory=set)  # known to fit none of those
     lent_hosts: Counter[LabName] = field(default_factory=Counter)  # ready, and not drained
     lent_slots: Counter[LabName] = field(default_factory=Counter)
 
-    def places_for(self, demand: Demand) -> Iterator[HostName]:
-        """A host's name for each such job that would fit on it now."""
+    def hosts_for(self, demand: Demand) -> Iterator[tuple[HostName, Room]]:
+        """Those that have the cores and the memory for such a job now."""
         if demand in self.misfits:
             return
         found = False
         for offer, rooms in self.free.items():
             if demand.met_by(offer):
                 for name, room in rooms.items():
-                    for _ in range(demand.times_in(room)):
+                    if demand.fits_but_for_disk(room):
                         found = True
-                        yield name
+                        yield name, room
         if not found:
             if len(self.misfits) >= MAX_REMEMBERED_MISFITS:
                 self.misfits.clear()
             self.misfits.add(demand)
 
-    def could_make_room(self, demand: Demand, ahead: Collection[Demand] = ()) -> bool:
-        """Whether a free slot is on a host that would do if it had fewer jobs or copies.
-
-        It must not be one that a larger job `ahead` of this one waits for.
-        """
-        larger = [each for each in ahead if demand.displaced_by(each) and not each.displaced_by(demand)]
-        offers = filter(demand.met_by, self.free)
-        return any(not any(each.met_by(offer) for each in larger) for offer in offers)
-
-    def has_part_of_a_place(self, demand: Demand) -> bool:
-        """Whether a host that would do has some cores and memory free, which smaller jobs would take."""
-        needs = demand.needs
-        rooms = (room for offer, each in self.free.items() if demand.met_by(offer) for room in each.values())
-        return any(
-            min(free.cores, free.memory) > 0 and (free.cores < needs.cores or free.memory < needs.memory)
-            for free in (room.free for room in rooms)
-        )
-
-    def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
+    def count(self, line: HostInfo, change: int, is_drained: bool, is_reserved: bool) -> None:
         tally(self.census, (line.offer, line.state, is_drained), change)
         offer, room = line.offer, line.room
         if line.state is not HostState.READY or offer is None or room is None:
@@ -126,11 +106,11 @@ class CampusHosts:
             return
         tally(self.lent_hosts, line.lab, change)
         tally(self.lent_slots, line.lab, change * offer.slots)
-        if room.slots <= 0 or line.is_promised:
+        if room.slots <= 0 or line.is_promised or is_reserved:
             return
         if change > 0:
             self.free.setdefault(offer, {})[line.name] = room
-            self.misfits -= {d for d in self.misfits if d.times_in(room) > 0 and d.met_by(offer)}
+            self.misfits -= {d for d in self.misfits if d.fits_but_for_disk(room) and d.met_by(offer)}
         else:
             del self.free[offer][line.name]
             if not self.free[offer]:
@@ -147,6 +127,7 @@ class Directory:
         self.campuses: dict[CampusName, CampusHosts] = {}
         self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
         self.freed: set[HostName] = set()  # where a slot has come free, since dispatch last emptied this
+        self.reserved: dict[HostName, None] = {}  # see reservations.py
         offers = dict(snapshot.rows(Table.OFFER, Offer))
         for host in hosts:
             self.enrol(host, offers.get(host.name))
@@ -202,6 +183,14 @@ class Directory:
         for line in lines:
             self._count(line, +1)
 
+    def set_reserved(self, host: HostName, is_reserved: bool) -> None:
+        self._count(self.lines[host], -1)
+        if is_reserved:
+            self.reserved[host] = None
+        else:
+            del self.reserved[host]
+        self._count(self.lines[host], +1)
+
     def _set(self, line: HostInfo) -> None:
         if old := self.lines.get(line.name):
             self._count(old, -1)
@@ -214,7 +203,7 @@ class Directory:
         return line.name in self._drained or line.lab in self._drained
 
     def _count(self, line: HostInfo, change: int) -> None:
-        self.campuses[line.campus].count(line, change, self.is_drained(line))
+        self.campuses[line.campus].count(line, change, self.is_drained(line), line.name in self.reserved)
         if line.offer and line.state is not HostState.REVOKED:
             tally(self.offers, line.offer, change)
 

@@ -1,9 +1,11 @@
 """Gives queued jobs to campuses. Fair share says whose turn it is, and this says whether and where."""
 
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, islice
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,22 +13,30 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.family import REST, split_place
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.reservations import Claimant, Reservations
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.transitions import waiting_state
 from tidepool.model.campuses import allows
-from tidepool.model.fleet import HostState
-from tidepool.model.ids import CampusName, HostName, JobId
+from tidepool.model.fleet import HostState, Room
+from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import JobState
 from tidepool.model.site_messages import MOST_MISFITS, Load
 from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
-MOST_ALIKE = MOST_MISFITS // 2  # a campus keeps the other places for jobs that are the first of their kind
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 MOST_LAB_STRAIN = 0.04  # saves fill lab links by design, so more would only unbalance the campuses
+
+
+class Place(NamedTuple):
+    """Where a dispatched job is known to fit. Its campus may choose another host."""
+
+    demand: Demand
+    campus: CampusName
+    host: HostName
 
 
 @dataclass
@@ -36,7 +46,7 @@ class Intake:
     load: Load = field(default_factory=lambda: Load(0, 0, 0, {}))
     link_strain: float = 0.0
     dispatched: int = 0  # since its `Assign`
-    unseen: deque[Demand] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
+    unseen: deque[Place] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
     fed: deque[int] = field(default_factory=lambda: deque(maxlen=64))  # submissions whose inputs it has
     misfits: list[Demand] = field(default_factory=list)  # of the jobs in `load.misfits`
     backoffs: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
@@ -65,12 +75,13 @@ class Dispatcher:
         self._directory = directory
         self._clock = clock
         self._settings = settings
+        self.reservations = Reservations(jobs, queue, directory, clock)
         self.intakes: dict[CampusName, Intake] = {}
         self._ripens_at: float | None = None  # set exactly while restores or moves wait
         self._worth_a_round = False
         # Hosts that no job suits keep a campus's openings ripe, so a host where a slot came free waits too.
         self._unripe: set[HostName] = set()
-        self._sent_for: dict[JobId, Demand] = {}  # released jobs whose turn came with no slot at home
+        self._sent_for: dict[JobId, Place] = {}  # released jobs whose turn came with no slot at home
 
     @property
     def waiting_restores(self) -> int:
@@ -110,6 +121,8 @@ class Dispatcher:
 
     def tick(self) -> None:
         now = self._clock.now
+        if self.reservations.review(self.intakes):
+            self.wake()
         if self._ripens_at is not None and now >= self._ripens_at:
             self._begin_period(keep_ripened=True)
             self.wake()
@@ -126,19 +139,73 @@ class Dispatcher:
         room -= sum(intake.load.slots_wanted for intake in self.intakes.values())
         if room <= 0 or not self._queue.users_waiting:
             return
-        self._sent_for = {job: demand for job, demand in self._sent_for.items() if self._lacks_slot(job)}
+        self._sent_for = {job: place for job, place in self._sent_for.items() if self._lacks_slot(job)}
+        self.reservations.review(self.intakes)
         unripe = set() if self._ripens_at is None else self._unripe | self._directory.freed
-        places = _Places(self._directory, self.intakes, self._sent_for.values(), unripe, self._queue)
-        turns = self._queue.turns(lambda demand: self._best_campus(demand, places) is not None)
-        for count, (demand, place) in enumerate(islice(turns, min(room, MAX_DISPATCHES_PER_ROUND)), start=1):
-            campus = self._best_campus(demand, places, split_place(place)[0])
-            assert campus is not None
-            is_sure = demand.home in (None, campus) and places.has(campus, demand)
-            places.take(campus, demand)
-            job = self._dispatch(demand.home or campus, demand, place)
-            if demand.home and not is_sure:
-                self._sent_for[job] = demand
+        unseen = (
+            place for name, each in self.intakes.items() for place in each.unseen if place.campus == name
+        )
+        places = _Places(self._directory, chain(unseen, self._sent_for.values()), unripe)
+        most = min(room, MAX_DISPATCHES_PER_ROUND)
+        for count, (place, in_line) in enumerate(
+            islice(chain(self._owed(places), self._turns(places)), most), 1
+        ):
+            places.take(place)
+            self._dispatch(place, in_line)
             self._worth_a_round = count == MAX_DISPATCHES_PER_ROUND
+
+    def _owed(self, places: "_Places") -> Iterator[tuple[Place, int]]:
+        """Jobs for which hosts are kept have had their turns, and take any place that they fit."""
+        for claimant in self.reservations.claimants():
+            while self._queue.places(*claimant) and (hosts := self.reservations.hosts_of(claimant)):
+                demand, campuses = claimant.demand, self._open_to(claimant.demand)
+                kept = (Place(demand, self._directory.lines[host].campus, host) for host in hosts)
+                ready = (each for each in kept if each.campus in campuses and places.is_ready(each))
+                if (place := next(ready, None) or self._best_place(demand, places)) is None:
+                    break
+                self.reservations.settle(claimant, place.host)
+                places.search_afresh()
+                self._queue.note_served(claimant.user)
+                yield place, self._queue.first(*claimant)
+        if self.reservations.review(self.intakes):
+            places.search_afresh()
+
+    def _turns(self, places: "_Places") -> Iterator[tuple[Place, int]]:
+        weighed: set[Claimant] = set()
+        for demand, in_line in self._queue.turns(lambda each: self._best_place(each, places) is not None):
+            number = split_place(in_line)[0]
+            if self._queue.passed_over and self._reserve_ahead_of(number, demand, weighed):
+                places.search_afresh()
+            if place := self._best_place(demand, places, number):
+                yield place, in_line
+
+    def _reserve_ahead_of(self, number: int, rival: Demand, weighed: set[Claimant]) -> bool:
+        """A job is about to overtake those that have missed their turns. False if no host was kept."""
+        user, has_kept = self._jobs.numbered(number).submission.user, False
+        for claimant in map(Claimant._make, self._queue.passed_over):
+            if claimant in weighed or not self._is_ahead(claimant.user, user):
+                continue
+            if campuses := self._contested(claimant.demand, rival):
+                has_kept |= self.reservations.reserve(
+                    claimant, campuses, partial(self._is_ahead, claimant.user, user)
+                )
+                if self._is_ahead(claimant.user, user):  # so it can have no more in this round
+                    weighed.add(claimant)
+        return has_kept
+
+    def _is_ahead(self, user: UserName, other: UserName) -> bool:
+        """One's own older jobs are too."""
+        return self._queue.rank(user) <= self._queue.rank(other)
+
+    def _contested(self, demand: Demand, rival: Demand) -> list[CampusName]:
+        """Where it could gather room, if it lacks nothing else, and such a rival could take that room."""
+        campuses = {campus: self._directory.campuses[campus] for campus in self._open_to(demand)}
+        offers = (offer for hosts in campuses.values() for offer in hosts.free)
+        if not any(demand.met_by(offer) and rival.met_by(offer) for offer in offers):
+            return []
+        return (
+            [] if any(next(hosts.hosts_for(demand), None) for hosts in campuses.values()) else list(campuses)
+        )
 
     def _begin_period(self, keep_ripened: bool) -> None:
         self._ripens_at = self._clock.now + self._settings.restore_grace_seconds
@@ -151,39 +218,39 @@ class Dispatcher:
         openings = intake.openings if self._ripens_at is None else intake.ripe
         return min(openings, MOST_UNSEEN - len(intake.unseen))
 
-    def _best_campus(self, demand: Demand, places: "_Places", number: int = 0) -> CampusName | None:
-        """Where it fits, or else where room can be made, lest smaller jobs take each slot for ever."""
+    def _open_to(self, demand: Demand) -> list[CampusName]:
         if demand.home and not self._can_take_one(demand.home):
-            return None
-        candidates = sorted(
-            (
+            return []
+        return [
+            campus
+            for campus, intake in self.intakes.items()
+            if self._allowance(intake) and demand not in intake.backoffs and allows(demand.campuses, campus)
+        ]
+
+    def _best_place(self, demand: Demand, places: "_Places", number: int = 0) -> Place | None:
+        """Where it fits, or else where only disk is short. Only its campus can move copies away."""
+
+        def cost(campus: CampusName) -> tuple[bool, float, CampusName]:
+            intake = self.intakes[campus]
+            return (
                 campus != demand.home,
                 self._pressure(campus, intake) - SIBLINGS_PULL * (number in intake.fed),
                 campus,
             )
-            for campus, intake in self.intakes.items()
-            if self._allowance(intake) and demand not in intake.backoffs and allows(demand.campuses, campus)
-        )
-        fitting = (campus for *_, campus in candidates if places.has(campus, demand))
-        willing = (campus for *_, campus in candidates if self._would_make_room(campus, demand))
-        return next(chain(fitting, willing), None)
 
-    def _would_make_room(self, campus: CampusName, demand: Demand) -> bool:
-        """For one job of each kind at a time, or for a few if other users would take what comes free."""
-        intake, misfits = self.intakes[campus], self.intakes[campus].load.misfits
-        if misfits is None or len(misfits) >= MOST_MISFITS:
+        campuses = sorted(self._open_to(demand), key=cost)
+        fitting = (places.find(campus, demand) for campus in campuses)
+        cramped = (
+            places.short_of_disk.get((c, demand)) for c in campuses if self._would_clear_disk(c, demand)
+        )
+        return next(filter(None, chain(fitting, cramped)), None)
+
+    def _would_clear_disk(self, campus: CampusName, demand: Demand) -> bool:
+        """For one job of each kind at a time."""
+        intake = self.intakes[campus]
+        if intake.load.misfits is None or len(intake.load.misfits) >= MOST_MISFITS:
             return False
-        if demand in (*intake.unseen, *self._sent_for.values()):
-            return False
-        hosts = self._directory.campuses[campus]
-        may_add = len(misfits) < MOST_ALIKE and self._queue.users_waiting > 1
-        if demand in intake.misfits and not (may_add and hosts.has_part_of_a_place(demand)):
-            return False
-        # A campus serves those that wait there in the order of their coming, whatever their shares.
-        ahead = [each for each in self._queue.passed_over if each.home in (None, campus)]
-        if ahead and any(each.displaced_by(demand) for each in self._queue.all_kinds()):
-            ahead = []  # it must gather all the same, or yet smaller jobs would take its turns
-        return hosts.could_make_room(demand, ahead) and next(hosts.places_for(demand), None) is None
+        return demand not in intake.misfits and all(each.demand != demand for each in intake.unseen)
 
     def _can_take_one(self, campus: CampusName) -> bool:
         return campus in self.intakes and len(self.intakes[campus].unseen) < MOST_UNSEEN
@@ -198,63 +265,67 @@ class Dispatcher:
         busy = 1 - (intake.openings - 0.5) / slots
         return busy + intake.link_strain + LAST_RESORT * intake.load.last_resort
 
-    def _dispatch(self, campus: CampusName, demand: Demand, place: int) -> JobId:
-        number, task = split_place(place)
+    def _dispatch(self, place: Place, place_in_line: int) -> None:
+        demand, campus = place.demand, place.demand.home or place.campus
+        number, task = split_place(place_in_line)
         family = self._jobs.numbered(number)
         old = self._jobs.record(family, family.next_of_rest() if task == REST else task)
         assert old is not None
         self._outbox.boundary()
         new = replace(old, version=old.version + 1, campus=campus, state=waiting_state(old))
-        self._jobs.put(family, old, new, dispatched=True)
+        self._jobs.put(family, old, new, dispatched=True, reserved=self.reservations.tempting(demand))
         intake = self.intakes[campus]
         intake.dispatched += 1
         if family.submission.spec.inputs and number not in intake.fed:
             intake.fed.append(number)
-        intake.unseen.append(demand)
+        intake.unseen.append(place)
         intake.ripe = max(0, intake.ripe - 1)
         intake.ripening = max(0, intake.ripening - 1)
-        return new.id
+        if campus != place.campus:
+            self._sent_for[new.id] = place
 
 
 class _Places:
-    """One round's count of free places, so that a kind of job that few hosts suit takes few openings."""
+    """One round's free places, less those of the jobs that campuses have not yet shown on their hosts."""
 
-    def __init__(
-        self,
-        directory: Directory,
-        intakes: dict[CampusName, Intake],
-        sent_for: Iterable[Demand],
-        unripe: set[HostName],
-        queue: FairQueue[Demand],
-    ) -> None:
+    def __init__(self, directory: Directory, taken: Iterable[Place], unripe: set[HostName]) -> None:
+        self.short_of_disk: dict[tuple[CampusName, Demand], Place] = {}  # as `find` has met them
         self._directory = directory
         self._unripe = unripe
-        self._owed = Counter((campus, demand) for campus, each in intakes.items() for demand in each.unseen)
-        self._owed.update(
-            (campus, demand) for demand in sent_for for campus in intakes if campus != demand.home
-        )
-        self._unseen = {campus: Counter(each.unseen) for campus, each in intakes.items()}
-        self._queue = queue
-        self._found: Counter[tuple[CampusName, Demand]] = Counter()
-        self._searches: dict[tuple[CampusName, Demand], Iterator[HostName]] = {}
+        self._left: dict[HostName, Room] = {}
+        self._searches: dict[tuple[CampusName, Demand], Iterator[Place]] = {}
+        for place in taken:
+            self.take(place)
 
-    def has(self, campus: CampusName, demand: Demand) -> bool:
-        key = (campus, demand)
-        if key not in self._searches:
-            hosts = self._directory.campuses[campus].places_for(demand)
-            self._searches[key] = (host for host in hosts if host not in self._unripe)
-        # What a larger job that is on its way will take or gather is not for the users behind its owner.
-        ahead = (each for each in self._unseen[campus].items() if each[0] in self._queue.passed_over)
-        displaced = sum(count * demand.displaced_by(other) for other, count in ahead)
-        while self._found[key] <= self._owed[key] + displaced:
-            if next(self._searches[key], None) is None:
-                return False
-            self._found[key] += 1
-        return True
+    def find(self, campus: CampusName, demand: Demand) -> Place | None:
+        if (campus, demand) not in self._searches:
+            self._searches[campus, demand] = self._search(campus, demand)
+        return next(self._searches[campus, demand], None)
 
-    def take(self, campus: CampusName, demand: Demand) -> None:
-        self._owed[campus, demand] += 1
-        self._unseen[campus][demand] += 1
+    def is_ready(self, place: Place) -> bool:
+        room = self._room(place.host)
+        return room is not None and place.host not in self._unripe and place.demand.fits_but_for_disk(room)
+
+    def take(self, place: Place) -> None:
+        if room := self._room(place.host):
+            self._left[place.host] = place.demand.left_of(room)
+
+    def search_afresh(self) -> None:
+        """After a host was reserved or released."""
+        self._searches.clear()
+        self.short_of_disk.clear()
+
+    def _room(self, host: HostName) -> Room | None:
+        return self._left.get(host) or self._directory.lines[host].room
+
+    def _search(self, campus: CampusName, demand: Demand) -> Iterator[Place]:
+        """Gives each place again and again, until it has been taken."""
+        for host, shown in self._directory.campuses[campus].hosts_for(demand):
+            place = Place(demand, campus, host)
+            if not demand.has_disk_in(shown) and self.is_ready(place):
+                self.short_of_disk[campus, demand] = place
+            while self.is_ready(place) and demand.has_disk_in(self._left.get(host, shown)):
+                yield place
 
 
 def _link_strain(campus: CampusName, load: Load) -> float:

@@ -214,6 +214,7 @@ class Jobs:
         new: JobRecord,
         answers: int | None = None,
         dispatched: bool = False,
+        reserved: tuple[HostName, ...] = (),
     ) -> None:
         """Writes the record, and tells the campus that had the job and the one that has it now."""
         if new.state in FINAL_STATES and old.state not in FINAL_STATES:
@@ -227,9 +228,10 @@ class Jobs:
         if new.state is not old.state:
             self.on_change(family, [task_of(new.id)] if new.state in FINAL_STATES else ())
         if old.campus:
-            outbox.send(old.campus, JobNews(new, dispatched=dispatched, answers=answers))
+            outbox.send(old.campus, JobNews(new, dispatched=dispatched, answers=answers, reserved=reserved))
         if new.campus and new.campus != old.campus:
-            outbox.send(new.campus, JobNews(new, family.submission.spec_of(task_of(new.id)), dispatched))
+            spec = family.submission.spec_of(task_of(new.id))
+            outbox.send(new.campus, JobNews(new, spec, dispatched, reserved=reserved))
 
     def remove_task(self, family: Family, record: JobRecord) -> None:
         self._swap(family, task_of(record.id), record, None)

@@ -5,6 +5,7 @@ from collections import Counter
 from tidepool.broker.core.admission import why_too_much
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.reservations import Claimant
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import UserName
@@ -31,6 +32,9 @@ class Waits:
         hosts = self._survey(demand)
         listed = ", ".join(f"{count:,} {what}" for what, count in sorted(hosts.items()) if count)
         code, cause = self._cause(user, hosts)
+        if kept := self._dispatcher.reservations.hosts_of(Claimant(user, demand)):
+            where = counted(len(kept), "host")
+            code, cause = Reason.NO_ROOM_ON_HOSTS, f"waiting for room, which the pool is gathering on {where}"
         return code, f"{cause} ({counted(hosts.total(), 'host')}: {listed})"
 
     def _cause(self, user: UserName, hosts: Counter[str]) -> tuple[str, str]:

@@ -143,6 +143,7 @@ class Candidates:
     ) -> Host | None:
         state, record, runner = self._state, job.record, self._state.runner_of(job)
         barred = [runner] if runner and job.instance_on(runner) else []
+        barred += state.named(job.run.reserved)
         if record.faults and state.health.bars_faults(job):
             barred += state.named(record.faults)
         return self._placement.runner(

@@ -103,7 +103,7 @@ class Earmarks:
         best = heapq.nlargest(
             count,
             (host for host, short in shortfalls.items() if short <= 0),
-            key=lambda host: (job.is_restore or not self._is_full_of_its_like(host, job), nearness(host)),
+            key=nearness,
         )
         self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
         for host in self._hosts[job.id]:
@@ -144,15 +144,6 @@ class Earmarks:
 
     def _all(self) -> dict[Host, None]:
         return {host: None for hosts in self._hosts.values() for host in hosts}
-
-    def _is_full_of_its_like(self, host: Host, job: Job) -> bool:
-        """Its owner has that host already, and the end of one of those leaves a whole place."""
-        assert host.offer is not None
-        needs, user = job.record.needs, job.record.user
-        alike = [
-            needs for each in self._running(host) if (each.record.needs, each.record.user) == (needs, user)
-        ]
-        return bool(alike) and not left_of(Room(host.offer.slots, host.offer.total), alike).fits(needs)
 
     def _running(self, host: Host) -> Iterator[Job]:
         jobs = self._state.jobs

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
+from msgspec.structs import replace
+
 from tidepool.model.job import Cause
 from tidepool.model.site_messages import MOST_MISFITS
 from tidepool.site.fleet import Host
@@ -88,7 +90,7 @@ class SlotQueue:
             self._release(job)
 
     def makes_room_for(self, job: Job) -> bool:
-        """A new job. In the broker's queue it would see smaller ones take each slot that came free."""
+        """A new job that lacks only disk, which copies may take. The broker keeps cores and memory."""
         fleet = self._state.fleet
         if job in self.misfits:
             hosts = (host for lab in fleet.home_labs for host in lab.hosts if host.takes_more)
@@ -99,8 +101,11 @@ class SlotQueue:
             fits_afar = has_waited and any(job.has_slot_on(host) for host in far)
             return not fits_afar and any(job.could_run_on(host) for host in hosts)
         free = (host for lab in fleet.home_labs for host in lab.free)
+        but_for_disk = replace(job.record.needs, disk=0)
         if len(self.misfits) < MOST_MISFITS and any(
-            job.could_run_on(host) and not host.unbooked.fits(job.room_on(host)) for host in free
+            job.could_run_on(host) and not host.unbooked.fits(job.room_on(host))
+            for host in free
+            if host.unbooked.fits(but_for_disk)
         ):
             self.misfits[job] = None
             self._state.has_free_slot = True

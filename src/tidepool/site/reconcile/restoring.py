@@ -109,6 +109,7 @@ class Restoring:
         state, tuning = self._state, self._state.tuning
         if job.is_restore and not self._queue.has(job):
             self._candidates.free_a_berth_for(job)
+            job.run.reserved = ()  # a restore that must wait goes before the queue
         since, has_failed = self._queue.join(job), state.health.last_failure(job) is not None
         state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
         state.clock.reached(state.health.retry_at(job))
