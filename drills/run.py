@@ -21,6 +21,9 @@ from tidepool.model.errors import TidepoolError
 
 MOST_REAL_HOSTS = 1000
 
+# A fault makes hundreds of system calls for each full host, and waits a turn after each if the hook is busy.
+_THREAD_TURN_SECONDS = 0.0002
+
 
 @click.command()
 @click.argument("file", metavar="SCENARIO.toml", type=click.Path(path_type=Path))
@@ -46,6 +49,7 @@ def main(
 ) -> None:
     """Run a scenario, and print its figures. Exits 0 only if every answer was right."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
+    sys.setswitchinterval(_THREAD_TURN_SECONDS)
     problem = None
     try:
         setting = Setting(
