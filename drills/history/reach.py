@@ -45,6 +45,8 @@ _WANTED = {
     "promises-storm-snapshots": [_SNAPSHOTS[0]],
     "promises-power-off-snapshots": _SNAPSHOTS,
     "promises-stampede-snapshots": _SNAPSHOTS,
+    "promises-full-hosts": _SNAPSHOTS,
+    "twenty-thousand": _SNAPSHOTS,
     "promises-holds": ["holds"],
     "promises-resume": ["cancelled jobs resumed"],
     "promises-workflows": ["mended sweeps gathered"],
