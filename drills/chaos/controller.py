@@ -7,6 +7,7 @@ from random import Random
 from typing import cast
 
 import msgspec
+from msgspec.structs import replace
 
 from drills.chaos.barriers import Relay
 from drills.chaos.broker import Broker
@@ -139,7 +140,8 @@ class Controller:
         if end.is_open:
             self._leader, self._leader_heard_at = end, self.process.now
             end.on_message, end.on_close = self._from_broker, self._lose_broker
-            end.send(self.core.greet_broker())
+            is_forwarded = self.name.removesuffix("-site") in self._world.barriers.behind_nat
+            end.send(replace(self.core.greet_broker(), inside=self.name if is_forwarded else None))
 
     def _from_broker(self, message: ToSite) -> None:
         self._leader_heard_at = self.process.now

@@ -1,22 +1,27 @@
 """Controllers behind NAT and firewalls, and beside hosts that are slow or keep falling silent."""
 
 import pytest
+from msgspec.structs import replace
 
-from drills.chaos import network_faults
-from drills.chaos.layout import grid
+from drills.chaos import network_faults, worker
+from drills.chaos.layout import MIB, grid
 from drills.chaos.trial import run_seed
-from tests.chaos.scripted import Pool
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_waits import upload
 from tidepool.config.fleet_file import CampusEntry
 
 TWO_CAMPUSES = (*grid("north", 3, 1), *grid("south", 3, 1))
 RELAYED, DIRECT = "two hosts met at a relay", "two hosts met directly"
 
 
-def pool_of(desktops, plans=(), *, nat=False, closed=()):
-    pool = Pool(desktops, plans)
+def pool_of(desktops, plans=(), *, nat=False, closed=(), **tuning):
+    pool = Pool(desktops, plans, **tuning)
     network_faults.upgrade(pool)
     pool.barriers.behind_nat = set(pool.layout.campuses) if nat else set()
     pool.barriers.closed = set(closed)
+    for controller in pool.controllers.values() if nat else ():  # to say where it listens
+        controller.process.kill()
+        controller.start()
     for machine in pool.machines.values():
         machine.kill()
         machine.start()
@@ -47,6 +52,37 @@ def test_hosts_that_accept_no_connections_save_and_restore_and_are_shown_as_rela
     pool.runner(job).power_off()
     pool.finish(job)
     assert pool.status(job).epoch == 2 and not pool.reached[DIRECT]
+
+
+def test_closed_hosts_take_their_inputs_from_the_vault_together_and_not_from_each_other(monkeypatch):
+    monkeypatch.setattr(worker, "PREPARE_SECONDS", (1.0,))
+    desktops = grid("north", 3, 2)
+    pool = pool_of(desktops, closed={each.lab for each in desktops})
+    pool.submit(array=6, inputs=upload(pool, MIB))
+    pool.until(lambda: all(each.agent.workers for each in pool.machines.values()), 0.9)
+
+
+def test_a_restore_behind_nat_does_not_first_try_the_direct_way():
+    pool = pool_of(TWO_CAMPUSES, nat=True, replica_share=0.0)
+    job = pool.saved_job()
+    home = pool.status(job).campus
+    for holder in pool.holders(job):
+        holder.lend(False)
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).epoch == 2)
+    assert pool.runner(job).desktop.campus != home
+    assert pool.reached[RELAYED] and not pool.reached["transfer failed: unreachable"]
+
+
+def test_campuses_that_only_seem_to_be_behind_nat_soon_do_without_a_relay():
+    """As when their servers advertise DNS names."""
+    pool = pool_of((*grid("north", 1, 2), *grid("south", 1, 2), *grid("west", 1, 2)), nat=True)
+    pool.barriers.behind_nat = set()
+    jobs = [pool.saved_job() for _ in range(4)]
+    pool.run(60)
+    relayed = pool.reached[RELAYED]
+    pool.finish(*jobs)
+    assert pool.reached[DIRECT] and pool.reached[RELAYED] == relayed
 
 
 def test_a_relay_carries_no_more_than_its_plan_allows():
@@ -155,7 +191,19 @@ def test_a_job_is_not_shown_running_on_a_dead_host_while_a_new_controller_awaits
     assert (pool.status(job).state, pool.status(job).host) == ("restoring", None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2471: a relayed save waits for minutes")
 def test_a_crowded_pool_behind_firewalls_goes_on_saving():
     result = run_seed(36004126, streams=True, crowd=True, networks=True)
     assert not result.promise, result.how
+
+
+def test_drafts_stop_going_by_relay_to_the_runners_own_lab_once_it_is_known_to_be_closed():
+    desktops = grid("north", 3, 3)
+    plan = CampusEntry("north", relay_link=2_000_000).plan
+    pool, within = pool_of(desktops, (plan,), closed={each.lab for each in desktops}), {}
+    pool.submit(replace(LONG, size=20 * MIB, delta_size=20 * MIB), array=3)
+    for _ in range(600):
+        pool.run(1)
+        sessions = (each for machine in pool.machines.values() for each in machine.port.sessions.values())
+        for order in (each.order for each in sessions if each.relay):
+            within[order.id] = order.source.name[:-1] == order.target.name[:-1]
+    assert len(within) > 20 and sum(within.values()) <= 3

@@ -58,7 +58,9 @@ class Planner:
         best = step.best_interval(self.capture, drafting, self.hazard * (1 - exposure))
         every = max(min(best, self.asked), step.affordable_interval(pressure))
         interval = self._save_interval(0.0, saving, exposure)
-        if interval <= every:
+        # An owner asks for saves, so a link that is too full for those carries no drafts in their place.
+        takes_from_saves = pressure >= self.link_pressure and delta.affordable_interval(pressure) > self.asked
+        if interval <= every or takes_from_saves:
             return Plan(inf, interval)
         loss = self.capture / every + (drafting + self._price(pressure)) * step.rate(every)
         loss += (saving + crossing + self._price(self.disk_pressure)) * delta.rate(interval)

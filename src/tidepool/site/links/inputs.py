@@ -51,7 +51,7 @@ class Inputs:
             return Prepare(job.id, job.record, job.spec, from_vault=False, lone_rate=lone_rate)
         self._lacking[job], bundle = lacking, lacking[0]
         if job not in self._sharers:
-            sharer = self._nearest(bundle.digest, host)
+            sharer = self._nearest(job, bundle.digest, host)
             if sharer is None and not self._may_use_vault(job, bundle.digest, host):
                 self._followers.setdefault(bundle.digest, {})[job] = None
                 self._state.clock.reached(self._state.clock.now + self._state.tuning.retry_seconds)
@@ -153,14 +153,29 @@ class Inputs:
         if followers:
             self._followers[digest] = followers
 
-    def _peers(self, digest: Digest, host: Host) -> list[Host]:
+    def _peers(self, job: Job, digest: Digest, host: Host) -> list[Host]:
         known = self._hosts_with(digest) if host.local else {}
-        return [peer for peer, run in known.items() if peer.run == run and can_share(peer, host)]
+        return [peer for peer, run in known.items() if peer.run == run and self._beats_vault(job, peer, host)]
+
+    def _beats_vault(self, job: Job, peer: Host, host: Host) -> bool:
+        """Not by way of a relay, if the campus has a vault that is as near."""
+        return can_share(peer, host) and not (self._state.fleet.has_broker and self._relay(job, peer, host))
+
+    def _relay(self, job: Job, peer: Host, host: Host) -> bool:
+        return self._state.reach.way(peer, host, job.spec.campuses).relay is not None
 
     def _may_use_vault(self, job: Job, digest: Digest, host: Host) -> bool:
-        return not self._peers(digest, host) and self._fetchers.setdefault(digest, job) is job
+        if self._peers(job, digest, host):
+            return False
+        fetcher = self._fetchers.setdefault(digest, job)
+        first = fetcher.run.candidate
+        return fetcher is job or (
+            first is not None and host.local and not self._beats_vault(job, first.host, host)
+        )
 
-    def _nearest(self, digest: Digest, host: Host) -> Host | None:
+    def _nearest(self, job: Job, digest: Digest, host: Host) -> Host | None:
         busy = set(self._sharers.values())
-        idle = (peer for peer in self._peers(digest, host) if peer not in busy)
-        return min(idle, key=lambda peer: peer.lab is not host.lab, default=None)
+        idle = (peer for peer in self._peers(job, digest, host) if peer not in busy)
+        return min(
+            idle, key=lambda peer: (self._relay(job, peer, host), peer.lab is not host.lab), default=None
+        )

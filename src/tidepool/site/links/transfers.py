@@ -162,7 +162,9 @@ class Transfers:
         for source in chosen:
             is_chained = not source.can_send(job.id, shipping.checkpoint)
             name = f"{self._id_prefix}-{next(self._numbers)}"
-            way = state.reach.way(source, target, job.spec.campuses)
+            way = state.reach.way(
+                source, target, job.spec.campuses, may_try=shipping.priority > Priority.REPAIR
+            )
             leg = Leg(name, source, is_chained, shipping.most_rate, way, state.reach.rendezvous(way))
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(state.reach.links(way), size, shipping.priority, since, granted)

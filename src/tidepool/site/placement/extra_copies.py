@@ -65,6 +65,12 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
     return found
 
 
+def has_near_neighbours(state: CampusState, job: Job, runner: Host) -> bool:
+    """Not by way of a relay, which costs as many links as another lab does and is less safe."""
+    other = next((host for host in runner.lab.hosts if host is not runner and host.in_touch), None)
+    return other is not None and not state.reach.way(runner, other, job.spec.campuses, may_try=True).relay
+
+
 def neighbour_for_drafts(state: CampusState, job: Job, runner: Host) -> Host | None:
     """Another host in the runner's lab, for drafts: the same as last time, if it will do."""
 
@@ -73,7 +79,11 @@ def neighbour_for_drafts(state: CampusState, job: Job, runner: Host) -> Host | N
             return False
         return host.lab is runner.lab and not host.is_limited and takes_copy(state, job, host, runner)
 
-    if runner.is_limited or state.clock.now < job.save.no_drafts_until:
+    if (
+        runner.is_limited
+        or state.clock.now < job.save.no_drafts_until
+        or not has_near_neighbours(state, job, runner)
+    ):
         return None
     if job.save.neighbour and will_do(job.save.neighbour):
         return job.save.neighbour

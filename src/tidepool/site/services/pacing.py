@@ -16,7 +16,7 @@ from tidepool.policy.reliability import Reliability
 from tidepool.policy.save_plans import Plan, Planner
 from tidepool.site.fleet import Host
 from tidepool.site.job import Capture, Job, Order, RunPhase
-from tidepool.site.placement.extra_copies import far_neighbours, has_memory_for_drafts
+from tidepool.site.placement.extra_copies import far_neighbours, has_memory_for_drafts, has_near_neighbours
 from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.services.reach import Reach
 from tidepool.site.state import CampusState
@@ -241,7 +241,7 @@ class Pacer:
                     best, peer = plan._replace(loss=loss), host
         if neighbour and not (neighbour.lab is runner.lab and job.is_followed_by(neighbour, saved)):
             neighbour = None
-        if runner.lab.in_touch > 1 and (
+        if has_near_neighbours(self._state, job, runner) and (
             neighbour or not pace.holds_delta or pace.can_capture(runner, job.size)
         ):
             taking = self._taking(neighbour) if neighbour else 0.0

@@ -3,9 +3,12 @@
 It is learnt from transfers. One that finds no way counts only against its two hosts, since either may have
 died. If a relay then joins them, both were alive, and that is taken to hold for their labs and campuses too,
 unless hosts of those places have connected directly.
+
+Until then, two hosts of which neither seems able to dial the other are presumed to need a relay. Now and then
+one of their transfers, for which no job stands still, tries the direct way.
 """
 
-from collections.abc import Hashable
+from collections.abc import Collection, Hashable
 from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
@@ -21,6 +24,7 @@ from tidepool.site.fleet import Fleet, Host
 
 MEMORY_SECONDS = 1800.0  # then the direct way is tried again, which costs a transfer two seconds
 RELAY_MEMORY_SECONDS = 30.0
+TRY_SECONDS = 10.0  # between direct tries for a pair of places, while it is not known how they end
 
 _Pair: TypeAlias = frozenset[Hashable]
 
@@ -40,6 +44,7 @@ class Way(NamedTuple):
 
 class Reach:
     def __init__(self, clock: Clock, fleet: Fleet, random: Random) -> None:
+        self.behind_nat: Collection[CampusName] = ()  # their servers do not listen where they are dialled
         self._clock = clock
         self._fleet = fleet
         self._tokens = blake3(repr(random.getstate()).encode())  # which uses up no draw
@@ -47,6 +52,7 @@ class Reach:
         self._failed_at: dict[_Pair, dict[Relay | None, float]] = {}  # by hosts
         self._direct_at: dict[_Pair, float] = {}  # by places
         self._blocked_at: dict[_Pair, float] = {}
+        self._tried_at: dict[_Pair, float] = {}
         self._relayed_at: dict[tuple[LabName, CampusName], float] = {}
 
     def set_relay(self, served: CampusName, address: Address, stands_on: CampusName | None) -> bool:
@@ -65,13 +71,19 @@ class Reach:
         for relay in self._relays.values():
             relay.link.budget = self._fleet.server_budget(relay.campus)
 
-    def way(self, source: Host, target: Host, campuses: Campuses) -> Way:
+    def way(self, source: Host, target: Host, campuses: Campuses, *, may_try: bool = False) -> Way:
         """The likeliest that has not failed, or else the one that failed longest ago."""
-        direct = Way(source, target, None, campuses)
-        if not (self._failed_at or self._blocked_at) or not (relays := self._relays_for(direct)):
+        direct, is_doubted = Way(source, target, None, campuses), self._is_doubted(source, target)
+        if not (is_doubted or self._failed_at or self._blocked_at) or not (
+            relays := self._relays_for(direct)
+        ):
             return direct
+        places = _places(source, target)
+        if (is_blocked := self._is_blocked(places)) is None:
+            may_try = may_try and self._clock.now >= self._tried_at.get(places[-1], -inf) + TRY_SECONDS
+            is_blocked = is_doubted and not may_try
         failures = self._failed_at.get(frozenset((source, target)), {})
-        choices = [*relays, None] if self._is_blocked(source, target) else [None, *relays]
+        choices = [*relays, None] if is_blocked else [None, *relays]
         best = min(choices, key=lambda each: failures.get(each, -inf)) if failures else choices[0]
         return Way(source, target, best, campuses) if best else direct
 
@@ -96,6 +108,8 @@ class Reach:
         """A new one. None if either host is of 0.4.0."""
         if not (way.source.own_address and way.target.own_address):
             return None
+        if way.relay is None and self._is_doubted(way.source, way.target):
+            self._tried_at[_places(way.source, way.target)[-1]] = self._clock.now
         self._tokens.update(b".")
         return Rendezvous(self._tokens.hexdigest(16), way.relay.address if way.relay else None)
 
@@ -157,11 +171,22 @@ class Reach:
         relays = dict.fromkeys(filter(None, (self._relays.get(end.lab.campus) for end in ends)))
         return [each for each in relays if allows(way.campuses, each.campus)]
 
-    def _is_blocked(self, source: Host, target: Host) -> bool:
-        for pair in _places(source, target):
+    def _is_blocked(self, places: list[_Pair]) -> bool | None:
+        for pair in places:
             if pair in self._direct_at or pair in self._blocked_at:
                 return pair not in self._direct_at
-        return False
+        return None
+
+    def _is_doubted(self, one: Host, other: Host) -> bool:
+        is_far = one.lab.campus != other.lab.campus
+        return self._seems_closed(one, is_far) and self._seems_closed(other, is_far)
+
+    def _seems_closed(self, host: Host, from_afar: bool) -> bool:
+        """A deputy's failure to dial it says nothing of its neighbours'."""
+        campus = host.lab.campus
+        if from_afar:
+            return host.address is None or campus in self.behind_nat
+        return host.address is None and campus in self._relays and self._relays[campus].campus == campus
 
 
 def can_connect(one: Host, other: Host) -> bool:
