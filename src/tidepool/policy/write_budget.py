@@ -17,6 +17,7 @@ class WriteBudget:
         self.daily = daily  # bytes a host, on average
         self.saves = Link("disks", daily / DAY)
         self.whole_copies = Link("disks", daily / DAY)  # its weight is in bytes a second
+        self.is_spent = False  # on whole copies alone
 
     @property
     def most_daily(self) -> float:
@@ -25,6 +26,7 @@ class WriteBudget:
     def refit(self, hosts: int) -> None:
         rate = max(1, hosts) * self.daily / DAY
         left = max(PLANNED_SHARE * rate - self.whole_copies.weight, LEAST_SAVES_SHARE * rate)
+        self.is_spent = self.whole_copies.weight > rate
         self.saves.budget = left / LOG_UPKEEP
 
     def for_saves_on(self, written: int) -> float:

@@ -21,7 +21,7 @@ def write_seconds(state: CampusState, size: float) -> float:
 
 
 def writes_are_dear(state: CampusState) -> bool:
-    return write_seconds(state, 1e9) > state.tuning.dear_seconds_a_gigabyte
+    return state.fleet.writes.is_spent or write_seconds(state, 1e9) > state.tuning.dear_seconds_a_gigabyte
 
 
 def fetch_seconds(state: CampusState, job: Job, host: Host) -> float:
