@@ -43,6 +43,7 @@ The limit of 1,000 entries is there so that an image fails its job, and cannot m
 ## What was seen
 
 - `python -m drills.containers --seed 1`, on three Debian 12 hosts: 19 busy hosts and 10 leaders killed, 18 resumes among six jobs in five formats, and every answer right. Seed 2 gave the same with 17, 8 and 15.
+- Seed 575963, with Python in the image and on three shared cores: 27 hosts and 14 leaders killed, 26 resumes, and every answer right. Trying that image first found [2840](bugs/2840-second-check-of-a-hard-link.md).
 - A SIF file from Apptainer 1.4.5 passed `check`, with the variables of both its Docker base and its `%environment`. The tests write their own SIF header.
 - With 239 existing tests of sandboxes moved into a Debian 13 image, 233 passed. The other six expect the host's files, such as `git` and `rsync`.
 - A musl program was moved from Debian 12's `/usr`, to Debian 13's, and back, on one kernel. That found [2540](bugs/2540-restores-hang-under-newer-python.md), which hosts that only claimed another release had hidden.

@@ -42,6 +42,7 @@ A cancelled job names the software, data and inputs until the executor shuts dow
 | 411010 | 50 to 68 | 10 and 5 | 3.1, 4.7, 14.4 |
 | 661358 | 27 to 32 | 6 and 3 | 2.6, 3.1, 4.8 |
 | 392051 | 36 to 39 | 3 and 2 | 2.2, 2.5, 3.5 |
+| 205593, on three shared cores | 33 to 37 | 7 and 4 | 4.1, 5.4, 9.5 |
 
 From conda's Python 3.13 the example was refused, with both versions named. With that environment as `software` it took 34 s, including the upload.
 

@@ -34,6 +34,9 @@ Jobs get the environment that Snakemake runs in. If its Python cannot travel, as
 |---|---|---|---|---|
 | 731737 | Debian's | 23 | 5 and 2 | 124 |
 | 128542 | pyenv's | 40 | 7 and 4 | 176 |
+| 820073, on three shared cores | Debian's | 40 | 8 and 4 | 249 |
+
+The example also ran in a default container of Debian 12, from a venv of Debian 12's Python. In one of Debian 13 that venv finds no Snakemake, and the error says how to opt out.
 
 ## Left
 

@@ -31,8 +31,9 @@ Small results now travel 200 to a request. An undisturbed host then needed 23 s 
 |---|---|---|---|---|
 | 646151, before snapshots were the default | 47 to 77 | 3 and 2 | 39, 51 and 81 | 2 GB |
 | 453811 | 118 to 157 | 7 and 4 | 41, 67 and 168 | 2 GB |
+| 255302, on three cores shared with two other pools | 39 to 56 | 13 and 7 | 41, 106 and 354 | 2 GB |
 
-In both, each stage read exactly what the one before had committed. After submitting, the drill only watches.
+In all, each stage read exactly what the one before had committed. After submitting, the drill only watches.
 
 The history checker's `promises-workflows` mends and gathers sweeps while nodes of every kind fail. Every check held in two runs (seeds 743717 and 267626), with 39 faults each and 11 gathered sweeps in all.
 
