@@ -63,7 +63,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
 | | [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, seeds and failures behind the manual's figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
-| | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md) | A simulated week; 4,000 real agents |
+| | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md), [real-full-hosts](real-full-hosts.md) | A simulated week; 4,000 real agents; real hosts that lend every core |
 | | [simulated-costs](simulated-costs.md), [simulated-0.3.0](simulated-0.3.0.md) | What the simulator charges for a save, and what that found; its results without those charges |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |
 

@@ -28,7 +28,7 @@ class Program:
     def flags(self) -> list[str]:
         """A dump is in memory once, and in the directory twice while it replaces the last."""
         if self.style == "plain":
-            return [f"--memory={2 * self.state_mib + 100}MB", "--disk=100MB"]
+            return [f"--memory={self.state_mib + 300}MB", "--disk=100MB"]
         versions = 1 if self.style == "mapped" else 2
         return [
             "--checkpoint=files",
