@@ -1,10 +1,10 @@
 """Simulates how busy a backlog keeps the lent cores, and whether users of large jobs get their shares.
 
-    python -m drills.bench.shares [SCENARIO] [--seed 1] [--hours 36] [--users 60] [--no-churn]
+    python -m drills.bench.shares [SCENARIO] [--seed 1] [--hours 36] [--users 60] [--no-churn] [--speed 10]
 
 Each user has jobs of one size, and always has some queued. So many users have each size that equal shares
 would give the scenario's mix. Those whose jobs count as over two slots come two hours late, to a full pool.
-The jobs ask for their memory but have little state, so that a day takes minutes.
+The jobs ask for their memory but have little state, and time runs faster for them and for the churn.
 """
 
 import gc
@@ -46,17 +46,19 @@ def deal_sizes(scenario: Scenario) -> dict[str, JobClass]:
 
 
 class Backlogged(Pool):
-    def __init__(self, scenario: Scenario, seed: int) -> None:
+    def __init__(self, scenario: Scenario, seed: int, late: float) -> None:
+        self._late = late
         self.sizes = deal_sizes(scenario)
         self._lengths = Random(f"lengths {seed}")
         self._queued: dict[str, list[Account]] = {user: [] for user in self.sizes}
         self._depth = 2 * sum(lab.hosts * lab.slots for lab in scenario.labs) // len(self.sizes)
-        super().__init__(scenario, seed, Tuning(least_hazard=1e-9, prior_hazard=1e-9), Costs())
+        super().__init__(scenario, seed, Tuning(save_cost_seconds=1000.0), Costs())  # so saves are rare
+        self.clock.at(late, self._submit)
 
     def _submit(self) -> None:
         for user, kind in self.sizes.items():
             self._queued[user] = [each for each in self._queued[user] if each.started_at is None]
-            is_here = weight(kind) <= 2 or self.clock.now >= LATE_SECONDS
+            is_here = weight(kind) <= 2 or self.clock.now >= self._late
             if is_here and len(self._queued[user]) < self._depth:
                 lengths = (self._lengths.uniform(*kind.length) for _ in range(self._depth))
                 batch = Batch(user, kind, tuple(Task(length, STATE) for length in lengths))
@@ -96,16 +98,19 @@ class Backlogged(Pool):
 @click.option("--hours", type=click.IntRange(REPORT_HOURS), default=36)
 @click.option("--users", type=click.IntRange(1), default=60)
 @click.option("--churn/--no-churn", default=True)
-def main(file: Path, seed: int, hours: int, users: int, churn: bool) -> None:
+@click.option("--speed", type=click.IntRange(1), default=10)
+def main(file: Path, seed: int, hours: int, users: int, churn: bool, speed: int) -> None:
     scenario = read_scenario(file)
+    stay = scenario.churn.stay / speed if churn and scenario.churn.stay else None
+    jobs = tuple(replace(each, length=tuple(x / speed for x in each.length)) for each in scenario.jobs)
+    scenario = replace(scenario, jobs=jobs, churn=Churn(stay, scenario.churn.away / speed), faults=())
     scenario = replace(scenario, duration=(hours + 1) * HOUR, load=replace(scenario.load, users=users))
-    if not churn:
-        scenario = replace(scenario, churn=Churn(), faults=())
     gc.set_threshold(1_000_000)
-    pool, samples = Backlogged(scenario, seed), []
+    pool, samples = Backlogged(scenario, seed, LATE_SECONDS / speed), []
     for step in range(1, int(hours * HOUR / SAMPLE_SECONDS) + 1):
-        pool.accounts.now = now = step * SAMPLE_SECONDS
-        pool.run(now)
+        now = step * SAMPLE_SECONDS
+        pool.accounts.now = now / speed
+        pool.run(now / speed)
         samples.append(pool.sample())
         if now % (REPORT_HOURS * HOUR) == 0:
             means = (f"{name} {fmean(each[name] for each in samples):.0%}" for name in samples[0])

@@ -90,21 +90,22 @@ class Earmarks:
             return min(room.slots, room.free.cores / needs.cores, room.free.memory / needs.memory, 1)
 
         barred = job.record.faults if job.record.faults and state.health.bars_faults(job) else ()
-        wants = {
-            host: wanted
-            for host in suitable
-            if not (host.name in barred or state.health.avoids(job, host))
-            and not (job.instance_on(host) or is_cramped_by_copy(job, host, holders, state))
-            and (wanted := room_wanted(job, host, holders))
-            and _has_place(host, wanted)
-        }
-        shortfalls = {host: self._disk_short(host, wanted) for host, wanted in wants.items()}
         count = hosts_to_keep(waited, state)
-        best = heapq.nlargest(
-            count,
-            (host for host, short in shortfalls.items() if short <= 0),
-            key=nearness,
-        )
+        wants: dict[Host, Resources] = {}
+        shortfalls: dict[Host, int] = {}
+        for host in sorted(suitable, key=nearness, reverse=True):
+            if host.name in barred or state.health.avoids(job, host) or job.instance_on(host):
+                continue
+            wanted = room_wanted(job, host, holders)
+            if not (wanted and _has_place(host, wanted)) or is_cramped_by_copy(job, host, holders, state):
+                continue
+            if (short := self._disk_short(host, wanted)) > 0:
+                shortfalls[host] = short
+                continue
+            wants[host] = wanted
+            if len(wants) == count:
+                break
+        best = list(wants)
         self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
         for host in self._hosts[job.id]:
             host.earmarks[job.id] = wants[host]
