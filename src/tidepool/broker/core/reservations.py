@@ -21,7 +21,7 @@ from tidepool.model.spec import Resources
 from tidepool.policy.fair_share import FairQueue, slots_for
 
 # A host that is kept stands half idle on average. See journal/fair-share.md.
-RESERVED_SHARE, LEAST_RESERVED = 0.05, 4
+RESERVED_SHARE, LEAST_RESERVED = 0.15, 4
 FIRST_DOUBLING_SECONDS = 60.0
 
 
