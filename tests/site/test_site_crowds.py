@@ -69,14 +69,8 @@ def test_a_controller_whose_every_turn_is_cut_short_still_does_everything(monkey
     pool.finish(*jobs)
 
 
-@pytest.fixture
-def crowd(monkeypatch):
-    """Sixty jobs have made their first captures together, and their controller looks at ten jobs a second."""
-    pool = Pool(grid("north", 4, 20))
-    array = pool.submit(Program(steps=2, step_seconds=40, lingers=True), array=60, checkpoint_every=600)
-    jobs = [f"{array}.{task}" for task in range(60)]
-    pool.until(lambda: all(pool.starts(job) for job in jobs))
-    pool.run(2)
+def slow_down(monkeypatch, first_after):
+    """Controllers look at ten jobs a second. Returns the list of those that they have looked at."""
     reconcile, drain, next_wake = Reconciler.reconcile, CampusCore.drain, CampusCore.next_wake.fget
     looked_at, busy_until = [], {}
 
@@ -85,17 +79,29 @@ def crowd(monkeypatch):
         return reconcile(reconciler, job)
 
     def plod(campus, now, wall, _):
-        if now < busy_until.setdefault(campus, now + 60):
+        if now < busy_until.setdefault(campus, now + first_after):
             return Mail([], [])
-        looked_at.clear()
-        mail = drain(campus, now, wall, lambda: len(looked_at) >= 20)
-        busy_until[campus] = now + 0.1 * len(looked_at)
+        before = len(looked_at)
+        mail = drain(campus, now, wall, lambda: len(looked_at) >= before + 20)
+        busy_until[campus] = now + 0.1 * (len(looked_at) - before)
         return mail
 
     monkeypatch.setattr(Reconciler, "reconcile", count)
     monkeypatch.setattr(CampusCore, "drain", plod)
     wake = property(lambda campus: max(next_wake(campus), busy_until.get(campus, 0)))
     monkeypatch.setattr(CampusCore, "next_wake", wake)
+    return looked_at
+
+
+@pytest.fixture
+def crowd(monkeypatch):
+    """Sixty jobs have made their first captures together, and their controller looks at ten jobs a second."""
+    pool = Pool(grid("north", 4, 20))
+    array = pool.submit(Program(steps=2, step_seconds=40, lingers=True), array=60, checkpoint_every=600)
+    jobs = [f"{array}.{task}" for task in range(60)]
+    pool.until(lambda: all(pool.starts(job) for job in jobs))
+    pool.run(2)
+    slow_down(monkeypatch, first_after=60)
     pool.run(60)
     assert unsaved(pool, jobs) == jobs
     return pool, jobs
@@ -122,3 +128,20 @@ def test_jobs_whose_saves_are_put_off_are_still_replaced_when_their_hosts_die(cr
     pool.until(lambda: all(len(pool.starts(job)) > 1 for job in lost))
     assert set(unsaved(pool, jobs)) - set(lost)
     pool.finish(*jobs)
+
+
+def test_after_a_failover_a_job_that_saves_often_does_not_wait_for_the_rest(monkeypatch):
+    pool = Pool(grid("north", 4, 20))
+    program = Program(steps=3000, step_seconds=1)
+    array = pool.submit(program, array=60, checkpoint_every=600)
+    pool.until(lambda: all(pool.status(f"{array}.{task}").saved_checkpoint > 1 for task in range(60)))
+    eager = pool.submit(program, checkpoint_every=2)
+    pool.until_saved(eager)
+    (broker,) = pool.brokers.values()
+    broker.process.kill()
+    pool.run(3)
+    looks = slow_down(monkeypatch, first_after=0)
+    broker.start()
+    pool.until(lambda: len(set(looks)) == 61)
+    assert [job.id for job in dict.fromkeys(looks)].index(eager) < 40  # the ledger lists it last
+    pool.until_saved(eager)

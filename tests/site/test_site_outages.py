@@ -196,7 +196,7 @@ def test_hosts_that_a_recovered_ledger_lacks_are_taken_back_and_run_jobs():
 
 def test_a_host_that_is_asked_for_a_copy_that_it_lacks_says_what_it_has(monkeypatch):
     monkeypatch.setattr("tidepool.host.core.share.Share.lost_save", None)  # 0.3.0 gives none back
-    monkeypatch.setattr("tidepool.site.controller.ControllerCore.known_saves", lambda _: ())
+    monkeypatch.setattr("tidepool.site.controller.ControllerCore.known_saves", lambda *_: ())
     pool = Pool(grid("north", 4, 2))
     job = pool.saved_job()
     pool.run(1)

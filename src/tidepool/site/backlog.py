@@ -1,21 +1,33 @@
 """What a campus puts off while it has more to do than time for. See journal/leader-at-scale.md.
 
 A save takes many steps. If each waited behind every other job, thousands would be begun and few finished.
+After a failover there is news of every job, and only those with a capture in hand are waiting.
 """
 
 from collections import OrderedDict
+from math import inf
 
-from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.job import JobState
+from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
+from tidepool.site.links.transfers import Transfers
 from tidepool.site.placement.scoring import is_closing
 from tidepool.site.state import CampusState
+
+SOON_SECONDS = 30.0  # a job that is captured so often cannot wait for its next order
+_AT_WORK = (
+    RunPhase.RUNNING,
+    RunPhase.GRACE,
+    RunPhase.WAITING,
+)  # a job that was taken over begins in the last two
 
 
 class Backlog:
     """Jobs that run undisturbed, in the order in which they were put off."""
 
-    def __init__(self, state: CampusState) -> None:
+    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+        self._transfers = transfers
         self._state = state
         self._jobs: OrderedDict[Job, None] = OrderedDict()
 
@@ -28,12 +40,25 @@ class Backlog:
         self._jobs[job] = None
         return True
 
-    def takes_first_save(self, job: Job) -> bool:
-        """One that has not begun. It costs most, since its holders must be chosen."""
-        if job.save.holders or job.save.capture or job.record.saved:
+    def takes_news(self, job: Job) -> bool:
+        """Of one for which no save waits. A first save that has not begun costs most, and waits too."""
+        state, record, save = self._state, job.record, job.save
+        if save.capture or self._transfers.of(job):
             return False
-        instance = self._undisturbed(job)
-        return instance is not None and instance.proposal is not None and self.takes_timer(job)
+        runner = state.runner_of(job)
+        if runner and not runner.run and job.run.phase is RunPhase.GRACE and state.detector.is_in_grace():
+            self._jobs[job] = (
+                None  # its runner has yet to find us, and a timer is set for the end of the grace
+            )
+            return True
+        if (instance := self._undisturbed(job)) is None or instance.uploading:
+            return False
+        if instance.proposal:
+            may_wait = not (save.holders or record.saved)
+        else:
+            interval = job.pace.draft_interval or job.pace.interval or job.spec.checkpoint_every or inf
+            may_wait = record.saved is not None and interval > SOON_SECONDS and self._needs_no_repair(job)
+        return may_wait and self.takes_timer(job)
 
     def pop(self) -> Job:
         return self._jobs.popitem(last=False)[0]
@@ -41,18 +66,32 @@ class Backlog:
     def discard(self, job: Job) -> None:
         self._jobs.pop(job, None)
 
+    def _needs_no_repair(self, job: Job) -> bool:
+        state, record = self._state, job.record
+        return state.detector.is_in_grace() or all(
+            self._stays(host) and host.has_copy(job.id, record.checkpoint)
+            for host in state.named(record.holders)
+        )
+
+    def _stays(self, host: Host) -> bool:
+        return host.takes_more and not is_closing(self._state, host.lab)
+
     def _undisturbed(self, job: Job) -> InstanceReport | None:
         """Its instance, unless it is ending, moving, wanted by its user or may lose a host."""
-        state, record = self._state, job.record
-        runner = state.runner_of(job)
-        if not (runner and record.runner) or job.run.phase is not RunPhase.RUNNING:
+        record, run, runner = job.record, job.run, self._state.runner_of(job)
+        if (
+            not (runner and record.runner)
+            or record.state is not JobState.RUNNING
+            or run.phase not in _AT_WORK
+        ):
             return None
-        if job.save.is_rescue or record.export or record.pending_save:
+        if job.save.is_rescue or record.export or record.pending_save or record.trial or run.candidate:
             return None
-        for host in (runner, *job.save.holders):
-            if host.state is not HostState.READY or host.drained or is_closing(state, host.lab):
-                return None
+        if not (self._stays(runner) and all(map(self._stays, job.save.holders))):
+            return None
         instance = job.instance_of(record.runner, runner)
         if instance is None or instance.phase is not Phase.RUNNING:
             return None
-        return None if instance.proposal and instance.proposal.end else instance
+        run.note_runner(runner, True, self._state.clock.now)  # as reconciling it would have
+        proposal = instance.proposal
+        return None if proposal and (proposal.end or proposal.must_be_saved) else instance

@@ -93,7 +93,7 @@ class CampusCore:
         self.overruns = 0
         self.mishaps = Mishaps(state)
         self._is_settled = True  # or the last turn ran out of time
-        self._backlog = Backlog(state)
+        self._backlog = Backlog(state, self._transfers)
         self._jobs_seen = 0
         self._load: Load | None = None
         self._link_use: dict[str, float] = {}
@@ -272,7 +272,7 @@ class CampusCore:
             dirty, state.dirty = state.dirty, {}
             left = iter(sorted(dirty, key=_is_new) if len(dirty) > 1 else dirty)
             for job in left:
-                if state.jobs.get(job.id) is job and not (is_behind and self._backlog.takes_first_save(job)):
+                if state.jobs.get(job.id) is job and not (is_behind and self._backlog.takes_news(job)):
                     self._reconcile(job)
                 if must_stop():
                     state.dirty = dict.fromkeys(left) | state.dirty

@@ -3,7 +3,7 @@
 Hand it events, each with the time, and then call `drain` for what to do. Call `drain` at `next_wake` too.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import product
 from math import inf
 from random import Random
@@ -23,8 +23,8 @@ from tidepool.model.host_messages import (
     Welcome,
     handshake_seconds,
 )
-from tidepool.model.ids import Address, CampusName, HostName, LabName
-from tidepool.model.job import Stamp
+from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
+from tidepool.model.job import JobRecord, Stamp
 from tidepool.model.site_messages import (
     SITE_SILENCE_SECONDS,
     Assign,
@@ -122,18 +122,21 @@ class ControllerCore:
         """One that an earlier run stored."""
         self._shown = _later(self._shown, stamp)
 
-    def known_saves(self) -> tuple[KnownSave, ...]:
+    def records(self) -> dict[JobId, JobRecord]:
+        return {job.id: job.record for each in self._campuses.values() for job in each.state.jobs.values()}
+
+    def known_saves(self, records: Iterable[JobRecord]) -> tuple[KnownSave, ...]:
+        """Of some of `records()`."""
         return tuple(
-            KnownSave(
-                each.id,
-                each.committed(each.saved),
-                each.holders,
-                {host.name: (host.lab.campus, host.lab.name) for host in campus.state.named(each.holders)},
-            )
-            for campus in self._campuses.values()
-            for each in (job.record for job in campus.state.jobs.values())
+            KnownSave(each.id, each.committed(each.saved), each.holders, self._places_of(each))
+            for each in records
             if each.saved
         )
+
+    def _places_of(self, record: JobRecord) -> dict[HostName, tuple[CampusName, LabName]]:
+        assert record.campus is not None
+        holders = self._campuses[record.campus].state.named(record.holders)
+        return {host.name: (host.lab.campus, host.lab.name) for host in holders}
 
     def greet_broker(self) -> SiteHello:
         """The first message of each connection to the leader."""
@@ -143,7 +146,7 @@ class ControllerCore:
             can_deputise=True,
             has_relay=True,
             is_new=not self._sessions,
-            saves=self.known_saves(),
+            saves=self.known_saves(self.records().values()),
             was_away=self._was_away,
         )
 

@@ -1,45 +1,103 @@
 """Where each job's latest save is, kept so that a restored ledger learns of it even after a power cut.
 
 It may be a few seconds old. The job then waits for the same holders, who give back the later save.
+
+The first line has every job, and each later one what has changed. Each has its own checksum.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable
+import os
 from pathlib import Path
 from typing import NoReturn
 
-from msgspec import Struct
+import msgspec
+from msgspec import Raw, Struct
 
+from tidepool.durable import read_file, write_file
+from tidepool.model.ids import JobId
+from tidepool.model.job import JobRecord
 from tidepool.model.site_messages import KnownSave
-from tidepool.node.checked_file import read_checked, write_checked
+from tidepool.node.checked_file import decode_checked, encode_checked
+from tidepool.site.controller import ControllerCore
 
 WRITE_EVERY_SECONDS = 2.0
+SMALL_BYTES = 64 << 10  # a file that is no larger is always written whole
 
 log = logging.getLogger(__name__)
 
 
-class _Saves(Struct, frozen=True):
+class _Line(Struct, frozen=True):
     latest: tuple[KnownSave, ...]
+    gone: tuple[JobId, ...] = ()
 
 
 class SavesFile:
     def __init__(self, data: Path) -> None:
         self._path = data / "saves.json"
-        self.stored: tuple[KnownSave, ...] = ()
-        try:
-            self.stored = read_checked(self._path, _Saves).latest
-        except FileNotFoundError:
-            pass
-        except (ValueError, OSError):
-            log.warning("%s is damaged, and will be written afresh.", self._path)
+        self.stored = self._read()  # by an earlier run
+        self._records: dict[JobId, JobRecord] = {}
+        self._encoded: dict[JobId, Raw] = {}
+        self._room = 0  # for more lines, until they are as long as the first
+        self._is_current = not self._path.exists()
 
-    async def keep_written(self, latest: Callable[[], tuple[KnownSave, ...]]) -> NoReturn:
+    async def keep_written(self, core: ControllerCore) -> NoReturn:
+        """The saves of an earlier run stand until a broker has heard them, as its stamp shows."""
         while True:
             await asyncio.sleep(WRITE_EVERY_SECONDS)
+            if core.stamp:
+                self.stored = ()
+                await self.update(core)
+
+    async def update(self, core: ControllerCore) -> None:
+        before, self._records = self._records, core.records()
+        changed = core.known_saves(each for job, each in self._records.items() if before.get(job) is not each)
+        fresh = {each.job: Raw(msgspec.json.encode(each)) for each in changed}
+        fresh = {job: each for job, each in fresh.items() if self._encoded.get(job) != each}
+        gone = [job for job in self._encoded if not (job in self._records and self._records[job].saved)]
+        if self._is_current and not (fresh or gone):
+            return
+        self._encoded.update(fresh)
+        for job in gone:
+            del self._encoded[job]
+        line = b"\n" + encode_checked({"latest": list(fresh.values()), "gone": gone})
+        try:
+            if self._is_current and len(line) < self._room:
+                await asyncio.to_thread(self._append, line)
+            else:
+                await asyncio.to_thread(self._rewrite, list(self._encoded.values()))
+            self._is_current = True
+        except OSError as error:
+            self._is_current = False
+            log.warning("Cannot write %s: %s", self._path, error)
+
+    def _append(self, line: bytes) -> None:
+        with self._path.open("r+b") as file:
+            file.seek(0, os.SEEK_END)
+            file.write(line)
+            file.flush()
+            os.fdatasync(file.fileno())
+        self._room -= len(line)
+
+    def _rewrite(self, saves: list[Raw]) -> None:
+        write_file(self._path, content := encode_checked({"latest": saves}), 0o600)
+        self._room = len(content) if len(content) > SMALL_BYTES else 0
+
+    def _read(self) -> tuple[KnownSave, ...]:
+        saves: dict[JobId, KnownSave] = {}
+        try:
+            lines = read_file(self._path).split(b"\n")
+        except FileNotFoundError:
+            return ()
+        except OSError:
+            lines = [b""]
+        for text in lines:
             try:
-                if (saves := latest()) != self.stored:
-                    await asyncio.to_thread(write_checked, self._path, _Saves(saves))
-                    self.stored = saves
-            except OSError as error:
-                log.warning("Cannot write %s: %s", self._path, error)
+                line = decode_checked(text, _Line)
+            except ValueError:
+                log.warning("%s is damaged, and will be written afresh.", self._path)
+                continue
+            saves.update((each.job, each) for each in line.latest)
+            for job in line.gone:
+                saves.pop(job, None)
+        return tuple(saves.values())

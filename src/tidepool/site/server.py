@@ -25,7 +25,6 @@ from tidepool.model.site_messages import (
     SITE_SILENCE_SECONDS,
     FromCampus,
     FromSite,
-    KnownSave,
     Roster,
     ToSite,
     Witness,
@@ -107,7 +106,7 @@ class Controller:
         self._tasks.create_task(self._beat())
         self._tasks.create_task(self.known.keep_saved())
         self._tasks.create_task(self._stamp_file.keep_written(lambda: self._core.stamp))
-        self._tasks.create_task(self._saves_file.keep_written(self._known_saves))
+        self._tasks.create_task(self._saves_file.keep_written(self._core))
         self._tasks.create_task(self._ask_for_brokers())
         loop = asyncio.get_running_loop()
         unread = 0  # of the reports that were waiting when the campuses last acted
@@ -142,10 +141,6 @@ class Controller:
             await self._stirred.wait()
             timer.cancel()
         raise self._bug
-
-    def _known_saves(self) -> tuple[KnownSave, ...]:
-        """Those of an earlier run stand until a broker has heard them, as its stamp shows."""
-        return self._core.known_saves() if self._core.stamp else self._saves_file.stored
 
     async def serve_host(self, request: web.Request, *, idle: bool = False) -> web.StreamResponse:
         require_member(request, Role.HOST)
