@@ -109,9 +109,8 @@ class Bench:
             self._show_servers(options.seconds)
             lost = self._logged(Role.SITE, "Lost broker")
             elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
-            victims = [leader_of(self._pool).name, f"{BIGGEST_CAMPUS}-site"] if options.failover else []
-            killed_at = time.time()
-            self._pool.kill(*victims)
+            if options.failover:
+                self._fail_over()
             firsts = [each.get() for each in following]
             followers.terminate()  # they would follow for ever
             for answer in (*answers, *firsts):
@@ -131,9 +130,6 @@ class Bench:
             "Trouble",
             f"{elections}, {lost} controllers' links lost, {restarts} restarts, {gave_up} users gave up",
         )
-        if victims:
-            self._show_failover(killed_at)
-            self._pool.start(*victims)
 
     def pause(self) -> None:
         time.sleep(SETTLE_SECONDS)
@@ -154,9 +150,11 @@ class Bench:
             if kind == "output":
                 show("Of that, at the vault", spread([each.seconds for each in first.values()]))
 
-    def _show_failover(self, killed_at: float) -> None:
-        """A job that ends needs no save."""
-        time.sleep(SETTLE_SECONDS)
+    def _fail_over(self) -> None:
+        """As if one machine had died. A job that ends needs no save."""
+        victims, killed_at = (leader_of(self._pool).name, f"{BIGGEST_CAMPUS}-site"), time.time()
+        self._pool.kill(*victims)
+        time.sleep(self._options.seconds + SETTLE_SECONDS)
         waits, ending = (
             self._crowd.waits_to_save(killed_at, self._options.seconds),
             {job for _, job in self._ends},
@@ -165,6 +163,7 @@ class Bench:
         for title, is_hit in (("its campus", True), ("the others", False)):
             jobs = (job for job in waits.keys() - ending if runners[job].startswith(BIGGEST_CAMPUS) is is_hit)
             show(f"Failover to a save, {title}", lateness([waits[job] for job in jobs]))
+        self._pool.start(*victims)
 
     def _uneven_interval(self) -> float:
         """Jobs that start together would otherwise save in waves."""
