@@ -10,6 +10,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.checkpoint.copy_helpers import JOB
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.carried import Carried
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.host.runtime.snapshot.memory import index, residence
@@ -169,6 +171,29 @@ assert get(at + 47 * MIB, MIB) == noise(MIB, 47)
         assert 48 * MIB < proportional_size(job) < 96 * MIB
         job.go_on()
     assert (job.saves, (await job.finish()).outcome) == (2, Outcome(Cause.EXITED, 0))
+
+
+async def test_a_capture_reads_each_process_by_its_id_and_leaves_shared_pages_shared(start, tmp_path):
+    program = """
+at = new(32 * MIB); put(at, noise(32 * MIB)); ready, teller = os.pipe()
+me = next((number for number in (1, 2) if not os.fork()), 0)
+put(at, noise(4 * MIB, me + 1)); libc.mprotect(L(at + 9 * P), 2 * P, 0)
+if me: os.write(teller, b"."); time.sleep(1000)
+os.read(ready, 1); os.read(ready, 1); move()
+"""
+    job = await start(python=TOOLS + program)
+    assert await job.at_move()
+    (empty := tmp_path / "empty").mkdir()
+    job.sandbox.set_due(True)
+    carried, before = (await job.sandbox.freeze()).carried, proportional_size(job)
+    (capture := Tracker(JOB, empty, tmp_path).capture(None)).carry(carried)
+    assert proportional_size(job) < before + MIB
+    assert len({each.process for each in carried.values()} & set(job.launch.use.pids())) >= 3
+    (plain := Tracker(JOB, empty, tmp_path).capture(None)).carry(
+        {name: replace(each, process=0) for name, each in carried.items()}
+    )
+    assert capture.seal(1, 1)[1].checkpoint == plain.seal(1, 1)[1].checkpoint
+    await job.sandbox.resume()
 
 
 def proportional_size(job):

@@ -450,7 +450,8 @@ static int read_process(pid_t process, char *bytes, size_t size, off_t at) {
 /* Reading a page that a process has never touched would make the kernel give it one. */
 static int read_block(Task *task, int file, const Row *row, char *buffer, size_t size, off_t at) {
     unsigned skipped = row->skipped;
-    pid_t process = row->shared ? 0 : task->process;
+    /* The last row is read from the file, which fails if the process has ended and another may have its id. */
+    pid_t process = row->shared || task->done + 1 == task->count ? 0 : task->process;
     for (size_t from = 0, to; from < size; from = to) {
         unsigned is_skipped = skipped >> from / PAGE & 1;
         for (to = from + PAGE; to < size && (skipped >> to / PAGE & 1) == is_skipped;) to += PAGE;

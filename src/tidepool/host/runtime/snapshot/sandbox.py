@@ -138,7 +138,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             try:
                 await asyncio.to_thread(calls.complete_image)
                 await asyncio.to_thread(self._host_files.gather, self._image, init)
-                await asyncio.to_thread(self._memory.gather)
+                await asyncio.to_thread(self._memory.gather, init)
             except (OSError, ValueError) as error:
                 return "failed", str(error)
         return kind, text

@@ -25,10 +25,10 @@ class JobMemory:
         self.release()
         self._collector = Collector(self._image)
 
-    def gather(self) -> None:
+    def gather(self, init: int) -> None:
         """Sets `extracts`, while the job is held. Raises `Declined` or `OSError`."""
         assert self._collector is not None
-        self.extracts = self._collector.finish()
+        self.extracts = self._collector.finish(init)
 
     def before_restore(self, carried: Carried) -> None:
         self._filler = Filler(self._image, carried)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tidepool import process_tree
 from tidepool.checkpoint.carried import Extract
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
@@ -44,17 +45,20 @@ class Collector(Server):
         self._open, self._turn = ExitStack(), threading.Lock()
         self._is_closed = False
         self._spaces: dict[int, tuple[str, Space]] = {}
+        self._ids: dict[str, int] = {}  # each process's, as the agent knows it
         self._views: dict[str, list[_View]] = defaultdict(list)
         self._extracts: dict[str, Extract] = {}
         self._index = index.Index({}, {})
         super().__init__(image)
 
-    def finish(self) -> dict[str, Extract]:
+    def finish(self, init: int) -> dict[str, Extract]:
         """Once the dump is complete, and while the job is held. Raises `Declined` or `OSError`."""
         with self._turn:
             self.stop()
             if self.error or self._is_closed:
                 raise OSError(f"its memory was not handed over ({self.error})")
+            ids = _ids_here(init)
+            self._ids = {name: ids.get(pid, 0) for pid, (name, _) in self._spaces.items()}
             self._add_processes({name: space for name, space in self._spaces.values() if len(space.mappings)})
             for name, views in self._views.items():
                 self._add_views(name, views)
@@ -103,18 +107,26 @@ class Collector(Server):
             candidates[name] = space.memory, pages[has_others & _having(Flag.PLAIN, space, pages)]
         shares = find_shares(candidates)
         for name, (pages, has_others) in found.items():
-            self._add_process(name, spaces[name], pages, pages[~has_others], shares.get(name))
+            self._add_process(name, spaces[name], pages, has_others, shares.get(name))
 
-    def _add_process(self, name: str, space: Space, pages: Array, sole: Array, share: Share | None) -> None:
-        share, own = share or Share(pages[:0], pages[:0]), pages
+    def _add_process(
+        self, name: str, space: Space, pages: Array, has_others: Array, share: Share | None
+    ) -> None:
+        share, own, sole = share or Share(pages[:0], pages[:0]), pages, pages[~has_others]
         if len(share.inherited):
-            own = pages[(find(share.inherited, pages) < 0) | (find(share.lent, pages) >= 0)]
+            is_own = (find(share.inherited, pages) < 0) | (find(share.lent, pages) >= 0)
+            own, has_others = pages[is_own], has_others[is_own]
         windows = []
         for start, stop in equal_runs(own // WINDOW_PAGES):
             windows.append(window := int(own[start]) // WINDOW_PAGES)
-            first = window * WINDOW_PAGES
+            its = own[start:stop] - (first := window * WINDOW_PAGES)
             self._extracts[file_name(name, window)] = Extract(
-                space.memory, WINDOW_PAGES * PAGE, first * PAGE, own[start:stop] - first
+                space.memory,
+                WINDOW_PAGES * PAGE,
+                first * PAGE,
+                its,
+                self._ids[name],
+                its[has_others[start:stop]],
             )
         firsts = np.flatnonzero(sole[: 1 - HUGE_PAGES] & HUGE_PAGES - 1 == 0)
         is_full = sole[firsts + HUGE_PAGES - 1] - sole[firsts] == HUGE_PAGES - 1
@@ -153,6 +165,15 @@ class Collector(Server):
             raise Declined("Two of its shared objects have one number.")
         self._index.objects[name] = index.Object(size, len(parts))
         self._extracts |= {file_name(name, number): part for number, part in enumerate(parts)}
+
+
+def _ids_here(init: int) -> dict[int, int]:
+    """By the ids that the engine sees, which are those of process 1's namespace."""
+    own, *others = (
+        process_tree.read_fields(f"/proc/{pid}/status").get("NSpid", "").split()
+        for pid in process_tree.tree(init)
+    )
+    return {int(ids[len(own) - 1]): int(ids[0]) for ids in others if len(ids) == len(own) > 0}
 
 
 def _readable(memory: int, start: int, count: int) -> bytes:
