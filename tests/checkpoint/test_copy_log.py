@@ -203,7 +203,7 @@ def test_a_copy_of_format_1_opens_and_is_built_on(saves, runner, work, tmp_path)
 
 
 @pytest.mark.parametrize("is_crowded", [False, True])
-def test_a_crowded_host_writes_a_state_that_is_all_new_past_the_cache(
+def test_a_crowded_host_writes_large_deltas_past_the_cache(
     saves, holder, work, tmp_path, monkeypatch, is_crowded
 ):
     try:
@@ -219,8 +219,9 @@ def test_a_crowded_host_writes_a_state_that_is_all_new_past_the_cache(
     monkeypatch.setattr(os, "pwrite", noted)
     monkeypatch.setattr("tidepool.checkpoint.exchange.SMALL_COPY_BYTES", MIB)
     monkeypatch.setattr("tests.checkpoint.copy_helpers.Bounds", partial(Bounds, is_crowded=is_crowded))
-    names = [saves(0), saves(900)]
+    names = [saves(0)]
     assert not sum(direct)
+    names.append(saves(900))
     for pages in (1024, 1020, 30, 1024):  # the zones are used again, in and out of the cache
         holder.drop(JOB, names[-2])
         names.append(saves(pages))

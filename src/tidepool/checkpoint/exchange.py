@@ -38,7 +38,6 @@ from tidepool.model.job import Checkpoint
 
 _SLACK, _SLACK_BYTES = 1.25, 2**20  # a first copy's size is estimated from a sample
 SMALL_COPY_BYTES = 128 * 2**20
-_ALL_NEW = 0.98  # of a state; the next save is then unlikely to read any of this one
 
 
 class Bounds(NamedTuple):
@@ -187,9 +186,8 @@ class Receiver:
             self._adopt_known_blocks(arrival)
             size = min(arrival.missing_bytes(), offer.disk_bytes if self._base else inf)
             arrival.draft.reserve(int(size) + (0 if in_memory else record_bytes(manifest)))
-            is_all_new = self._base and size > max(_ALL_NEW * manifest.page_bytes, SMALL_COPY_BYTES)
-            if is_all_new and self._bounds.is_crowded:
-                arrival.draft.file.write_past_cache()
+            if self._base and self._bounds.is_crowded and manifest.page_bytes > SMALL_COPY_BYTES:
+                arrival.draft.file.write_past_cache()  # a whole copy may be for a restore, which reads it
             if arrival.delta is None or (arrival.receivers == 1 and arrival.delta.offer.base != offer.base):
                 arrival.delta = Delta(offer)
             self._is_forwards = not arrival.forwards

@@ -42,7 +42,7 @@ class ShiftFinder:
         self._misses += 1
         if self._misses > _PATIENCE and self._misses % _PATIENCE:
             return [], b""
-        if self._misses > _PATIENCE or self._missed_bytes > _SEARCHED_BYTES:
+        if self._misses > _PATIENCE or self._missed_bytes + len(content) > _SEARCHED_BYTES:
             middle = max(len(content) - _PROBE_BYTES, 0) // 2
             if not self._hits(content[middle:][:_PROBE_BYTES]):
                 return [], b""

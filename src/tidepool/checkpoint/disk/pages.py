@@ -25,6 +25,7 @@ _WRITE_BEHIND_BYTES = 32 * 2**20
 # One read spans so many unwanted pages, which cost less than a second read.
 _CACHED_GAP_PAGES, _UNCACHED_GAP_PAGES = 4, 32
 _LONG_RUN_PAGES = 32  # on average; shorter ones are too many for a loop in Python
+_HUGE_BYTES, _NUMPY_HUGE_BYTES = 2 * 2**20, 4 * 2**20  # numpy asks for huge pages from this size on
 _LEAST_DIRECT_PAGES = 64  # a write past the cache waits for the disk
 _DAMAGE = {errno.EIO: "The disk cannot read a copy's pages.", errno.ENODATA: "A copy's pages are cut short."}
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -50,9 +51,10 @@ def write_pages(descriptor: int, size: int, places: Array, pages: Array) -> None
 
 
 def aligned_pages(count: int) -> Array:
-    """As a read past the page cache needs them."""
-    memory = np.empty((count + 1) * PAGE, np.uint8)
-    return memory[-memory.ctypes.data % PAGE :][: count * PAGE].reshape(-1, PAGE)
+    """As a read past the page cache needs them. Huge pages spare it half of its CPU."""
+    step = _HUGE_BYTES if count * PAGE >= _NUMPY_HUGE_BYTES else PAGE
+    memory = np.empty(count * PAGE + step, np.uint8)
+    return memory[-memory.ctypes.data % step :][: count * PAGE].reshape(-1, PAGE)
 
 
 def evict(path: Path) -> None:

@@ -15,7 +15,7 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
 
-_READ_GROUPS = 48  # at a time
+_READ_GROUPS = 128  # at a time, into huge pages
 
 
 @cache
