@@ -73,7 +73,11 @@ def test_a_user_is_told_only_totals_of_the_others(core):
     core.running(user="bob", name="secret-project")
     core.submit("ada", array=3)
     seen = look(core, "ada")
-    assert (seen.shares, seen.active_users, seen.active_slots) == ((Share("ada", 1, 0, 3),), 2, 1)
+    assert (seen.shares, seen.active_users, seen.active_slots) == (
+        (Share("ada", 1, 0, 3, fair_part=0.5),),
+        2,
+        1,
+    )
     assert b"bob" not in msgspec.json.encode(seen)
     assert b"secret" not in msgspec.json.encode(seen)
     seen = look(core, "root")

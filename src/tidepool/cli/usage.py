@@ -50,7 +50,8 @@ def usage(first: str | None, last: str | None, by: str | None, as_csv: bool, as_
     elif as_csv:
         headings, rows, _ = sheets[by or "user"]
         hours = ([each if isinstance(each, str) else round(each / 3600, 4) for each in row] for row in rows)
-        print_csv([re.sub("[ -]", "_", each.lower()) for each in headings], hours)
+        names = (each.replace("USED", "SLOT-HOURS USED").lower() for each in headings)
+        print_csv([re.sub("[ -]", "_", each) for each in names], hours)
     else:
         has_groups = any(each.group for each in found.groups)
         shown = [by] if by else [name for name in sheets if name != "group" or has_groups]

@@ -65,6 +65,8 @@ def _by_columns(
         name, group, shares, quota = (cells[n - 1].strip() if 0 < n <= len(cells) else "" for n in columns)
         if _columns(cells) == columns:
             continue  # as where two sheets were joined
+        if not name:
+            raise _invalid(path, line, f"it has nothing under {header[columns[0] - 1].strip()[:80]!r}.")
         if TOTAL.fullmatch(name) or (wants_address and "@" not in name):
             raise _invalid(
                 path, line, f"{name[:80]!r} is no user's {'address' if wants_address else 'name'}."

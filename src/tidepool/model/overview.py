@@ -5,7 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from tidepool.model.fleet import HostState
-from tidepool.model.ids import CampusName, JobId, LabName, UserName
+from tidepool.model.ids import CampusName, GroupName, JobId, LabName, UserName
 from tidepool.model.views import PoolView, UserView
 
 BUSY_MARK = "J"
@@ -69,6 +69,8 @@ class Share(Struct, frozen=True):
     shares: int
     slots: int
     queued: int
+    group: GroupName = ""
+    fair_part: float = 0.0  # of the slots, among those who are active now
 
 
 class Overview(Struct, frozen=True):

@@ -1,18 +1,20 @@
-"""Who gets the next free slot: the waiting user with the fewest slots for their shares.
+"""Who gets the next free slot: the waiting group with the fewest slots for its shares, and likewise its user.
 
-Among equals it is whoever was served longest ago, so a newcomer goes first. Each user has one line for each
-kind of job, so that a kind that fits nowhere costs one question and blocks nothing behind it.
+A user in no group stands beside the groups. Among equals it is whoever was served longest ago, so a newcomer
+goes first. Each user has one line for each kind of job, so that a kind that fits nowhere costs one question
+and blocks nothing behind it.
 """
 
 import heapq
 from collections.abc import Callable, Collection, Hashable, Iterator
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Generic, TypeAlias, TypeVar
 
-from tidepool.model.ids import UserName
+from tidepool.model.ids import GroupName, UserName
 from tidepool.model.spec import Resources
 
 Kind = TypeVar("Kind", bound=Hashable)
+_Rank: TypeAlias = tuple[float, int, str]
 
 
 def slots_for(needs: Resources) -> int:
@@ -40,11 +42,23 @@ class _Line:
         return self._heap[0]
 
 
-@dataclass
+@dataclass(eq=False)
 class _Standing:
+    """Of a user or a group."""
+
+    name: str
     shares: int = 1
     slots: int = 0
     last_served: int = 0
+    group: "_Standing | None" = None
+
+    @property
+    def party(self) -> "_Standing":
+        """In which it competes with the whole pool."""
+        return self.group or self
+
+    def rank(self, more_slots: int = 0) -> _Rank:
+        return (self.slots + more_slots) / self.shares, self.last_served, self.name
 
 
 class FairQueue(Generic[Kind]):
@@ -53,6 +67,7 @@ class FairQueue(Generic[Kind]):
     def __init__(self) -> None:
         self._lines: dict[UserName, dict[Kind, _Line]] = {}
         self._standings: dict[UserName, _Standing] = {}
+        self._groups: dict[GroupName, _Standing] = {}
         self._served = 0
         self.passed_over: dict[
             tuple[UserName, Kind], None
@@ -71,23 +86,50 @@ class FairQueue(Generic[Kind]):
     def first(self, user: UserName, kind: Kind) -> int:
         return self._lines[user][kind].first()
 
-    def rank(self, user: UserName, more_slots: int = 0) -> tuple[float, int, UserName]:
+    def rank(self, user: UserName) -> tuple[_Rank, _Rank]:
         """The lowest has the next turn."""
         standing = self._standing(user)
-        return (standing.slots + more_slots) / standing.shares, standing.last_served, user
+        return standing.party.rank(), standing.rank()
+
+    def stays_ahead(self, giver: UserName, given: int, taker: UserName, taken: int) -> bool:
+        """Whether the giver would still have more for their shares, after each had so many slots."""
+        one, other = self._standing(giver), self._standing(taker)
+        if one.party is not other.party:
+            one, other = one.party, other.party
+        return one.rank(-given) > other.rank(taken)
+
+    def fair_parts(self, users: Collection[UserName]) -> dict[UserName, float]:
+        """Of the pool, if just these want all that they can get."""
+        parties = self._parties(users)
+        whole = sum(party.shares for party in parties)
+        parts: dict[UserName, float] = {}
+        for party, members in parties.items():
+            each_share = party.shares / whole / sum(each.shares for each in members)
+            parts |= {each.name: each.shares * each_share for each in members}
+        return parts
 
     def note_served(self, user: UserName) -> None:
         self._served += 1
-        self._standing(user).last_served = self._served
+        standing = self._standing(user)
+        standing.last_served = standing.party.last_served = self._served
 
     def slots(self, user: UserName) -> int:
         return self._standing(user).slots
 
-    def set_shares(self, user: UserName, shares: int) -> None:
-        self._standing(user).shares = shares
+    def set_shares(self, user: UserName, shares: int, group: GroupName = "") -> None:
+        standing, slots = self._standing(user), self.slots(user)
+        self.count_slots(user, -slots)
+        standing.shares, standing.group = shares, self._group(group) if group else None
+        self.count_slots(user, slots)
+
+    def set_group_shares(self, group: GroupName, shares: int) -> None:
+        self._group(group).shares = shares
 
     def count_slots(self, user: UserName, change: int) -> None:
-        self._standing(user).slots += change
+        standing = self._standing(user)
+        standing.slots += change
+        if standing.group:
+            standing.group.slots += change
 
     def add(self, user: UserName, kind: Kind, *places: int) -> None:
         lines = self._lines.setdefault(user, {})
@@ -110,17 +152,28 @@ class FairQueue(Generic[Kind]):
 
         A kind that has not fitted is taken not to fit for the rest of this round.
         """
-        users = [self.rank(user) for user in self._lines]
-        heapq.heapify(users)
+        members = {
+            party: sorted(each.rank() for each in users)
+            for party, users in self._parties(self._lines).items()
+        }
+        parties = sorted((party.rank(), party) for party in members)  # a sorted list is a heap
         misfits: set[Kind] = set()
         self.passed_over = {}
-        while users:
-            user = heapq.heappop(users)[-1]
-            turn = self._oldest_that_fits(user, fits, misfits)
-            if turn:
+        while parties:
+            _, party = heapq.heappop(parties)
+            user = heapq.heappop(members[party])[-1]
+            if turn := self._oldest_that_fits(user, fits, misfits):
                 self.note_served(user)
                 yield turn
-                heapq.heappush(users, self.rank(user))
+                heapq.heappush(members[party], self._standing(user).rank())
+            if members[party]:
+                heapq.heappush(parties, (party.rank(), party))
+
+    def _parties(self, users: Collection[UserName]) -> dict[_Standing, list[_Standing]]:
+        parties: dict[_Standing, list[_Standing]] = {}
+        for standing in map(self._standing, users):
+            parties.setdefault(standing.party, []).append(standing)
+        return parties
 
     def _oldest_that_fits(
         self, user: UserName, fits: Callable[[Kind], bool], misfits: set[Kind]
@@ -136,5 +189,8 @@ class FairQueue(Generic[Kind]):
 
     def _standing(self, user: UserName) -> _Standing:
         if user not in self._standings:
-            self._standings[user] = _Standing()
+            self._standings[user] = _Standing(user)
         return self._standings[user]
+
+    def _group(self, group: GroupName) -> _Standing:
+        return self._groups.setdefault(group, _Standing(f"/{group}"))  # which no user is called

@@ -4,6 +4,7 @@ import asyncio
 import re
 import select
 from collections.abc import Mapping
+from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
@@ -33,7 +34,7 @@ UNREADABLE = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 def acting_as(request: web.Request) -> str | None:
     name = request.headers.get(ACT_AS_HEADER)
-    return None if name is None else user_name(name)
+    return None if name is None else user_name(unquote(name))
 
 
 def stamp_shown(request: web.Request) -> Stamp | None:

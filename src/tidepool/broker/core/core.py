@@ -69,7 +69,7 @@ class BrokerCore:
         outbox = self._outbox = Outbox(snapshot, term, signer, clock)
         audit = self.audit = Audit(snapshot, outbox, clock)
         tokens = Tokens(snapshot, outbox, audit, clock)
-        groups = self.groups = Groups(snapshot, outbox, audit, lambda group, shares: None)
+        groups = self.groups = Groups(snapshot, outbox, audit, queue.set_group_shares)
         accounts = self.accounts = Accounts(
             snapshot,
             outbox,
@@ -78,7 +78,7 @@ class BrokerCore:
             groups,
             signer,
             settings.default_quota,
-            lambda user, shares, group: queue.set_shares(user, shares),
+            queue.set_shares,
         )
         self.callers = Callers(snapshot, outbox, clock)
         members = self.members = Members(snapshot, outbox, audit, tokens)

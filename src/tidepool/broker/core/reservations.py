@@ -118,8 +118,8 @@ class Reservations:
     def _giver(self, taker: Claimant) -> Claimant | None:
         """Who must give up a host, once no more may be kept. It is left no further behind than the taker."""
         giver = max(self._claims, key=lambda each: self._queue.rank(each.user))
-        left = self._queue.rank(giver.user, -slots_for(giver.demand.needs))
-        return giver if left > self._queue.rank(taker.user, slots_for(taker.demand.needs)) else None
+        given, taken = slots_for(giver.demand.needs), slots_for(taker.demand.needs)
+        return giver if self._queue.stays_ahead(giver.user, given, taker.user, taken) else None
 
     def _furthest(self, claimant: Claimant) -> HostName:
         def wait_on(host: HostName) -> float:

@@ -158,11 +158,15 @@ class Surveyor:
         return max(0.0, (record.lost_at or self._clock.wall) - since)
 
     def _shares(self) -> tuple[Share, ...]:
+        queued = {user: each.counts[JobState.QUEUED] for user, each in self._jobs.portfolios.items()}
         shares = []
-        for user, portfolio in self._jobs.portfolios.items():
-            slots, queued = self._queue.slots(user), portfolio.counts[JobState.QUEUED]
-            if slots or queued:
-                shares.append(Share(user, self._accounts.get(user).shares, slots, queued))
+        for user, part in self._queue.fair_parts(
+            [u for u in queued if queued[u] or self._queue.slots(u)]
+        ).items():
+            account = self._accounts.get(user)
+            shares.append(
+                Share(user, account.shares, self._queue.slots(user), queued[user], account.group, part)
+            )
         return tuple(sorted(shares, key=lambda share: (-share.slots, -share.queued, share.user)))
 
 

@@ -1,5 +1,6 @@
 // Signs in, and keeps the view that the address names up to date.
 
+import { accessView } from "./access.js";
 import { Refusal, reader, session, tokenIn } from "./api.js";
 import { html, patchChildren } from "./dom.js";
 import { jobView } from "./job.js";
@@ -21,6 +22,7 @@ function place(hash = location.hash) {
   const [section, subject] = path.split("/");
   const query = Object.fromEntries(new URLSearchParams(search));
   if (section === "jobs") return { view: subject ? jobView : jobsView, tab: "to-jobs", subject, query };
+  if (section === "access") return { view: accessView, tab: "to-access", subject, query };
   if (section === "usage") return { view: usageView, tab: "to-usage", query };
   return { view: section === "labs" && subject ? labView : poolView, tab: "to-pool", subject, query };
 }
@@ -52,7 +54,14 @@ function show(problem = "") {
   setPaused(false);
   report("Loading", problem);
   element(signedIn ? "main" : "token").focus({ preventScroll: true });
-  if (signedIn) follow(place(), current.signal);
+  if (!signedIn) element("to-access").hidden = true;
+  else Promise.all([follow(place(), current.signal), offerAccess(current.signal)]);
+}
+
+// The view says what is wrong if this fails.
+async function offerAccess(signal) {
+  const you = await reader(signal)("me").catch(() => null);
+  if (you) element("to-access").hidden = !you.admin;
 }
 
 // `memory` is the view's own, for as long as the address stays the same.

@@ -19,6 +19,7 @@ export async function jobView(visit) {
     heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), unsavedBadge(risk), quiet(usersText(job.name))),
     html("p", "command", html("code", {}, memory.spec.command.map(quoted).join(" "))),
     job.row && html("p", "detail", quiet("Row "), rowText(job.row)),
+    memory.spec.campuses && html("p", "detail", quiet("Kept on "), memory.spec.campuses.join(", ")),
     parents(memory.spec, query.user),
   ];
   if (job.counts) {

@@ -109,18 +109,22 @@ function checkpointsCard({ exposure, risks, more_risks: more, you }) {
 }
 
 function queueCard({ you, shares, active_users: users, active_shares: allShares, active_slots: allSlots }) {
-  const row = (who, { shares: held, slots }, queued) => [
+  const row = (who, { shares: held, slots, fair_part: goal }, queued) => [
     who,
     count(held),
-    html("span", "share", meter(slots / (allSlots || 1), { goal: held / allShares }), count(slots)),
+    html("span", "share", meter(slots / (allSlots || 1), { goal }), count(slots)),
     queued,
   ];
   const rows = shares.map((share) =>
-    row(link(address("jobs", asUser(share.user, you)), share.user), share, count(share.queued)),
+    row(
+      [link(address("jobs", asUser(share.user, you)), share.user), share.group && quiet(" ", usersText(share.group))],
+      share,
+      count(share.queued),
+    ),
   );
   if (users > shares.length) {
     const rest = (all, field) => all - sum(shares.map((share) => share[field]));
-    const others = { shares: rest(allShares, "shares"), slots: rest(allSlots, "slots") };
+    const others = { shares: rest(allShares, "shares"), slots: rest(allSlots, "slots"), fair_part: rest(1, "fair_part") };
     rows.push(row(quiet(counted(users - shares.length, "other")), others, "–"));
   }
   const names = shares.map(({ user }) => user);

@@ -1,23 +1,26 @@
-// The hours that users ran, beside those that campuses and labs lent.
+// The hours that users and groups ran, beside those that campuses and labs lent.
 
 import { html } from "./dom.js";
 import { hours, percent } from "./format.js";
-import { address, card, empty, heading, link, meter, quiet, table, tabs } from "./parts.js";
+import { address, card, empty, heading, link, meter, quiet, table, tabs, usersText } from "./parts.js";
 
 const MONTHS_OFFERED = 12;
 
 export async function usageView({ get, query: { month } }) {
-  const { months, users, campuses, labs } = await get("usage", { first: month, last: month });
+  const { months, users, groups = [], campuses, labs } = await get("usage", { first: month, last: month });
   const choices = months.slice(-MONTHS_OFFERED).map((each) => [each, address("usage", { month: each }), each === month]);
   const slots = [">Slot-hours lent", ">Used", "Share used"];
-  const userRow = (row) => [row.user, row.campus, hours(row.slot_seconds), hours(row.core_seconds)];
+  const ran = ["Campus", ">Slot-hours", ">Core-hours"];
+  const ranBy = (who, row) => [who, row.campus, hours(row.slot_seconds), hours(row.core_seconds)];
+  const groupRow = (row) => ranBy(usersText(row.group) || quiet("No group"), row);
   const labRow = (row) => [link(address(`labs/${row.lab}`), row.lab), row.campus, hours(row.lent_host_seconds)];
   return [
     heading("Usage", tabs("Months", [["All", address("usage"), !month], ...choices])),
     html(
       "div",
       "stack",
-      section("Users", ["User", "Campus", ">Slot-hours", ">Core-hours"], users.map(userRow)),
+      groups.some(({ group }) => group) && section("Groups", ["Group", ...ran], groups.map(groupRow)),
+      section("Users", ["User", ...ran], users.map((row) => ranBy(row.user, row))),
       section("Campuses", ["Campus", ...slots], campuses.map((row) => [row.campus, ...lentAndUsed(row)])),
       section(
         "Labs",
