@@ -8,12 +8,12 @@ from collections.abc import Iterator
 
 from drills.chaos import audit
 from drills.chaos.machine import Machine
+from drills.chaos.room import fits
 from drills.chaos.run import Run
 from drills.chaos.users import Users
 from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.broker.core import BrokerCore
-from tidepool.model.fleet import disk_to_start
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Plans
@@ -60,7 +60,7 @@ class Duties:
             host
             for host in hosts
             if all(
-                _fits(host, each, specs[each.id])
+                fits(world, host, each, specs[each.id])
                 for each in unplaced
                 if _suits(world, host, each, specs[each.id]) and _is_in_use(host)
             )
@@ -111,7 +111,7 @@ class Duties:
             if (
                 _suits(self._world, host, record, spec)
                 and not host.fails_restores
-                and _fits(host, record, spec)
+                and fits(self._world, host, record, spec)
                 and is_better
                 and (can_fetch or not record.saved)
             ):
@@ -178,12 +178,3 @@ def _suits(world: World, host: Machine, record: JobRecord, spec: JobSpec) -> boo
 
 def _is_in_use(host: Machine) -> bool:
     return host.agent is not None and bool(host.agent.workers)
-
-
-def _fits(host: Machine, record: JobRecord, spec: JobSpec) -> bool:
-    """With its copy and the room for its memory, beside all that the host has or is being sent."""
-    assert host.agent is not None
-    room, has_copy = host.agent.core._capacity.room(), (record.id, record.checkpoint) in host.disk.written
-    copy = record.saved.size if record.saved else 0
-    disk = max(record.needs.disk + copy, disk_to_start(record, spec, copy, host.desktop.offer.total.disk))
-    return room.fits(record.needs) and disk - copy * has_copy <= host.agent.core.spare_disk[1]

@@ -32,6 +32,7 @@ from tidepool.site.controller import CLONE
 
 SHUNNED_SECONDS = 70.0
 FAR_NOTICE_SECONDS = 15.0
+RAN_WELL_SECONDS = 30.0
 BROKEN_LAB_HOSTS = 3  # after so many, the rest of a lab may be set aside too
 WAITING = (JobState.QUEUED, JobState.RESTORING, JobState.STRANDED)
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
@@ -41,6 +42,7 @@ class Oracle:
     def __init__(self, world: Stage) -> None:
         self.records: dict[JobId, JobRecord] = {}  # the latest, kept after a removal too
         self.runs: dict[str, Run] = {}
+        self.orders: dict[str, Prepare] = {}  # by ticket
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
         self.ledger_went_back = False  # no promise can outlast that, and the broker must halt instead
         self.inputs_are_lost = False  # by a test's own doing, as no simulated fault loses them
@@ -69,6 +71,7 @@ class Oracle:
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
         self._started: set[tuple[JobId, int]] = set()
         self._welcomed: dict[str, str] = {}  # the node that last spoke under each host's name
+        self._ran_well_before: Counter[JobId] = Counter()  # how many of `runs` its failures are forgiven for
         self._faults: defaultdict[JobId, list[str]] = defaultdict(list)
 
     def output(self, record: JobRecord) -> Lines:
@@ -175,7 +178,7 @@ class Oracle:
 
     def preparing(self, run: Run, order: Prepare) -> None:
         self.runs[run.ticket], self._labels[run.job] = run, set(order.spec.labels)
-        offer = run.machine.desktop.offer
+        self.orders[run.ticket], offer = order, run.machine.desktop.offer
         suits = order.spec.architecture == offer.architecture and set(order.spec.labels) <= set(offer.labels)
         self._require(
             suits, "placement", f"{run.job} was given to {run.machine.node}, which does not suit it"
@@ -351,6 +354,8 @@ class Oracle:
         require(len(labs) >= 2, "P1", f"{job} was saved with no two labs besides its runner")
         self._named[key].add(run.machine.desktop.name)
         self._faults[job].clear()
+        if new.saved and new.saved.ran_seconds > RAN_WELL_SECONDS:
+            self._ran_well_before[job] = list(self.runs).index(run.ticket)
         if state.fate:
             self._world.note("an end was saved as a checkpoint")
 
@@ -464,18 +469,23 @@ class Oracle:
         require(is_evident, "rule 12", f"{old.id} was held for one lab's fault")
 
     def _has_failed_in_several_labs(self, job: JobId) -> bool:
-        """Or in the only one that could run it."""
-        runs = [run for run in self.runs.values() if run.job == job and run.met_a_broken_host]
-        desktops = (
-            each.desktop
-            for each in self._world.machines.values()
-            if not each.is_revoked
-            and all(self.can_start(self.records[job], its) for its in (each.desktop, *each.former_desktops))
-        )
-        large = (each for each in desktops if self.records[job].needs.within(each.offer.total))
-        possible = {each.lab for each in large if self._labels[job] <= set(each.labels)}
+        """Since it last ran well. Or in the only lab that could run it."""
+        record, since = self.records[job], self._ran_well_before[job]
+        runs = [run for run in list(self.runs.values())[since:] if run.job == job and run.met_a_broken_host]
+
+        def suits(host: Desktop) -> bool:
+            is_large = record.needs.within(host.offer.total) and self._labels[job] <= set(host.labels)
+            return is_large and self.can_start(record, host)
+
+        def is_news(host: Hardware) -> bool:
+            """It has only just come to suit the job, which its controller may not have heard."""
+            is_recent = self._world.clock.now < host.changed_at + FAR_NOTICE_SECONDS
+            return is_recent and not suits(host.former_desktops[-1])
+
+        machines = (each for each in self._world.machines.values() if not each.is_revoked)
+        possible = {each.desktop.lab for each in machines if suits(each.desktop) and not is_news(each)}
         failed = {run.machine.desktop.lab for run in runs}
-        return len(failed) > 1 or possible <= failed
+        return len(failed) > 1 or (len(failed) == 1 and possible <= failed)
 
     def _check_all_gone(self, record: JobRecord) -> None:
         assert record.checkpoint is not None

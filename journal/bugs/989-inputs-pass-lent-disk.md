@@ -1,6 +1,6 @@
 # 989: a job's inputs can take a host past the disk that it lends
 
-State: fixed for inputs. Open for software.
+State: fixed.
 
 **Found by** independent testing of every promise. A host that lends 200 MB used 341 MB, for under a second.
 
@@ -10,6 +10,8 @@ State: fixed for inputs. Open for software.
 
 **Cost.** None seen: such a bundle was too large to stay in the cache anyway. One part, of 4 MiB, can still lie there twice.
 
-**Still open.** A job whose `disk` is nearly the whole offer has its `software` on top of that. The host could only refuse it, or hold it before it reaches its `disk`, and either would stop jobs that run today.
+**Software.** A job whose `disk` was nearly the whole offer had its `software` on top of that. Refusing it would have stopped jobs that run today, since few use all of their `disk`.
+So the software now counts within `disk` there, as a restored copy does. A job that comes to need that part moves to a larger host, or is held if there is none. Use is sampled, so it can pass the offer for a moment.
+The room for a snapshot's memory had the same fault, and is now never more than is left.
 
-**Test.** `tests/host/test_inputs_within_disk.py`. It replaces an expected failure that asked for the refusal. That one, in `tests/host/test_host_core.py`, is now about software.
+**Tests.** `tests/host/test_inputs_within_disk.py`, and those of software in `tests/host/test_host_core.py` and `tests/site/test_site_room.py`.

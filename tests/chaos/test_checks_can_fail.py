@@ -1,13 +1,16 @@
 """With any one safeguard removed, the oracle objects to a story that it otherwise accepts."""
 
+import dataclasses
 from math import inf
 
 import pytest
 
 from drills.chaos.disk import Disk
-from drills.chaos.layout import grid
+from drills.chaos.duties import Duties
+from drills.chaos.layout import Engine, grid
 from drills.chaos.machine import Machine
 from drills.chaos.program import Program, digest_of
+from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos import mutants
 from tests.chaos.scripted import Pool
@@ -16,6 +19,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import News
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Bundle
+from tidepool.site.services.health import Health
 
 
 def a_stale_runner_wakes_and_then_every_copy_rots():
@@ -249,3 +253,32 @@ def test_a_clone_excuses_giving_up_a_job_only_until_its_twin_is_back():
     pool.until_state(job, "running")
     with pytest.raises(Broken, match="rule 8"):
         pool.oracle._check_all_gone(given_up)
+
+
+def test_a_host_that_has_long_suited_a_job_is_no_excuse_for_blaming_it_on_one_labs_word(monkeypatch):
+    """Nor is it that the host was once unable to run the job."""
+    pool = Pool(grid("north", 2, 1))
+    broken, sound = pool.machines.values()
+    proven = sound.desktop
+    sound.become(dataclasses.replace(proven, engine=Engine.UNPROVEN))
+    sound.become(proven)
+    sound.lend(False)
+    broken.trouble = Cause.CANNOT_START
+    pool.run(30)
+    monkeypatch.setattr(Health, "has_failed_everywhere", lambda *_: True)
+    monkeypatch.setattr(Health, "doubts_end", lambda *_: False)
+    pool.submit(checkpoint="snapshot")
+    with pytest.raises(Broken, match="was blamed"):
+        pool.run(60)
+
+
+def test_a_fault_in_the_sum_of_the_disk_that_a_job_needs_is_caught(monkeypatch):
+    monkeypatch.setattr("tidepool.model.fleet.fixed_disk", lambda spec: 2**40)
+    pool = Pool()
+    users = Users(pool, pool.random)
+    for _ in range(4):  # the last finds a copy on every host
+        users.owners[job := pool.submit()] = "ada"
+        if len(users.owners) < 4:
+            pool.run_until(lambda job=job: pool.status(job).saved_checkpoint, 30)
+    with pytest.raises(Broken, match="could have been started"):
+        pool.run_until(Duties(pool, users).check, 200, step=2.0)

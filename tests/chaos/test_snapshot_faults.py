@@ -78,7 +78,6 @@ def test_a_suitable_host_that_is_left_idle_is_caught(monkeypatch):
         lose_a_job_that_only_a_newer_cpu_suits()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2600: a small copy keeps a snapshot off")
 def test_a_small_copy_does_not_keep_a_restore_off_a_host_with_the_disk_for_its_files():
     small = Desktop("small", "north", "north-s", spare_disk=80 * MIB)
     pool = Pool((*labs(PLATFORM, OTHER), small))

@@ -490,12 +490,20 @@ def test_a_host_reports_for_how_long_its_clock_has_stood_still():
     assert host.instance.paused_seconds == 60.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 989: software comes on top of the offer")
-def test_a_host_takes_no_job_whose_software_and_disk_pass_what_it_lends():
+@pytest.mark.parametrize(("lent", "set_aside"), [(50 * GIB, 2 * GIB), (2 * GIB, GIB)])
+def test_a_snapshot_has_disk_set_aside_for_its_memory_but_none_that_is_not_lent(lent, set_aside):
+    spec = JobSpec(("true",), disk=GIB, checkpoint="snapshot")
+    host = Script(disk=lent, spec=spec, needs=spec.needs).run()
+    assert host.core.spare_disk == (set_aside, lent - GIB - set_aside)
+
+
+def test_a_jobs_software_and_disk_together_stay_within_what_the_host_lends():
     spec = JobSpec(("true",), disk=GIB, software=Bundle("a" * 64, GIB // 4))
     host = Script(disk=GIB, spec=spec, needs=spec.needs)
-    host.prepare()
+    host.run()
     assert host.core.instance_bytes <= GIB
+    assert host.step(events.DiskUsed, GIB // 2) == ""
+    assert host.step(events.DiskUsed, GIB * 3 // 4) == "Remove"
 
 
 def test_a_job_that_a_reclaim_has_killed_is_not_counted_while_no_controller_has_heard():

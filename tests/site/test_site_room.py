@@ -4,13 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.agent import Agent
-from drills.chaos.layout import SLOT, Desktop
-from drills.chaos.program import Program
+from drills.chaos.layout import SLOT, Desktop, grid
+from drills.chaos.program import Program, digest_of
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.host.core import events
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import Cause, Outcome, Proposal
+from tidepool.model.spec import Bundle
 
 MIB = 2**20
 
@@ -183,3 +184,38 @@ def test_a_job_that_cannot_be_saved_does_not_keep_new_jobs_off_a_campus_that_sav
     large = pool.submit(replace(LONG, size=1000 * MIB, delta_size=1000 * MIB), labels=("north",))
     pool.until(lambda: pool.status(large).reason_code == "no_second_lab")
     pool.saved_job(replace(LONG, size=MIB), labels=("north",))
+
+
+@pytest.mark.parametrize("larger", [False, True])
+def test_a_job_that_needs_the_disk_which_its_software_took_moves_to_a_larger_host_or_is_held(larger):
+    pool = Pool(desktops(2048 if larger else 16, 16))
+    (other := next(iter(pool.machines.values()))).kill()
+    pool.run(10)
+    software = Bundle(digest_of("software"), 30 * MIB)
+    pool.call(
+        lambda c: c.storage.finish_inputs("ada", software.digest, c.storage.open_inputs("ada", software))
+    )
+    job = pool.submit(software=software)
+    pool.until(lambda: pool.starts(job))
+    other.start()
+    pool.run(10)
+    [run] = pool.starts(job)
+    run.mishap = "it needs the disk that its software takes"
+    run.machine.agent.tell(events.DiskUsed(job, run.ticket, SLOT.disk))
+    pool.run(30)
+    view = pool.status(job)
+    assert (view.state, view.host) == (("running", other.node) if larger else ("held", None))
+
+
+def test_the_jobs_of_a_host_share_the_disk_that_is_set_aside_for_snapshots():
+    pool = Pool((Desktop("many", "north", "north-a", 8, spare_disk=600 * MIB),))
+    array = pool.submit(array=8, checkpoint="snapshot")
+    pool.until(lambda: pool.status(array).counts == {"running": 8})
+
+
+def test_a_copy_goes_only_to_hosts_with_room_for_it_uncompressed(monkeypatch):
+    monkeypatch.setattr("drills.chaos.worker.Proposal", lambda *a, **k: Proposal(*a, **k, stored=100 * MIB))
+    small = [Desktop(f"small{n}", "north", f"lab{n}", 0, spare_disk=50 * MIB) for n in range(12)]
+    pool = Pool((*grid("north", 3, 1), *small))
+    jobs = [pool.saved_job() for _ in range(3)]
+    assert all(holder.desktop.slots for job in jobs for holder in pool.holders(job))

@@ -71,7 +71,22 @@ def disk_to_start(record: JobRecord, spec: JobSpec, copy: int, lent: int) -> int
     least = disk_with_copy(record.needs.disk, copy, lent)
     unpacking = first.size if (first := spec.first_files) and not record.saved else 0
     unpacking += spec.excerpted.size if spec.excerpted and not record.saved else 0
-    return max(least, min(least + spec.extra_disk + unpacking, lent))
+    return max(least, min(least + fixed_disk(spec) + _overflow_disk(spec, least, lent) + unpacking, lent))
+
+
+def fixed_disk(spec: JobSpec) -> int:
+    """What it takes besides `disk`, whatever its host: what is mounted, and a VM's memory."""
+    return spec.extra_disk - spec.memory * spec.snapshots
+
+
+def _overflow_disk(spec: JobSpec, least: int, lent: int) -> int:
+    """For a snapshot that finds no memory. Copies that are there may take up to half of what is left."""
+    return min(spec.memory, max(lent - least - fixed_disk(spec), 0) // 2) if spec.snapshots else 0
+
+
+def disk_lent_to_mounts(disk: int, spec: JobSpec, lent: int) -> int:
+    """How much of a job's `disk` its software takes, on a host that could never hold both."""
+    return min(max(disk + 2 * sum(bundle.size for bundle in spec.mounted) - lent, 0), disk)
 
 
 def bound_platform(record: JobRecord, spec: JobSpec) -> Platform | None:

@@ -100,6 +100,7 @@ class Run:
         self.stay_until = 0.0  # after a move that found no better place, or took too long
         self.late_moves = 0  # that were called off, since it came to this runner
         self.outgrew: Checkpoint | None = None  # it was stopped for the disk that this copy took of its own
+        self.too_little_disk = 0  # a host that lent so much could not hold its files beside its software
         self.freshness = Freshness()  # of the save that it would leave this runner from
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports
         self._burst_at = -inf
@@ -146,6 +147,7 @@ class SaveState:
         self.draft: Capture | None = None  # the one that the record names, if we have seen it
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
+        self.expansion = 1.0  # bytes on a holder's disk for each on the wire, as of the latest capture
         self.asked: Asked | None = None
         self.wanted_since: float | None = None  # when the next save was first begun, with whichever capture
         self.rescued_since: float | None = None  # when the runner went, if it has
@@ -169,6 +171,7 @@ class SaveState:
 
     def begin(self, capture: Capture, phase: SavePhase) -> None:
         self.capture, self.phase = capture, phase
+        self.expansion = max(1.0, capture.proposal.stored / max(1, capture.proposal.size))
 
     def pause_drafts(self, now: float, least: float, most: float) -> None:
         """Twice as long as the last time, if that was not long ago."""
@@ -314,6 +317,11 @@ class Job:
         return self.record.saved.size if self.record.saved else 0
 
     @property
+    def stored_size(self) -> int:
+        """Of a first copy on a holder's disk, where it is not compressed."""
+        return int(self.size * self.save.expansion)
+
+    @property
     def unsaved_since(self) -> float:
         """Of a running job. If another controller saw its save, `safe_at` is only when this one met it."""
         saved, started_at = self.record.saved, self.run.started_at
@@ -341,7 +349,8 @@ class Job:
         offer = host.offer
         if offer is None or offer.lacks(self.platform) or not self.may_use(host):
             return False
-        return offer.suits(self.spec) and self.record.needs.within(offer.total)
+        has_disk = offer.total.disk > self.run.too_little_disk
+        return has_disk and offer.suits(self.spec) and self.record.needs.within(offer.total)
 
     def could_be_restored_on(self, host: Host, copy: int) -> bool:
         """As `could_run_on`, from a copy of that size."""

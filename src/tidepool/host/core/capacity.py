@@ -30,7 +30,14 @@ class Capacity:
 
     @property
     def instance_bytes(self) -> int:
-        return sum(instance.disk_bytes for instance in self.instances.values())
+        return sum(instance.disk_bytes for instance in self.instances.values()) + self._snapshot_bytes
+
+    @property
+    def _snapshot_bytes(self) -> int:
+        """For a snapshot that finds no memory. Jobs take turns to use it, and it grows as copies leave."""
+        present = [each for each in self.instances.values() if each.has_directory]
+        wanted = max((each.needs.memory for each in present if each.spec.snapshots), default=0)
+        return min(wanted, max(self._total - self._kept_bytes - sum(each.disk_bytes for each in present), 0))
 
     @property
     def spare_bytes(self) -> int:
@@ -53,7 +60,8 @@ class Capacity:
 
     @property
     def overflow_bytes(self) -> int:
-        return sum(each.overflow_bytes for each in self.instances.values() if each.has_directory)
+        directories = sum(each.overflow_bytes for each in self.instances.values() if each.has_directory)
+        return directories + self._snapshot_bytes
 
     @property
     def is_overdrawn(self) -> bool:
@@ -74,10 +82,9 @@ class Capacity:
     def room(self) -> Room:
         """As it is reported. The controller allows for the transfers that it has ordered."""
         slots, total = self._offer.slots, self._offer.total
-        memory, disk, cores = total.memory, self._total - self._kept_bytes, total.cores
+        memory, disk, cores = total.memory, self._total - self._kept_bytes - self.instance_bytes, total.cores
         for instance in self.instances.values():
             needs = instance.needs
-            disk -= instance.disk_bytes
             memory -= instance.memory_bytes
             if instance.has_slot:
                 slots, cores = slots - 1, cores - needs.cores

@@ -19,7 +19,14 @@ from tidepool.host.core.residence import footprint_of, memory_room
 from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
 from tidepool.host.core.wear import Wear
-from tidepool.model.fleet import LENT_DISK_IS_FULL, Offer, Room, disk_to_start, shared_disk
+from tidepool.model.fleet import (
+    LENT_DISK_IS_FULL,
+    Offer,
+    Room,
+    disk_lent_to_mounts,
+    disk_to_start,
+    shared_disk,
+)
 from tidepool.model.host_messages import (
     SHUTTING_DOWN,
     SMALL_DRAFTS_BYTES,
@@ -318,7 +325,9 @@ class HostCore:
         self._capacity.count(share)
         self._tickets += 1
         share.instance = instance = Instance(f"{self.run}-{self._tickets}", order, self._effects)
-        instance.shared_disk = shared_disk(record.needs.disk, share.disk.kept, self.offer.total.disk)
+        disk, copy, lent = record.needs.disk, share.disk.kept, self.offer.total.disk
+        instance.shared_disk = shared_disk(disk, copy, lent)
+        instance.mounts_disk = disk_lent_to_mounts(disk, order.spec, lent)
         if refusal := self._refuse(share, record, instance):
             instance.has_directory = False
             instance.abandon(refusal, now)

@@ -21,7 +21,7 @@ from tidepool.host.core.effects import (
     UploadOutput,
 )
 from tidepool.host.core.events import CaptureFailed
-from tidepool.model.fleet import bound_platform
+from tidepool.model.fleet import bound_platform, fixed_disk
 from tidepool.model.host_messages import Due, InstanceReport, Phase, Prepare
 from tidepool.model.ids import Ticket
 from tidepool.model.job import (
@@ -88,6 +88,7 @@ class Instance:
         self.has_directory = True
         self.memory_room = self.unused_memory = self.used_disk = 0
         self.shared_disk = 0  # of its own, which the copy that it came from takes
+        self.mounts_disk = 0  # and which its software takes
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
         self._parting: Outcome | None = None  # how it ends, whatever it does, once the agent is stopping
@@ -103,7 +104,7 @@ class Instance:
         self.wake_at = inf
         self._effects = effects
         self._inputs_bytes = first.size if (first := order.spec.first_files) and not self.origin else 0
-        self._extra_bytes = order.spec.extra_disk
+        self._extra_bytes = fixed_disk(order.spec)
         self._started_at: float | None = None
         self._stopped_at = inf
         self._kill_at: float | None = None
@@ -146,14 +147,13 @@ class Instance:
     @property
     def unused_disk(self) -> int:
         """What copies may have of its `disk`. Of a directory in memory, the steady part seldom overflows."""
-        spared = max(self._steady_bytes if self.memory_room else 0, self.shared_disk)
+        spared = max(self._steady_bytes if self.memory_room else 0, self.shared_disk + self.mounts_disk)
         return max(min(spared, self.needs.disk - self.used_disk), 0)
 
     @property
     def overflow_bytes(self) -> int:
-        """What its captures may take: the disk that is set aside for its memory, or a directory in memory."""
-        directory = max(self.needs.disk - self.unused_disk - self.used_disk, 0) if self.memory_room else 0
-        return directory + (self.spec.memory if self.spec.snapshots else 0)
+        """What its captures may take of its `disk`, if its directory is in memory."""
+        return max(self.needs.disk - self.unused_disk - self.used_disk, 0) if self.memory_room else 0
 
     @property
     def memory_bytes(self) -> int:

@@ -17,7 +17,7 @@ def disk_for(job: Job, host: Host, state: CampusState) -> int:
     free, holdings = host.unbooked.free.disk, host.holdings
     for each in host.holder_of:
         if not (each in holdings and holdings[each].copies) and each != job.id:
-            free -= state.jobs[each].size
+            free -= state.jobs[each].stored_size
     return free
 
 
@@ -25,7 +25,7 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
     """Whether some host has no room for its copy."""
     runner = state.runner_of(job)
     others = (host for host in state.fleet.hosts.values() if host.takes_more and host is not runner)
-    return any(not host.has_base(job.id) and disk_for(job, host, state) < job.size for host in others)
+    return any(not host.has_base(job.id) and disk_for(job, host, state) < job.stored_size for host in others)
 
 
 def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
@@ -44,7 +44,7 @@ def is_cramped_by_copy(job: Job, host: Host, holders: Sequence[Host], state: Cam
         return False
 
     def could_hold(other: Host) -> bool:
-        return other in holders or (other.takes_more and disk_for(job, other, state) >= job.size)
+        return other in holders or (other.takes_more and disk_for(job, other, state) >= job.stored_size)
 
     labs = state.fleet.labs.values()
     able = (lab for lab in labs if any(each is not host and could_hold(each) for each in lab.hosts))

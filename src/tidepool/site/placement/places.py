@@ -82,6 +82,6 @@ def could_hold(state: CampusState, job: Job, host: Host, runner: Host | None) ->
         and job.may_use(host)
         and is_in_reach(host, runner)
         and host is not runner
-        and (host.has_base(job.id) or min(disk_for(job, host, state), host.writes_left) >= job.size)
+        and (host.has_base(job.id) or min(disk_for(job, host, state), host.writes_left) >= job.stored_size)
         and not state.health.avoids(job, host)
     )

@@ -5,12 +5,12 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tidepool.model.fleet import LENT_DISK_IS_FULL, least_room
+from tidepool.model.fleet import LENT_DISK_IS_FULL, disk_lent_to_mounts, least_room
 from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
-from tidepool.model.units import counted
+from tidepool.model.units import counted, format_size
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Candidate, Job, RunPhase
@@ -132,11 +132,24 @@ class Candidates:
         health.failed(job, host, instance, outcome)
         if outcome.cause is Cause.LOST and outcome.detail == LENT_DISK_IS_FULL:
             job.run.outgrew = instance.origin
+            lent = host.offer.total.disk if host.offer else 0
+            if disk_lent_to_mounts(job.record.needs.disk, job.spec, lent) and self._holds_for_disk(job, lent):
+                return
         if not self._another_may_run(job, instance) and health.cannot_be_set_up(job):
             tried = counted(len(health.failed_on(job)), "host")
             reason = f"It could not be set up on any of {tried}: {outcome.detail}"
             health.blame(job)
             self._state.change(job, Hold(reason, Reason.CANNOT_SET_UP))
+
+    def _holds_for_disk(self, job: Job, lent: int) -> bool:
+        """It needs the part of its `disk` that its software took. False if a larger host may run it."""
+        job.run.too_little_disk = max(job.run.too_little_disk, lent)
+        if any(job.could_run_on(host) and not host.is_revoked for host in self._state.fleet.hosts.values()):
+            return False
+        job.run.too_little_disk = 0  # so that a release tries again
+        reason = f"Its files and software together outgrew the {format_size(lent)} of disk that hosts lend."
+        self._state.change(job, Hold(reason, Cause.DISK_LIMIT))
+        return True
 
     def _pick(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None

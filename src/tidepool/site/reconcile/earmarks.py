@@ -100,7 +100,8 @@ class Earmarks:
             if not (wanted and _has_place(host, wanted)) or is_cramped_by_copy(job, host, holders, state):
                 continue
             if (short := self._disk_short(host, wanted)) > 0:
-                shortfalls[host] = short
+                if not host.earmarks:  # or copies would leave for the sake of a job that is far from next
+                    shortfalls[host] = short
                 continue
             wants[host] = wanted
             if len(wants) == count:
@@ -120,8 +121,10 @@ class Earmarks:
             if until < state.clock.now or job in state.jobs:
                 del self._guests[job, host]
             elif host.takes_more and _has_place(host, needs):
-                self._hosts.setdefault(job, []).append(host)
-                if self._disk_short(host, needs) <= 0:
+                has_disk = self._disk_short(host, needs) <= 0
+                if has_disk or not host.earmarks:
+                    self._hosts.setdefault(job, []).append(host)
+                if has_disk:
                     host.earmarks[job] = needs
                     host.guests.add(job)
 
