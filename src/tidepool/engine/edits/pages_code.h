@@ -132,6 +132,14 @@ static int pages_give_view(struct pages_request request, struct parasite_ctl *ct
 	return 0;
 }
 
+/* Reading its few holes costs less than finding them, which is another walk of its page tables. */
+static bool is_dense(const struct vma_area *vma)
+{
+	uint64_t size = vma->e->end - vma->e->start;
+
+	return vma->private_kb << 10 >= size - size / 256;
+}
+
 static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasite_ctl *ctl)
 {
 	cleanup_free struct pages_mapping *mappings = xmalloc((vmas->nr + 1) * sizeof(*mappings));
@@ -155,7 +163,7 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 		else if (e->status & VMA_FILE_PRIVATE)
 			flags = MAPPING_OF_FILE;
 		else if ((e->flags & ~MAP_NORESERVE) == (MAP_PRIVATE | MAP_ANONYMOUS))
-			flags = MAPPING_PLAIN;
+			flags = MAPPING_PLAIN | (is_dense(vma) ? MAPPING_WHOLE : 0);
 		mappings[count++] = (struct pages_mapping){ e->start, e->end, flags };
 	}
 	if (pages_give_mappings(pid, mappings, count))
