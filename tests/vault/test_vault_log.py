@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tidepool import durable
 from tidepool.broker.vault import records
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
@@ -199,3 +200,19 @@ def test_output_that_looks_like_the_log_is_never_replayed_as_another_jobs(power,
     [file] = log_of(power)
     file.write_bytes(file.read_bytes()[:-5])
     assert {namespace.user for namespace in Disk(power.path, reserve=0).namespaces()} == {"ada"}
+
+
+def test_a_folder_is_synced_once_for_each_pack_that_is_made_in_it(power):
+    disk = Disk(power.path, reserve=0)
+    first, second, third = ([write(job, word) for job in (1, 2)] for word in (b"one", b"two", b"three"))
+    for writes in (first, second):
+        assert not any(disk.put_many(writes))
+        power.syncs = 0
+        list(disk.packer.empty_log())
+    assert power.syncs == 2
+    folder = power.path / "users" / str(first[0].namespace)
+    (folder / "pack").unlink()
+    durable.sync_directory(folder)
+    assert not any(disk.put_many(third))
+    list(disk.packer.empty_log())
+    assert has(power.cut(), third)

@@ -4,7 +4,7 @@ It waits for as many calls as there have just been. So a lone caller never waits
 for each other, and a steady stream is taken a few at a time.
 
 Controllers wait for nothing before they send more, so they would keep the ledger writing as fast as it can.
-Commits for them are held to one a window, beyond a short burst. See journal/leader-at-scale.md.
+Commits for them are held to one in two windows, beyond a short burst. See journal/leader-at-scale.md.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ BURST = 8  # commits
 class BatchWindow:
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds
+        self._pace_seconds = 2 * seconds
         self._answered = 0  # since the last wait
         self._expected = 0
         self._complete = asyncio.Event()
@@ -24,10 +25,10 @@ class BatchWindow:
 
     def charge(self) -> None:
         """For a commit that controllers wait for."""
-        self._paid_until = max(self._paid_until, time.monotonic()) + self._seconds
+        self._paid_until = max(self._paid_until, time.monotonic()) + self._pace_seconds
 
     async def pace(self) -> None:
-        if (early := self._paid_until - BURST * self._seconds - time.monotonic()) > 0:
+        if (early := self._paid_until - BURST * self._pace_seconds - time.monotonic()) > 0:
             await asyncio.sleep(early)
             self._expected = 0  # callers have had their time to gather
 

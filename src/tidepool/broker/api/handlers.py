@@ -17,7 +17,7 @@ from tidepool.model import routes
 from tidepool.model.access import Act, Groups
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
-from tidepool.model.job import Stream, lost_output, readable_head
+from tidepool.model.job import FINAL_STATES, JobRecord, Stream, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
 from tidepool.model.overview import Overview
 from tidepool.model.routes import (
@@ -113,38 +113,38 @@ async def _tasks(call: Call, query: routes.TasksQuery) -> JobPage:
 
 
 async def _output(call: Call, query: OutputQuery) -> OutputPart:
-    view, era = await call.watch(
+    record, era = await call.watch(
         lambda core, user: (_job_to_read(core, user, call), core.era),
-        lambda seen: seen[0].is_over or seen[0].output.head(query.stream).length > query.offset,
+        lambda seen: seen[0].state in FINAL_STATES or seen[0].output.head(query.stream).length > query.offset,
         query.wait,
     )
-    head, data = view.output.head(query.stream), b""
+    head, data = record.output.head(query.stream), b""
     if query.offset < head.length:
-        data = await _read_output(call, view, query.stream, query.offset)
-    return OutputPart(data, head.length, view.is_over, era)
+        data = await _read_output(call, record, query.stream, query.offset)
+    return OutputPart(data, head.length, record.state in FINAL_STATES, era)
 
 
-async def _read_output(call: Call, view: JobView, stream: Stream, offset: int) -> bytes:
-    head = readable_head(view.output, view.gaps, stream, offset)
-    in_gap = any(gap.covers(stream, offset) for gap in view.gaps)
+async def _read_output(call: Call, record: JobRecord, stream: Stream, offset: int) -> bytes:
+    head = readable_head(record.output, record.gaps, stream, offset)
+    in_gap = any(gap.covers(stream, offset) for gap in record.gaps)
     try:
-        for gap in view.gaps:
+        for gap in record.gaps:
             if (gap.stream, gap.before.length) == (stream, offset):
-                await call.vault(Vault.require_join, view.user, view.id, gap)
-        return await call.vault(Vault.output_part, view.user, view.id, head, offset, in_gap)
+                await call.vault(Vault.require_join, record.user, record.id, gap)
+        return await call.vault(Vault.output_part, record.user, record.id, head, offset, in_gap)
     except TidepoolError as error:
         if error.code is Code.NOT_FOUND and (in_gap or error.next_offset):
-            await call.run(lambda core, user: _one_job(core, user, view.id))  # or it was only removed
-            raise lost_output(f"{view.id}'s {stream}", offset, error.next_offset or head.length) from None
+            await call.run(lambda core, user: core.storage.for_owner(user, record.id))  # or it was removed
+            raise lost_output(f"{record.id}'s {stream}", offset, error.next_offset or head.length) from None
         raise
 
 
 async def _tail(call: Call, query: TailQuery) -> LiveTail:
-    view = await call.run(lambda core, user: _job_to_read(core, user, call))
-    tail = await call.leadership.tail(view.user, view.id, query.stream, query.offset)
+    record = await call.run(lambda core, user: _job_to_read(core, user, call))
+    tail = await call.leadership.tail(record.user, record.id, query.stream, query.offset)
     if tail is None:
-        return LiveTail(view.epoch, query.offset, b"", in_reach=False)
-    return LiveTail(view.epoch, tail.offset, tail.data)
+        return LiveTail(record.epoch, query.offset, b"", in_reach=False)
+    return LiveTail(record.epoch, tail.offset, tail.data)
 
 
 async def _overview(call: Call, _: Nothing) -> Overview:
@@ -153,10 +153,10 @@ async def _overview(call: Call, _: Nothing) -> Overview:
     return replace(overview, absent_servers=(*brokers, *overview.absent_servers))
 
 
-def _job_to_read(core: BrokerCore, user: UserName, call: Call) -> JobView:
-    view = _one_job(core, user, call.subject)
-    core.accounts.note_read(call.token, user, Act.JOB_LOGS, view.id)
-    return view
+def _job_to_read(core: BrokerCore, user: UserName, call: Call) -> JobRecord:
+    record = core.storage.for_owner(user, call.subject)
+    core.accounts.note_read(call.token, user, Act.JOB_LOGS, record.id)
+    return record
 
 
 async def _spec(call: Call, _: Nothing) -> JobSpec:
@@ -166,13 +166,6 @@ async def _spec(call: Call, _: Nothing) -> JobSpec:
         return spec
 
     return await call.run(read)
-
-
-def _one_job(core: BrokerCore, user: UserName, job: str) -> JobView:
-    view = core.reports.status(user, job)
-    if view.counts is not None:
-        raise TidepoolError(Code.INVALID, f"{job} is an array. Ask for one of its jobs, such as {job}.0.")
-    return view
 
 
 async def _revoke_member(call: Call, request: Nothing) -> Member:

@@ -1,9 +1,8 @@
 """Turns the table of routes into aiohttp's."""
 
-import asyncio
 import time
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Callable, Mapping
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from typing import Any
 
@@ -24,6 +23,7 @@ from tidepool.broker.api.requests import (
     subject_of,
     withdrawal_shown,
 )
+from tidepool.broker.api.signs_of_life import SignsOfLife
 from tidepool.broker.api.throttle import Throttle
 from tidepool.broker.departures import Departures
 from tidepool.broker.echo import Echo
@@ -33,27 +33,6 @@ from tidepool.model.errors import TidepoolError
 from tidepool.model.routes import ROUTES, STAMP_HEADER, Route
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response
-
-SIGN_OF_LIFE_SECONDS = 2.0  # half of what a waiting client allows a silent broker
-
-
-@contextmanager
-def _signs_of_life(request: web.Request) -> Iterator[None]:
-    """A client must tell a paused broker from one with no news. This costs far less than its asking again."""
-    later = asyncio.get_running_loop().call_later
-    timer: asyncio.TimerHandle
-
-    def give_one() -> None:
-        nonlocal timer
-        if request.transport and not request.transport.is_closing():
-            request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-            timer = later(SIGN_OF_LIFE_SECONDS, give_one)
-
-    timer = later(SIGN_OF_LIFE_SECONDS, give_one)
-    try:
-        yield
-    finally:
-        timer.cancel()
 
 
 def api_routes(
@@ -65,7 +44,7 @@ def api_routes(
     brokers_in_touch: Callable[[], Mapping[str, bool]] = dict,
 ) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
-    throttle = Throttle()
+    throttle, signs_of_life = Throttle(), SignsOfLife()
     description = describe_api()
 
     def mount(route: Route[Any, Any]) -> web.RouteDef:
@@ -95,7 +74,7 @@ def api_routes(
                 if echo and route.method != "GET" and not (leadership.halted or leadership.doubt):
                     await echo.wait()
                 refuse_if_abandoned(request)
-                with _signs_of_life(request) if call.linger else nullcontext():
+                with signs_of_life.to(request) if call.linger else nullcontext():
                     try:
                         response = json_response(await handler(call, arguments))
                     except TidepoolError as error:

@@ -28,6 +28,7 @@ ROUND_SECONDS = 5.0
 THAW_SECONDS = 30.0  # so that removing old jobs one by one does not rewrite a file for each
 KEPT_SECONDS = 600.0  # after a file is let go, for a backup that has just read its pointer
 KEYS_A_TURN, TURN_SECONDS = 1_000, 0.1
+LIVE_KEYS_A_SECOND = 2_000  # looking at them again is mostly in vain, so rounds are rarer in a large pool
 READS_AT_ONCE = 8
 
 _POINTER, _VOID = "cold/", "void/"
@@ -104,6 +105,7 @@ class ColdTerm:
         self._others_kept_until = time.monotonic() + KEPT_SECONDS  # the last term may just have let them go
         self._step: Callable[[], Writes] | None = None  # for the next write to take along
         self._thawed_at = -inf
+        self._live_keys = 0  # in the last round
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         records = await read_all(self._term)
@@ -133,7 +135,7 @@ class ColdTerm:
 
     async def keep_tending(self, leader: Leader) -> NoReturn:
         while True:
-            await asyncio.sleep(ROUND_SECONDS)
+            await asyncio.sleep(max(ROUND_SECONDS, self._live_keys / LIVE_KEYS_A_SECOND))
             try:
                 if leader.is_believed():
                     await self.tend(leader)
@@ -157,7 +159,7 @@ class ColdTerm:
                 self._kept_until[name] = time.monotonic() + KEPT_SECONDS
 
     async def _full_files(self, leader: Leader) -> AsyncIterator[list[Record]]:
-        records, size = list[Record](), 0
+        records, size, self._live_keys = list[Record](), 0, 0
         keys = list(self._hot) if self._is_wanted and self._store.is_ready() else []
         for count, key in enumerate(keys, start=1):
             if count % KEYS_A_TURN == 0:
@@ -165,6 +167,8 @@ class ColdTerm:
             if key in self._hot and key not in self._file_of and leader.is_dormant(key):
                 records.append((key, self._hot[key]))
                 size += len(self._hot[key])
+            else:
+                self._live_keys += 1
             if size >= FILE_BYTES or len(records) >= FILE_RECORDS:
                 yield records
                 records, size = [], 0

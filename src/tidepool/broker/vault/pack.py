@@ -51,11 +51,14 @@ class Pack:
         """Of which it knows the place."""
         return len(self._places)
 
-    def append(self, blobs: Iterable[bytes], *, sync: bool) -> None:
+    def append(
+        self, blobs: Iterable[bytes], *, sync: bool, on_new: Callable[[], None] = lambda: None
+    ) -> None:
         """A pack that may not be read takes nothing. The directory is not synced."""
         with self._lock, open(self._path, "a+b", buffering=0, opener=records.private) as file:
             if not (end := file.tell()):
                 self._forget()
+                on_new()
             try:
                 _add_to(file, b"".join(map(records.framed, blobs)))
                 if sync:

@@ -31,6 +31,7 @@ class Packer:
         self._mark_version = functools.cache(functools.partial(durable.mark_version, directory, Format.VAULT))
         self._suspect: dict[Namespace, OSError] = {}  # their packs may lack what the log has
         self._seen_to: set[tuple[Namespace, bytes]] = set()  # in files of the log that had to be kept
+        self._named: set[Namespace] = set()  # their packs' entries in their folders are known to be synced
         self.log = WriteLog(directory / "log")
         self._unreplayed = blobs_in(self.log.close_files())
         for namespace in list(self._unreplayed):
@@ -86,13 +87,15 @@ class Packer:
         if unreadable := [file for file in files if not is_readable(file)]:
             log.error("Part of %s cannot be read, so it is kept.", unreadable[0])
             linux.sync_file_system(self._users)  # since it is not known which packs that part covers
-        for namespace, blobs in blobs_in(files).items():
+        logged = blobs_in(files)
+        self._named.intersection_update(logged)
+        for namespace, blobs in logged.items():
             if not (blobs := [blob for blob in blobs if (namespace, blob) not in self._seen_to]):
                 continue
             try:
                 lacking = []
                 with suppress(FileNotFoundError):  # collected meanwhile
-                    self.sync(namespace)
+                    self._sync_pack(namespace)
                     lacking = self._packs.of(namespace).not_on_disk(blobs)
                 if lacking or namespace in self._suspect:
                     self._put_back(namespace, blobs, sync=True)
@@ -112,6 +115,19 @@ class Packer:
             if self._suspect.get(namespace) is failure:
                 del self._suspect[namespace]
 
+    def _sync_pack(self, namespace: Namespace) -> None:
+        """As `sync`, but the folder only once for each pack."""
+        if namespace in self._named:
+            with self._watching(namespace):
+                self._packs.of(namespace).sync()
+            return
+        self._named.add(namespace)  # first, so that a pack that is made meanwhile takes it back
+        try:
+            self.sync(namespace)
+        except OSError:
+            self._named.discard(namespace)
+            raise
+
     def _put_back(self, namespace: Namespace, blobs: list[bytes], *, sync: bool) -> None:
         """From the log, which nobody reads from. So they must not wait there for a pack that cannot grow."""
         try:
@@ -121,12 +137,13 @@ class Packer:
             self.settle(namespace)
 
     def _append(self, namespace: Namespace, blobs: list[bytes], *, sync: bool) -> None:
+        its_pack, on_new = self._packs.of(namespace), functools.partial(self._named.discard, namespace)
         with self._watching(namespace):
             try:
-                self._packs.of(namespace).append(blobs, sync=sync)
+                its_pack.append(blobs, sync=sync, on_new=on_new)
             except FileNotFoundError:
                 (self._users / str(namespace)).mkdir(parents=True, exist_ok=True)
-                self._packs.of(namespace).append(blobs, sync=sync)
+                its_pack.append(blobs, sync=sync, on_new=on_new)
 
     @contextmanager
     def _watching(self, namespace: Namespace) -> Iterator[None]:

@@ -16,6 +16,7 @@ from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts, CollectionVerdict
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.set_aside import SetAside
+from tidepool.broker.vault.write_log import WriteLog
 from tidepool.model.errors import Code, TidepoolError
 
 NAMESPACES_IN_A_QUESTION = 500
@@ -23,8 +24,10 @@ TURN_SECONDS = 0.02
 BETWEEN_SCRUB_TURNS = DutyCycle(factor=30, least_seconds=0, most_seconds=10)
 
 BETWEEN_TURNS = DutyCycle(factor=2, least_seconds=0, most_seconds=0.1)  # of collection, and of the log
-LOG_SECONDS = 60.0  # the longer, the more saves share each pack's sync, and the more a start replays
-LOG_BYTES = 32 << 20
+# The longer the log, the more saves share each pack's sync, and the more a start replays.
+LOG_SECONDS, LONGEST_LOG_SECONDS = 60.0, 300.0
+LOG_BYTES = 64 << 20
+PACKS_A_SECOND = 50  # synced on average, unless that would make the log too long
 LOG_LOOK_SECONDS = 1.0
 MEND_SECONDS = 1.0
 
@@ -98,15 +101,32 @@ class Collector:
 async def keep_log_short(replicas: Replicas) -> NoReturn:
     packer = replicas.disk.packer
     while True:
-        due = time.monotonic() + LOG_SECONDS
+        began = time.monotonic()
         try:
-            async for _ in _in_turns(replicas, packer.empty_log(), BETWEEN_TURNS):
-                pass
+            await _empty_log(replicas)
         except TidepoolError as error:
             log.error("The vault's log could not be emptied: %s", error)
         await asyncio.sleep(LOG_LOOK_SECONDS)
-        while time.monotonic() < due and packer.log.open_bytes < LOG_BYTES:
+        while not _is_log_due(packer.log, time.monotonic() - began):
             await asyncio.sleep(LOG_LOOK_SECONDS)
+
+
+def _is_log_due(write_log: WriteLog, age: float) -> bool:
+    seconds = min(max(LOG_SECONDS, len(write_log.open_namespaces) / PACKS_A_SECOND), LONGEST_LOG_SECONDS)
+    return age >= seconds or write_log.open_bytes >= LOG_BYTES
+
+
+async def _empty_log(replicas: Replicas) -> None:
+    """A long one evenly, over most of the time that it took to fill, unless the next fills faster."""
+    write_log, steps = replicas.disk.packer.log, replicas.disk.packer.empty_log()
+    rate = max(2 * PACKS_A_SECOND, len(write_log.open_namespaces) / (0.8 * LONGEST_LOG_SECONDS))
+    while True:
+        began = time.monotonic()
+        if not (synced := await replicas.off_loop(_for_a_while, steps)):
+            return
+        worked = time.monotonic() - began
+        is_pressed = write_log.open_bytes > LOG_BYTES / 2
+        await asyncio.sleep(BETWEEN_TURNS.after(worked) if is_pressed else len(synced) / rate - worked)
 
 
 class _Mended(NamedTuple):

@@ -51,6 +51,7 @@ class WriteLog:
             for directory in (self._directory, self._directory.parent) if is_new else ():
                 durable.sync_directory(directory)
             self.open_bytes += len(content)
+            self.open_namespaces.update(blobs)
 
     def close_files(self) -> list[Path]:
         """Returns every file so far. None of them is appended to again."""
@@ -62,6 +63,7 @@ class WriteLog:
         # Each record repeats it. No job can guess it, and so none can print what would pass for a record.
         self._name = secrets.token_hex(8)
         self.open_bytes = 0  # in the file that is being appended to
+        self.open_namespaces: set[Namespace] = set()  # likewise
 
     def _files(self) -> list[Path]:
         with suppress(FileNotFoundError):
