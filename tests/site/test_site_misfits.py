@@ -10,6 +10,7 @@ from drills.chaos.program import SLOT, Program
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import start_on_north
 from tests.site.test_site_turns import STORES, large_hosts
+from tidepool.host.core import events
 from tidepool.model.job import Cause
 from tidepool.model.views import SubmitRequest, UserRequest
 
@@ -132,10 +133,20 @@ def kept_off_by_a_needed_copy():
     return pool, held, pool.submit()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 991: copies fill the only sound host")
 def test_a_job_runs_on_the_only_sound_host_though_a_needed_copy_is_there():
     pool, _, job = kept_off_by_a_needed_copy()
     pool.until(lambda: pool.status(job).host == "sound", 300)
+
+
+def test_and_is_stopped_for_good_there_if_it_comes_to_need_the_disk_that_the_copy_takes():
+    pool, held, job = kept_off_by_a_needed_copy()
+    pool.until(lambda: any(run.machine.node == "sound" for run in pool.starts(job)), 300)
+    run = pool.starts(job)[-1]
+    run.mishap = "it needs the disk that a copy takes"
+    run.machine.agent.tell(events.DiskUsed(job, run.ticket, SLOT.disk))
+    pool.run(400)
+    assert [each for each in pool.starts(job) if each.machine is run.machine] == [run]
+    assert not run.is_executing and run.machine in pool.holders(held)
 
 
 def test_a_job_that_only_a_needed_copy_keeps_off_a_free_host_says_so():

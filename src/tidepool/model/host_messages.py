@@ -210,6 +210,7 @@ class Prepare(Message, frozen=True):
     stock_seconds: float = 0.0
     lone_rate: int = 0  # its slot's part of its lab's budget, for uploads that no controller paces
     rendezvous: Rendezvous | None = None  # with the first of `nearby`
+    borrowed_disk: int = 0  # of its `disk`, which copies take. It is stopped if it comes to need that.
 
 
 class Stocked(Message, frozen=True):

@@ -57,6 +57,7 @@ class Candidate:
     asked_at: float | None = None  # when it was told to prepare
     ticket: Ticket | None = None
     due_at: float = inf  # when it should be ready
+    borrowed_disk: int = 0  # see `Prepare`
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -100,6 +101,9 @@ class Run:
         self.stay_until = 0.0  # after a move that found no better place, or took too long
         self.late_moves = 0  # that were called off, since it came to this runner
         self.outgrew: Checkpoint | None = None  # it was stopped for the disk that this copy took of its own
+        self.short_of_disk_since = inf
+        self.clearing: dict[Host, float] = {}  # hosts from which copies are to leave for it, and since when
+        self.needs_all_its_disk = False  # it was stopped for a part that something else had taken
         self.too_little_disk = 0  # a host that lent so much could not hold its files beside its software
         self.freshness = Freshness()  # of the save that it would leave this runner from
         self._started_before: float | None = None  # `started_at`, before the latest burst of reports

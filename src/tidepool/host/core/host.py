@@ -327,8 +327,8 @@ class HostCore:
         share.instance = instance = Instance(f"{self.run}-{self._tickets}", order, self._effects)
         disk, copy, lent = record.needs.disk, share.disk.kept, self.offer.total.disk
         instance.shared_disk = shared_disk(disk, copy, lent)
-        instance.mounts_disk = disk_lent_to_mounts(disk, order.spec, lent)
-        if refusal := self._refuse(share, record, instance):
+        instance.borrowed_disk = disk_lent_to_mounts(disk, order.spec, lent) + order.borrowed_disk
+        if refusal := self._refuse(share, record, instance, order.borrowed_disk):
             instance.has_directory = False
             instance.abandon(refusal, now)
         else:
@@ -352,7 +352,7 @@ class HostCore:
         fits = taken + instance.disk_bytes <= self._shared_memory  # or it might be refused a write
         return memory_room(instance.needs, instance.spec, footprint, self.offer, free) if fits else 0
 
-    def _refuse(self, share: Share, record: JobRecord, candidate: Instance) -> Outcome | None:
+    def _refuse(self, share: Share, record: JobRecord, candidate: Instance, borrowed: int) -> Outcome | None:
         if self.reason:
             return Outcome(Cause.NO_ROOM, detail=self.reason)
         if refusal := self._refuse_snapshot(candidate):
@@ -362,8 +362,8 @@ class HostCore:
         wanted = (
             disk_to_start(record, candidate.spec, share.disk.kept, self.offer.total.disk) - share.disk.kept
         )
-        if wanted > self._capacity.spare_bytes or not self._capacity.can_back(
-            candidate.needs, candidate.shared_disk
+        if wanted - borrowed > self._capacity.spare_bytes or not self._capacity.can_back(
+            candidate.needs, candidate.shared_disk + borrowed
         ):
             return Outcome(Cause.NO_ROOM, detail=LENT_DISK_IS_FULL)
         if candidate.has_slot and not self._capacity.room().fits(replace(candidate.needs, disk=0)):

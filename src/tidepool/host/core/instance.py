@@ -88,7 +88,7 @@ class Instance:
         self.has_directory = True
         self.memory_room = self.unused_memory = self.used_disk = 0
         self.shared_disk = 0  # of its own, which the copy that it came from takes
-        self.mounts_disk = 0  # and which its software takes
+        self.borrowed_disk = 0  # and which its software takes, or other jobs' copies that cannot leave
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
         self._parting: Outcome | None = None  # how it ends, whatever it does, once the agent is stopping
@@ -147,7 +147,7 @@ class Instance:
     @property
     def unused_disk(self) -> int:
         """What copies may have of its `disk`. Of a directory in memory, the steady part seldom overflows."""
-        spared = max(self._steady_bytes if self.memory_room else 0, self.shared_disk + self.mounts_disk)
+        spared = max(self._steady_bytes if self.memory_room else 0, self.shared_disk + self.borrowed_disk)
         return max(min(spared, self.needs.disk - self.used_disk), 0)
 
     @property

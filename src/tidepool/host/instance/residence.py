@@ -35,8 +35,8 @@ async def watch_writes(place: Workplace, meter: CostMeter) -> None:
 
 async def watch_disk(place: Workplace, launch: Launch) -> None:
     """Copies or its software may have been given the part of its `disk` that it does not take."""
-    told, step = 0, launch.limits.disk // DISK_STEPS + 1
-    while place.memory_room or place.order.record.saved or place.order.spec.mounted:
+    order, told, step = place.order, 0, launch.limits.disk // DISK_STEPS + 1
+    while place.memory_room or order.record.saved or order.spec.mounted or order.borrowed_disk:
         await asyncio.sleep(DISK_LOOK_SECONDS)
         in_memory = launch.use.directory if place.memory_room else 0
         if (used := max(launch.disk_used.bytes - in_memory, 0) // step * step) != told:

@@ -44,7 +44,8 @@ class Candidates:
         if host := job.run.berth or self._pick(job, holders, patience, no_better):
             job.run.berth = None
             self._book(job, host, holders)
-        return host is not None
+            return True
+        return self._begin_beside_copies(job, holders, no_better)
 
     def book_berth(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool]
@@ -131,7 +132,7 @@ class Candidates:
         health = self._state.health
         health.failed(job, host, instance, outcome)
         if outcome.cause is Cause.LOST and outcome.detail == LENT_DISK_IS_FULL:
-            job.run.outgrew = instance.origin
+            job.run.outgrew, job.run.needs_all_its_disk = instance.origin, True
             lent = host.offer.total.disk if host.offer else 0
             if disk_lent_to_mounts(job.record.needs.disk, job.spec, lent) and self._holds_for_disk(job, lent):
                 return
@@ -140,6 +141,28 @@ class Candidates:
             reason = f"It could not be set up on any of {tried}: {outcome.detail}"
             health.blame(job)
             self._state.change(job, Hold(reason, Reason.CANNOT_SET_UP))
+
+    def _begin_beside_copies(
+        self, job: Job, holders: list[Host], no_better: Callable[[Host], bool] | None
+    ) -> bool:
+        """Copies that have nowhere to go may take part of its `disk`, as few jobs use all of theirs."""
+        state, run = self._state, job.run
+        for host, since in () if run.needs_all_its_disk else run.clearing.items():
+            wanted, room = room_beside_copy(job, host, holders), host.room_for(job.id)
+            short = wanted.disk - room.free.disk
+            if (
+                host.cleared_for == job.id
+                and state.clock.reached(since + state.tuning.stay_seconds)
+                and 0 < 2 * short <= job.record.needs.disk - job.stored_size
+                and room.fits(replace(wanted, disk=0))
+                and (host in holders or not holders)
+                and host.takes_more
+                and not (state.health.avoids(job, host) or (no_better and no_better(host)))
+            ):
+                self._book_slot(job, host, holders)
+                run.candidate, run.clearing = Candidate(host, job.record.checkpoint, borrowed_disk=short), {}
+                return True
+        return False
 
     def _holds_for_disk(self, job: Job, lent: int) -> bool:
         """It needs the part of its `disk` that its software took. False if a larger host may run it."""
@@ -165,6 +188,8 @@ class Candidates:
 
     def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
         job.run.candidate = Candidate(host, job.record.checkpoint)
+        if self._state.health.last_failure(job) is None:
+            job.run.short_of_disk_since, job.run.clearing = inf, {}
         self._book_slot(job, host, holders)
 
     def _book_slot(self, job: Job, host: Host, holders: list[Host]) -> None:
@@ -212,7 +237,7 @@ class Candidates:
         elif order := self._inputs.prepare(job, host):
             candidate.asked_at, candidate.due_at = now, now + self._prepare_seconds(job, order)
             state.invite(job)
-            state.order(host, order)
+            state.order(host, replace(order, borrowed_disk=candidate.borrowed_disk))
             state.clock.again_in(self._answer_seconds(job))
 
     def _pass_over(self, job: Job, host: Host) -> None:

@@ -112,8 +112,17 @@ class Earmarks:
             host.earmarks[job.id] = wants[host]
             if not job.is_restore:
                 host.misfits.add(job.id)
-        if not best:  # which costs transfers, and so begins only with the second count
-            self._hosts[job.id] = heapq.nsmallest(count - 1, shortfalls, key=shortfalls.__getitem__)
+        if not best and shortfalls:
+            self._hosts[job.id] = self._to_clear(job, waited, shortfalls)
+
+    def _to_clear(self, job: Job, waited: float, shortfalls: dict[Host, int]) -> list[Host]:
+        """That costs transfers, and so begins only with the second count. A failed start restarts no wait."""
+        now, run = self._state.clock.now, job.run
+        run.short_of_disk_since = min(run.short_of_disk_since, now - waited)
+        count = hosts_to_keep(now - run.short_of_disk_since, self._state) - 1
+        hosts = heapq.nsmallest(count, shortfalls, key=shortfalls.__getitem__)
+        run.clearing = {host: run.clearing.get(host, now) for host in hosts}
+        return hosts
 
     def keep_for_guests(self) -> None:
         state = self._state
