@@ -13,6 +13,7 @@ from tests.vault.test_vault_uplinks import DATA, Gate, place
 from tidepool.broker.vault import catch_up, pack, service, upkeep
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.client.vault import upload_inputs
+from tidepool.files.results import pack_results
 
 A_DAY = 86_400
 
@@ -212,3 +213,18 @@ async def test_a_pause_does_not_put_off_the_next_full_comparison_for_long(three,
     ahead += 3600
     await three.catch_up_once("b1")
     assert jobs_on(three, "b3", receipts)
+
+
+async def test_collection_does_not_wait_for_a_scrub_to_mend_a_rotten_result(three, tmp_path):
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/answer").write_text("42")
+    job, host, packed = three.run_job(), three.host(), pack_results(tmp_path / "job").packed
+    [stale] = await three.print(host, job, b"never committed")
+    three.end(job, results=await host.upload_results(job, 1, packed))
+    await three.settle()
+    await three.catch_up()
+    await three.stop("b3")
+    three.blobs("b3")[part := next(iter(packed.manifest.parts))].unlink()
+    await three.start("b3")
+    await three.running["b3"].collector.round()
+    assert part in three.blobs("b3") and stale.after.digest not in three.blobs("b3")

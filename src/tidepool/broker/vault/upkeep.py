@@ -91,6 +91,8 @@ class Collector:
             keep, holes = await self._contents.referred_to(
                 namespace, verdict.final_output, verdict.results, verdict.gaps
             )
+            for digest in await off_loop(disk.lacking, namespace, keep):  # or its pack could not be trimmed
+                await _mend(self._replicas, Damage(namespace, digest), logging.DEBUG)
             before = await off_loop(disk.extent, namespace)
             if not holes:  # or sound blobs would go that a mended one leads to
                 await off_loop(disk.trim, namespace, keep)
