@@ -175,7 +175,7 @@ assert get(at + 47 * MIB, MIB) == noise(MIB, 47)
 
 async def test_a_capture_reads_each_process_by_its_id_and_leaves_shared_pages_shared(start, tmp_path):
     program = """
-at = new(32 * MIB); put(at, noise(32 * MIB)); ready, teller = os.pipe()
+at = new(80 * MIB); put(at, noise(32 * MIB)); ready, teller = os.pipe()
 me = next((number for number in (1, 2) if not os.fork()), 0)
 put(at, noise(4 * MIB, me + 1)); libc.mprotect(L(at + 9 * P), 2 * P, 0)
 if me: os.write(teller, b"."); time.sleep(1000)

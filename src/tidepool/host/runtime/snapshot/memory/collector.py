@@ -23,7 +23,7 @@ from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot.memory import index
 from tidepool.host.runtime.snapshot.memory.index import HUGE_PAGES, WINDOW_PAGES, file_name, spans_of
 from tidepool.host.runtime.snapshot.memory.residence import Space
-from tidepool.host.runtime.snapshot.memory.sharing import Share, find_shares
+from tidepool.host.runtime.snapshot.memory.sharing import LEAST_PAGES, Share, find_shares
 from tidepool.host.runtime.snapshot.memory.wire import Flag, Kind, Request, Server
 
 _VIEW = struct.Struct("2Q")
@@ -101,13 +101,19 @@ class Collector(Server):
         return kept
 
     def _add_processes(self, spaces: dict[str, Space]) -> None:
-        found, candidates = {}, {}
+        """The largest can share no more pages than the others do."""
+        largest = max(spaces, key=lambda name: int(np.diff(spaces[name].mappings).sum()), default="")
+        found = {name: space.find_pages() for name, space in spaces.items() if name != largest}
+        if spaces:
+            is_alone = sum(np.count_nonzero(shared) for _, shared in found.values()) < LEAST_PAGES
+            found[largest] = spaces[largest].find_pages(is_alone)
+        candidates = {}
         for name, space in spaces.items():
-            pages, has_others = found[name] = space.find_pages()
+            pages, has_others = found[name]
             candidates[name] = space.memory, pages[has_others & _having(Flag.PLAIN, space, pages)]
         shares = find_shares(candidates)
-        for name, (pages, has_others) in found.items():
-            self._add_process(name, spaces[name], pages, has_others, shares.get(name))
+        for name, space in spaces.items():
+            self._add_process(name, space, *found[name], shares.get(name))
 
     def _add_process(
         self, name: str, space: Space, pages: Array, has_others: Array, share: Share | None

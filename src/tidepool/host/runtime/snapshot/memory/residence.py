@@ -42,11 +42,21 @@ class Space:
     mappings: Spans  # the private ones
     flags: Array
 
-    def find_pages(self) -> tuple[Array, Array]:
-        """Their numbers in order, and for each whether another process may have it too."""
+    def find_pages(self, is_alone: bool = False) -> tuple[Array, Array]:
+        """Their numbers in order, and for each whether another process may have it too.
+
+        Asking that takes 40 ms a GB, so it is not asked about the long mappings of one that `is_alone`.
+        """
         is_whole = self.flags & Flag.WHOLE != 0
-        found = [pages_of(self.mappings[is_whole]) * 2]
-        for pieces in self._batches(self.mappings[~is_whole]):
+        listed, is_left = [self.mappings[is_whole]], ~is_whole
+        is_long = np.diff(self.mappings)[:, 0] > _LONG_PAGES
+        for at in np.flatnonzero(is_alone & is_left & is_long & (self.flags & Flag.PLAIN != 0)).tolist():
+            if (spans := self._scanned(*self.mappings[at].tolist())) is not None:
+                listed.append(spans)
+                is_left[at] = False
+        _require_few(sum(int(np.diff(spans).sum()) for spans in listed))
+        found = [pages_of(spans) * 2 for spans in listed]
+        for pieces in self._batches(self.mappings[is_left]):
             entries = b"".join(
                 os.pread(self.pagemap, 8 * (stop - start), 8 * start) for start, stop in pieces
             )
@@ -58,10 +68,7 @@ class Space:
             counts = np.diff(np.searchsorted(places, stops), prepend=0)
             pages = places + np.repeat(spans[:, 1] - stops, counts)
             found.append(pages * 2 + (states[places] & _EXCLUSIVE == 0))
-            if sum(map(len, found)) > _MOST_PAGES:
-                raise Declined(
-                    f"One of its processes has more than {_MOST_PAGES * PAGE >> 30} GiB of memory."
-                )
+            _require_few(sum(map(len, found)))
         both = np.sort(np.concatenate(found), kind="stable")
         return both >> 1, (both & 1).astype(bool)
 
@@ -90,12 +97,7 @@ class Space:
 
     def _in_use(self, start: int, stop: int) -> list[tuple[int, int]]:
         """Spans that hold all the pages of a mapping, and not many more."""
-        is_of_file = self.flags[np.searchsorted(self.mappings[:, 0], start)] & Flag.OF_FILE
-        try:
-            spans = union(self._scan(start * PAGE, stop * PAGE, 0 if is_of_file else _IS_ZERO_PAGE))
-        except OSError as error:
-            if error.errno != errno.ENOTTY:
-                raise
+        if (spans := self._scanned(start, stop)) is None:
             is_used = any(a < stop and start < b and (own or swap) for a, b, own, swap in self._sizes)
             return [(start, stop)] if is_used else []
         is_apart = spans[1:, 0] - spans[:-1, 1] > HUGE_PAGES
@@ -104,6 +106,16 @@ class Space:
             np.append(spans[:-1, 1][is_apart], spans[-1:, 1]),
         )
         return list(zip(starts.tolist(), stops.tolist(), strict=True))
+
+    def _scanned(self, start: int, stop: int) -> Spans | None:
+        """The pages that a mapping has in memory or in swap. None before Linux 6.7."""
+        is_of_file = self.flags[np.searchsorted(self.mappings[:, 0], start)] & Flag.OF_FILE
+        try:
+            return union(self._scan(start * PAGE, stop * PAGE, 0 if is_of_file else _IS_ZERO_PAGE))
+        except OSError as error:
+            if error.errno != errno.ENOTTY:
+                raise
+            return None
 
     def _scan(self, start: int, stop: int, unwanted: int) -> Iterator[Spans]:
         regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
@@ -114,3 +126,8 @@ class Space:
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
             yield regions[:count, :2] // PAGE
             start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low
+
+
+def _require_few(pages: int) -> None:
+    if pages > _MOST_PAGES:
+        raise Declined(f"One of its processes has more than {_MOST_PAGES * PAGE >> 30} GiB of memory.")

@@ -12,7 +12,7 @@ from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import MAX_THREADS
 from tidepool.checkpoint.tables.arrays import Array, find, in_parallel, np
 
-_LEAST_PAGES = 256  # of a process, to be worth comparing
+LEAST_PAGES = 256  # of a process, to be worth comparing
 _PAGES_AT_ONCE = 1024
 
 
@@ -24,7 +24,7 @@ class Share:
 
 def find_shares(candidates: dict[str, tuple[int, Array]]) -> dict[str, Share]:
     """For each process, the descriptor of its memory and the pages that it may share."""
-    candidates = {name: each for name, each in candidates.items() if len(each[1]) >= _LEAST_PAGES}
+    candidates = {name: each for name, each in candidates.items() if len(each[1]) >= LEAST_PAGES}
     if len(candidates) < 2:
         return {}
     key, shares = native.Key(), {}
