@@ -156,7 +156,7 @@ class Process:
         return time.clock_gettime(~self.pid << 3 | 2)  # as clock_getcpuclockid makes it
 
 
-def _send(hosts: list[Process], checkpoint: Checkpoint, size: int, in_memory: bool) -> None:
+def send(hosts: list[Process], checkpoint: Checkpoint, size: int, in_memory: bool) -> None:
     """From each to the next."""
     peers = [Peer(f"host{at}", host.address) for at, host in enumerate(hosts)]
     orders = []
@@ -173,10 +173,9 @@ def _send(hosts: list[Process], checkpoint: Checkpoint, size: int, in_memory: bo
         host.answer()
 
 
-def measure(stack: ExitStack, mib: int, kind: str, changed: int, laps: int, flags: tuple[bool, bool]) -> str:
+def start_hosts(stack: ExitStack, kind: type[Agent], is_crowded: bool) -> list[Process]:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="tidepool-hops-")))
-    pem, secret = new_authority("bench")
-    job, hosts = Process(stack, Job, mib, flags[1]), list[Process]()
+    (pem, secret), hosts = new_authority("bench"), []
     for name in ("host0", "host1", "host2"):
         (own := folder / name).mkdir()
         files, key = tls.Credentials(own / "ca", own / "pem", own / "key"), new_key()
@@ -184,14 +183,19 @@ def measure(stack: ExitStack, mib: int, kind: str, changed: int, laps: int, flag
         identity = Identity(Role.HOST, name, "campus", name)
         files.certificate.write_text(Authority(pem, secret).issue(identity, public_key_of(key)))
         files.key.write_text(key)
-        hosts.append(Process(stack, Agent, own, files, flags[0]))
+        hosts.append(Process(stack, kind, own, files, is_crowded))
+    return hosts
+
+
+def measure(stack: ExitStack, mib: int, kind: str, changed: int, laps: int, flags: tuple[bool, bool]) -> str:
+    job, hosts = Process(stack, Job, mib, flags[1]), start_hosts(stack, Agent, flags[0])
     saved, draft, found = None, None, list[tuple[float, ...]]()
     for number in range(1, laps + 4):
         is_draft = kind == "draft" and number > 1
         job.call("change", changed if saved else mib)
         before = [host.cpu() for host in hosts]
         taken, size, pause = hosts[0].call("capture", number, saved, draft, job.pid, job.address, mib * MIB)
-        _send(hosts[: 2 if is_draft else 3], taken, size, is_draft)
+        send(hosts[: 2 if is_draft else 3], taken, size, is_draft)
         hosts[0].call("drop", taken)
         former, saved, draft = (draft, saved, taken) if is_draft else (saved, taken, None)
         for host in hosts[1:] * bool(former):
