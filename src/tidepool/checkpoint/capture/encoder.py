@@ -35,7 +35,7 @@ def best_frame(changes: Changes, former: Array | None, shifts: ShiftFinder | Non
     # Data that has moved changes every page in its way, which scattered writes seldom do.
     may_have_moved = 4 * sent[is_all_new].sum() >= len(pages)
     if shifts and may_have_moved and len(frame.payload) * _GOOD_RATIO > pages.nbytes > 0:
-        reference, patch = shifts.patch(pages, sources)
+        reference, patch = shifts.patch(pages, sources, len(frame.payload))
         if reference and len(patch) < len(frame.payload):
             return Frame(*outline, Encoding.PATCH, reference, memoryview(patch))
     return frame

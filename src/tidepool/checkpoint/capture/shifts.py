@@ -23,6 +23,8 @@ _PROBE_BYTES = BLOCK + 32  # any moved stretch of this length has an anchor in i
 _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
 _SEARCHED_BYTES = 4 * 2**20  # in vain, after which a frame is searched only if its probe hits
 _MAX_HITS = 16384
+_WORTH_A_PATCH = 0.75  # of the frame's size without one. Making it takes thrice the CPU of compressing.
+_LEAST_REST, _MOST_REST = 8, 64  # frames, after a patch that was not. A heap has many hits, and few long matches.
 
 
 def _patch(content: Array, dictionary: Array) -> bytes:
@@ -34,11 +36,14 @@ class ShiftFinder:
     def __init__(self, base: Imprint, key: native.Key, read: Callable[[Array, Array], Array | None]) -> None:
         """`read` gives the flagged pages of some of the base's rows, if they are held."""
         self._base, self._key, self._read = base, key, read
-        self._misses = self._missed_bytes = 0
+        self._misses = self._missed_bytes = self._resting = self._rest = 0
 
-    def patch(self, pages: Array, sources: Array) -> tuple[list[int], bytes]:
+    def patch(self, pages: Array, sources: Array, usual_bytes: int) -> tuple[list[int], bytes]:
         """The base's rows that it refers to, or none, and the patch."""
         content, manifest = pages.reshape(-1), self._base.manifest
+        if self._resting:
+            self._resting -= 1
+            return [], b""
         self._misses += 1
         if self._misses > _PATIENCE and self._misses % _PATIENCE:
             return [], b""
@@ -58,8 +63,10 @@ class ShiftFinder:
             rows, patch = self._patch_by_fingerprints(content, hits)
         else:
             patch = _patch(content, held)
-        if len(rows):
-            self._misses = self._missed_bytes = 0
+        if len(rows) and len(patch) < _WORTH_A_PATCH * usual_bytes:
+            self._misses = self._missed_bytes = self._rest = 0
+        else:
+            self._resting, self._rest = self._rest, min(max(2 * self._rest, _LEAST_REST), _MOST_REST)
         return rows.tolist(), patch
 
     def _patch_by_fingerprints(self, content: Array, hits: dict[int, int]) -> tuple[Array, bytes]:

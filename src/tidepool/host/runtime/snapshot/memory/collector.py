@@ -105,7 +105,7 @@ class Collector(Server):
         largest = max(spaces, key=lambda name: int(np.diff(spaces[name].mappings).sum()), default="")
         found = {name: space.find_pages() for name, space in spaces.items() if name != largest}
         if spaces:
-            is_alone = sum(np.count_nonzero(shared) for _, shared in found.values()) < LEAST_PAGES
+            is_alone = sum(int(shared.sum()) for _, shared in found.values()) < LEAST_PAGES
             found[largest] = spaces[largest].find_pages(is_alone)
         candidates = {}
         for name, space in spaces.items():
