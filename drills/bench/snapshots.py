@@ -27,7 +27,15 @@ from tidepool.model.views import JobView, Role
 
 MIB = 2**20
 CLASSES = {"30": (30, 5), "64": (64, 5), "2000": (2000, 150)}  # MiB: the state, and what a save changes
-COLUMNS = ("Pause s", "Own saving s", "Delta MB", "First copy MB", "Agents' CPU s", "Running again s")
+COLUMNS = (
+    "Pause s",
+    "Own saving s",
+    "Delta MB",
+    "First copy MB",
+    "Agents' CPU s",
+    "Captures",
+    "Running again s",
+)
 
 
 def measure(
@@ -48,14 +56,14 @@ def measure(
         pass
     view = next_save()
     for _ in range(saves):
-        spent = sum(map(cpu_seconds, agents))
+        spent, before = sum(map(cpu_seconds, agents)), view.saved_checkpoint
         view = next_save()
         assert view.host and view.save_cost
         log = (pool.folder(pool.select([view.host])[0]) / LOG_FILE).read_text()
         line = rf"Job {job}: captured checkpoint {view.saved_checkpoint} .*: (\d+) bytes, delta (\d+)"
         whole, delta = (int(each) / 1e6 for each in re.findall(line, log)[-1])
         cpu = sum(map(cpu_seconds, agents)) - spent
-        figures = view.save_cost.pause, view.save_cost.own, delta, whole, cpu
+        figures = view.save_cost.pause, view.save_cost.own, delta, whole, cpu, view.saved_checkpoint - before
         for column, figure in zip(COLUMNS, figures, strict=False):
             found[column].append(figure)
     killed_at = time.time()
@@ -79,7 +87,7 @@ def main() -> None:
     if min(options.runs, options.saves) < 1 or not set(options.classes) <= set(CLASSES):
         parser.error(f"--runs and --saves are at least 1, and the classes are {', '.join(CLASSES)}")
     fleet = regular_fleet(1, 3, 1)
-    (campus,) = fleet.campuses
+    campus = replace(fleet.campuses[0], daily_writes=2**50)  # or drafts would fall between the saves
     labs = tuple(replace(lab, memory=8192 * MIB) for lab in campus.labs)
     found: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     with local_pool(replace(fleet, campuses=(replace(campus, labs=labs),))) as pool, connect(pool) as client:

@@ -24,7 +24,7 @@ _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many 
 _SEARCHED_BYTES = 4 * 2**20  # in vain, after which a frame is searched only if its probe hits
 _MAX_HITS = 16384
 _WORTH_A_PATCH = 0.75  # of the frame's size without one. Making it takes thrice the CPU of compressing.
-_LEAST_REST, _MOST_REST = 8, 64  # frames, after a patch that was not. A heap has many hits, and few long matches.
+_LEAST_REST, _MOST_REST = 8, 64  # frames, after one that was not. Heaps have many hits that lead nowhere.
 
 
 def _patch(content: Array, dictionary: Array) -> bytes:
