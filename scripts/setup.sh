@@ -1,4 +1,4 @@
-# Shared by scripts/demo and scripts/test: installs what is missing, and says so.
+# Shared by the scripts beside it: installs what is missing, and says so.
 set -eu
 cd "$(dirname "$0")/.."
 PATH="$PWD/.venv/bin:$PATH:/usr/sbin:/sbin"
@@ -23,9 +23,7 @@ need() {
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$package"
 }
 
-# install_tidepool PINS: fills .venv from a file of hashed pins, with this checkout as the package.
-install_tidepool() {
-    need bubblewrap bwrap --version
+install_uv() {
     need python3 /usr/bin/python3 --version
     if [ ! -x .uv/bin/uv ]; then
         need python3-venv /usr/bin/python3 -c 'import ensurepip'
@@ -33,6 +31,12 @@ install_tidepool() {
         /usr/bin/python3 -m venv .uv
         .uv/bin/pip install --quiet --disable-pip-version-check "uv==$UV_VERSION"
     fi
+}
+
+# install_tidepool PINS: fills .venv from a file of hashed pins, with this checkout as the package.
+install_tidepool() {
+    need bubblewrap bwrap --version
+    install_uv
     echo "Installing Tidepool and the packages of $1 in .venv/"
     [ -x .venv/bin/python ] || .uv/bin/uv venv --quiet .venv
     .uv/bin/uv pip install --quiet --python .venv --compile-bytecode --require-hashes --requirement "$1"
