@@ -197,7 +197,7 @@ async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, m
     (shared := tmp_path / "shm").mkdir()
     monkeypatch.setattr(memory_folders, "ROOT", shared)
     os.close(memory_folders.MemoryFolder()._lock)
-    leave(pool.enrol(Role.HOST, "desk"))
+    leave(pool.enrol(Role.HOST, "desk").path)
     assert not list(shared.iterdir())
 
 
@@ -205,4 +205,4 @@ async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, m
 async def test_leaving_empties_a_disk_of_its_own_and_deletes_the_key(pool, mount, point):
     folder = pool.enrol(Role.HOST, "desk")
     disk = write(mount(folder.path / point, "-t", "tmpfs", "none"), {"jobs/7/pages": b"1"})
-    assert leave(folder) == [folder.data] and not list(disk.iterdir())
+    assert leave(folder.path) == [folder.data] and not list(disk.iterdir())

@@ -84,8 +84,16 @@ def enrolment_routes(
             known = core.members.get(asked.name)
             if known and owns_key and (holder, certified) == (_identity_of(known), asked.public_key):
                 core.members.learn_key(known, key)
+            if asked.replace:
+                core.replacements.make_way(secret, asked.name, key, asked.hardware)
             member = core.members.enrol(
-                secret, asked.name, key, asked.address, owns_key=owns_key, inside=asked.inside
+                secret,
+                asked.name,
+                key,
+                asked.address,
+                owns_key=owns_key,
+                inside=asked.inside,
+                hardware=asked.hardware,
             )
             return member, _servers(core, member.name, member.campus)
 
@@ -98,7 +106,9 @@ def enrolment_routes(
 
     async def renew(request: web.Request) -> web.Response:
         holder, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
-        certified = Member(holder.name, holder.role, holder.campus, holder.lab or None)
+        certified = Member(
+            holder.name, holder.role, holder.campus, holder.lab or None, enrolment=holder.enrolment
+        )
         member = await leadership.call(lambda core: core.sites.renewer(certified))
         return json_response(Renewal(next_certificate(keys, member, holder, public_key)))
 
@@ -156,7 +166,7 @@ async def renew_own(folder: Folder, is_enrolled: Callable[[], bool], present: st
 
 
 def _identity_of(member: Member) -> Identity:
-    return Identity(member.role, member.name, member.campus, member.lab or "")
+    return Identity(member.role, member.name, member.campus, member.lab or "", member.enrolment)
 
 
 def _servers(core: BrokerCore, asker: str, campus: str) -> Servers:
@@ -169,6 +179,7 @@ def _servers(core: BrokerCore, asker: str, campus: str) -> Servers:
 def _neighbours(core: BrokerCore, asker: Identity) -> list[HostInfo]:
     """Its own line, and two hosts in touch from each other lab of its campus and from each other campus."""
     core.members.require(asker.name)
+    core.members.refuse_if_replaced(asker.name, asker.enrolment)
     groups: dict[tuple[str, str], list[HostInfo]] = {}
     for host in core.reports.host_lines():
         if host.state.in_touch and (host.name == asker.name or host.lab != asker.lab):

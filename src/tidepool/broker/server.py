@@ -34,6 +34,7 @@ from tidepool.net.tls import visitor_context
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import NodeTls
 from tidepool.node.running import Work
+from tidepool.node.version import VERSION
 
 ANNOUNCE_SECONDS = 0.1
 
@@ -99,7 +100,7 @@ class Broker:
 
     def _build_core(self, records: list[Record], term: str) -> BrokerCore:
         chosen = self._folder.broker
-        settings = Settings(max_queued=chosen.max_queued, default_quota=chosen.default_quota)
+        settings = Settings(max_queued=chosen.max_queued, default_quota=chosen.default_quota, version=VERSION)
         core = BrokerCore(records, term, self._signer, settings, now=time.monotonic(), wall=time.time())
         seed_new_pool(core, self._folder)
         self._measure_disk(core)

@@ -29,7 +29,8 @@ def doctor(directory: Path | None) -> None:
         exams = [examine_node(Folder.load(directory))] if directory else [examine_machine(), examine_pool()]
         for exam in exams:
             async for finding in exam:
-                heading = f"{'ok' if finding.is_well else 'WRONG':<7}{finding.subject:<13}"
+                verdict = "WARN" if finding.is_warning else "ok" if finding.is_well else "WRONG"
+                heading = f"{verdict:<7}{finding.subject:<13}"
                 click.echo(heading + f"\n{' ' * len(heading)}".join(map(printable, finding.text.split("\n"))))
                 all_well &= finding.is_well
         return all_well

@@ -1,11 +1,12 @@
 """What the commands that make and run a node have in common."""
 
+import codecs
 import socket
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import click
 from click.core import ParameterSource
@@ -19,6 +20,8 @@ from tidepool.net.addresses import checked_address, checked_listen_address
 from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.service import prepare_service, start_service, unit_name
 from tidepool.node.tokens import JoinToken
+
+Join: TypeAlias = Callable[[Path, JoinToken, str, NodeFile], Folder]
 
 
 class _NodeFolder(click.Path):
@@ -42,11 +45,20 @@ service_option = click.option(
 
 
 def token_text(given: str) -> str:
-    return sys.stdin.read(1 << 16) if given == "-" else given
+    if given != "-":
+        return given
+    content = sys.stdin.buffer.read(1 << 16)  # perhaps a file that was saved on Windows
+    return content.decode("utf-16" if content.startswith(codecs.BOM_UTF16) else "utf-8-sig", "replace")
 
 
 def join_node(
-    role: Role, directory: Path, text: str, name: str | None, settings: NodeFile, service: bool
+    role: Role,
+    directory: Path,
+    text: str,
+    name: str | None,
+    settings: NodeFile,
+    service: bool,
+    join: Join | None = None,
 ) -> Folder:
     from tidepool.client.deployment import join_pool
 
@@ -59,7 +71,7 @@ def join_node(
         if Layout(directory).identity.exists() and Layout(directory).settings.exists():
             earlier = Folder.load(directory)
             name, settings = name or earlier.name, _amended(earlier.settings, settings)
-        folder = join_pool(directory, given, name or default_name(role), settings)
+        folder = (join or join_pool)(directory, given, name or default_name(role), settings)
         joined = folder.identity
         click.echo(printable(f"Joined as {role} {joined.name} in {joined.lab or joined.campus}."))
     return folder
@@ -76,8 +88,10 @@ def _amended(earlier: NodeFile, asked: NodeFile) -> NodeFile:
     host = earlier.host
     if host and asked.host:
         changes = flagged(asked.host)
-        if changes.keys() & {"always", "hours"}:  # each rules out the other
-            changes |= {"always": asked.host.always, "hours": asked.host.hours}
+        if asked.host.always:  # it rules out the others, and they rule it out
+            changes |= {"hours": (), "idle_command": None}
+        elif asked.host.hours or asked.host.idle_command:
+            changes["always"] = False
         host = replace(host, **changes)
     return replace(earlier, host=host, **flagged(asked))
 

@@ -9,8 +9,8 @@ from msgspec import structs
 
 from tidepool.cli.describe import tally
 from tidepool.cli.options import connect, json_option
-from tidepool.cli.text import fields, print_json, table, utc
-from tidepool.model.fleet import HostInfo
+from tidepool.cli.text import fields, print_json, printable, table, utc
+from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.units import counted, format_rate, format_size
 from tidepool.model.views import CampusView
 
@@ -20,19 +20,37 @@ UNDIALLABLE = "it only dials out"
 @click.command()
 @click.option("--campus", metavar="NAME", help="Only that campus's.")
 @click.option("--lab", metavar="NAME", help="Only that lab's.")
+@click.option("--outdated", is_flag=True, help="Only those that run another version than the leader.")
 @json_option
-def hosts(campus: str | None, lab: str | None, as_json: bool) -> None:
+def hosts(campus: str | None, lab: str | None, outdated: bool, as_json: bool) -> None:
     """List the pool's hosts."""
     client = connect()
     found = [host for host in client.hosts(campus=campus) if lab in (None, host.lab)]
+    if outdated:
+        leader = client.pool().version
+        found = [each for each in found if _is_outdated(each, leader)]
     if as_json:
-        print_json([structs.asdict(host) | _platform_of(host) for host in found])
+        print_json([structs.asdict(host) | _software_of(host) for host in found])
         return
-    headings = ("HOST", "CAMPUS", "LAB", "STATE", "BUSY", "CORES", "MEMORY", "DISK", "KIND", "NOTE")
-    campuses = client.pool().campuses
-    click.echo(table(headings, (_host_row(host, campuses) for host in found)))
+    headings = (
+        "HOST",
+        "CAMPUS",
+        "LAB",
+        "STATE",
+        "BUSY",
+        "CORES",
+        "MEMORY",
+        "DISK",
+        "KIND",
+        "VERSION",
+        "NOTE",
+    )
+    view = client.pool()
+    click.echo(table(headings, (_host_row(host, view.campuses) for host in found)))
     states = tally(Counter(host.state for host in found))
     click.echo(counted(len(found), "host") + (f": {states}" if states else ""))
+    if outdated:
+        click.echo(printable(f"The leader runs {view.version or 'an older version, which does not say'}."))
 
 
 @click.command()
@@ -63,9 +81,18 @@ def pool(as_json: bool) -> None:
     click.echo(fields(summary + [(label, text) for label, text in notes if text]))
 
 
-def _platform_of(host: HostInfo) -> dict[str, str | None]:
-    platform = host.offer.platform if host.offer else None
-    return {"os": platform.os if platform else None, "cpu_class": platform.cpu.name if platform else None}
+def _is_outdated(host: HostInfo, leader: str) -> bool:
+    """One that is off counts by the version that it last ran."""
+    return host.state is not HostState.REVOKED and host.offer is not None and host.offer.version != leader
+
+
+def _software_of(host: HostInfo) -> dict[str, str | None]:
+    platform, version = (host.offer.platform, host.offer.version) if host.offer else (None, "")
+    return {
+        "version": version or None,
+        "os": platform.os if platform else None,
+        "cpu_class": platform.cpu.name if platform else None,
+    }
 
 
 def _host_row(host: HostInfo, campuses: Sequence[CampusView]) -> tuple[object, ...]:
@@ -82,7 +109,7 @@ def _host_row(host: HostInfo, campuses: Sequence[CampusView]) -> tuple[object, .
         errors = f"its log has {counted(host.errors, 'unexpected error')}"
         remark = f"{remark}; {errors}" if remark else errors
     if offer is None:
-        return *place, None, None, None, None, None, remark
+        return *place, None, None, None, None, None, None, remark
     vms = {"vm:kvm" if flavour.uses_kvm else "vm:emulated" for flavour in offer.flavours}
     busy = f"{offer.slots - host.room.slots}/{offer.slots}" if host.room and host.state.in_touch else None
     sizes = offer.total.cores, format_size(offer.total.memory), format_size(offer.total.disk)
@@ -92,6 +119,7 @@ def _host_row(host: HostInfo, campuses: Sequence[CampusView]) -> tuple[object, .
         busy,
         *sizes,
         ",".join((offer.architecture, *offer.labels, *sorted(vms), *snapshots)),
+        offer.version or "unknown",
         remark,
     )
 

@@ -1,5 +1,6 @@
 """`tidepool host`: all that a machine's owner does. docs/owners.md describes it."""
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +23,7 @@ from tidepool.config.timetable import checked_period
 from tidepool.model.flavours import Vms
 from tidepool.model.units import counted, format_rate, format_size, parse_rate
 from tidepool.model.views import Role
-from tidepool.node.folder import Folder, writing_in
+from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.machine import host_settings
 
 
@@ -57,6 +58,7 @@ def host() -> None:
     type=Parsed("period", checked_period),
     help="Lend it only then, as in 'Mon-Fri 18:00-08:00'. May be repeated.",
 )
+@click.option("--idle-command", metavar="COMMAND", help="Lend it only while that shell command exits with 0.")
 @click.option(
     "--serve-in-use/--no-serve-in-use",
     default=True,
@@ -75,6 +77,12 @@ def host() -> None:
 @click.option(
     "--daily-writes", type=SIZE, help="The most that it writes to disk in a day.  [default: no limit]"
 )
+@click.option("--replace", is_flag=True, help="Take the name from a host of this lab that is not running.")
+@click.option(
+    "--unattended",
+    is_flag=True,
+    help="For every boot of an image: join once on each machine, and replace only that same machine.",
+)
 @service_option
 def host_join(
     directory: Path,
@@ -82,6 +90,8 @@ def host_join(
     name: str | None,
     listen: str,
     advertise: str | None,
+    replace: bool,
+    unattended: bool,
     service: bool,
     **lent: Any,
 ) -> None:
@@ -90,14 +100,24 @@ def host_join(
     TOKEN may be - for standard input. What is lent can be changed later in DIR/node.toml.
     A repeated join changes only what its flags name.
     """
+    from tidepool.cli import unattended_join
+    from tidepool.client.deployment import join_pool
+
     if lent["always"] and lent["hours"]:
         raise click.UsageError("Give only one of --always and --hours.")
+    if replace and unattended:
+        raise click.UsageError("Give only one of --replace and --unattended.")
+    if unattended and unattended_join.has_joined_here(directory):
+        click.echo(f"It has joined already, as {Folder.load(directory).name}.")
+        return
+    join = unattended_join.join if unattended else partial(join_pool, replace=replace)
     try:
         settings = host_settings(directory, **lent)
     except BadValue as error:
         raise click.UsageError(str(error)) from None
     asked = node_settings(listen, advertise, host=settings)
-    settings = join_node(Role.HOST, directory, join_token, name, asked, service).host
+    settings = join_node(Role.HOST, directory, join_token, name, asked, service, join).host
+    Layout(directory).joining.unlink(missing_ok=True)
     click.echo(
         f"It lends slots: {settings.slots}, cores: {settings.cores}, "
         f"memory: {format_size(settings.memory)}, disk: {format_size(settings.disk)}."
@@ -177,12 +197,15 @@ def host_leave(directory: Path, yes: bool) -> None:
             f"Delete host {folder.name}, with the checkpoints that it keeps for others?", abort=True
         )
     had_service = service.remove_service(Role.HOST, folder.path)
-    with writing_in(directory):
-        left = leave(folder)
     if had_service:
-        click.echo(
-            f"Unless another node runs here, finish with: userdel {service.USER}; rmdir {service.HOME}"
+        service.stop_joining()
+    with writing_in(directory):
+        left = leave(folder.path)
+    if had_service:
+        rest = (
+            "apt purge tidepool" if service.is_packaged() else f"userdel {service.USER}; rmdir {service.HOME}"
         )
+        click.echo(f"Unless another node runs here, finish with: {rest}")
     for path in left:
         click.echo(printable(f"Kept {path}, which the agent did not make."))
     click.echo(f"Left. An administrator can strike it off with: tidepool revoke {folder.name}")
@@ -205,4 +228,5 @@ def _when_lent(settings: HostSettings) -> str:
     if settings.always:
         return "always"
     hours = f", within {' and '.join(settings.hours)}" if settings.hours else ""
-    return f"while it is idle and not on battery{hours}"
+    command = f", if `{settings.idle_command}` agrees" if settings.idle_command else ""
+    return printable(f"while it is idle and not on battery{hours}{command}")

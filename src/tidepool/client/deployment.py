@@ -1,6 +1,7 @@
 """Founding a pool and joining one. A real deployment and a local pool are both made with these."""
 
 import shutil
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -10,7 +11,8 @@ from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
 from tidepool.config.node_file import NodeFile
 from tidepool.durable import write_file
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
+from tidepool.model.hardware import Hardware
 from tidepool.net.addresses import inside_address
 from tidepool.net.identity import Role
 from tidepool.node.authority import prove_key, public_key_of
@@ -21,6 +23,7 @@ from tidepool.node.folder import Folder, Layout
 from tidepool.node.tokens import JoinToken
 
 JOIN_PATIENCE_SECONDS = 30.0
+FALLING_SILENT_SECONDS = 3.0  # for the pool to learn that an agent has just ended
 
 
 def init_pool(path: Path, name: str, campus: str, settings: NodeFile) -> Folder:
@@ -39,7 +42,15 @@ def admin_config(broker: Folder) -> ClientConfig:
     return ClientConfig(brokers=broker.admin_addresses, token=keys.admin_token, ca=keys.authority)
 
 
-def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:
+def join_pool(
+    path: Path,
+    token: JoinToken,
+    name: str,
+    settings: NodeFile,
+    *,
+    replace: bool = False,
+    hardware: Hardware | None = None,
+) -> Folder:
     """May be repeated, whether or not it got through: the pool knows the folder by its key."""
     layout = Layout(path)
     if earlier := Folder.load(path) if layout.identity.exists() else None:
@@ -48,14 +59,15 @@ def join_pool(path: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     inside = inside_address(settings.listen, address)
     is_new = not layout.keys.exists()
     key = node_key(path)
+    request = EnrolRequest(
+        name, public_key_of(key), address, inside=inside, replace=replace, hardware=hardware
+    )
     try:
-        enrolled = _enrol_again_if_known(
-            token, EnrolRequest(name, public_key_of(key), address, inside=inside), key, path
-        )
+        enrolled = _enrol_again_if_known(token, request, key, path)
     except TidepoolError as error:
         if is_new and error.code is not Code.UNAVAILABLE:  # after silence, the pool may know this key
             shutil.rmtree(layout.keys)
-        if error.code is Code.UNAVAILABLE:
+        if error.code is Code.UNAVAILABLE and not replace:
             advice = (
                 "If the token's brokers have all been replaced since it was made, get a new one from "
                 f"`tidepool token {token.role}`."
@@ -73,7 +85,7 @@ def _enrol_again_if_known(token: JoinToken, request: EnrolRequest, key: str, pat
     try:
         return _enrol(token, request, key)
     except TidepoolError as error:
-        if error.code is Code.CONFLICT and Layout(path).identity.exists():
+        if error.code is Code.CONFLICT and not request.replace and Layout(path).identity.exists():
             with suppress(TidepoolError):
                 certificate = Folder.load(path).credentials.certificate.read_text()
                 return _enrol(token, msgspec.structs.replace(request, certificate=certificate), key)
@@ -83,9 +95,16 @@ def _enrol_again_if_known(token: JoinToken, request: EnrolRequest, key: str, pat
 def _enrol(token: JoinToken, request: EnrolRequest, key: str) -> Enrolled:
     request = msgspec.structs.replace(request, proof=prove_key(key, token.secret))
     config = ClientConfig(brokers=token.brokers, token=token.secret, ca=token.authority_pem)
+    until = time.monotonic() + FALLING_SILENT_SECONDS
     with closing(Transport(config, patience=JOIN_PATIENCE_SECONDS)) as transport:
-        response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
-    return msgspec.json.decode(response.body, type=Enrolled)
+        while True:
+            try:
+                response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
+                return msgspec.json.decode(response.body, type=Enrolled)
+            except TidepoolError as error:
+                if error.subcode != Subcode.NAME_IN_USE or time.monotonic() > until:
+                    raise
+            time.sleep(0.5)
 
 
 def _require_same_node(folder: Folder, token: JoinToken, name: str) -> None:

@@ -39,6 +39,7 @@ class HostSettings(Struct, frozen=True):
     always: bool = False  # lent whether or not it is idle
     hours: tuple[Annotated[str, parsed_by(checked_period)], ...] = ()
     busy_cores: Annotated[float, Meta(gt=0, le=1 << 31)] = 0.75  # of other work, above which it is not idle
+    idle_command: str | None = None  # for the shell; the machine is idle only while it exits with 0
     serve_in_use: bool = True
     stay_awake: bool = True  # while it is lent and has jobs or copies
     network_rate: Rate | None = None  # each way
@@ -50,6 +51,8 @@ class HostSettings(Struct, frozen=True):
     def __post_init__(self) -> None:
         if self.always and self.hours:
             raise BadValue(("hours",), "a host that is lent `always` has no `hours`. Give only one of them.")
+        if self.always and self.idle_command:
+            raise BadValue(("idle_command",), "a host that is lent `always` has no `idle_command`.")
         if self.network_rate is not None and self.network_rate < LEAST_NETWORK_RATE:
             raise BadValue(("network_rate",), "`network_rate` is at least 1Mbit. Leave it out for no limit.")
         if self.daily_writes is not None and self.daily_writes < LEAST_DAILY_WRITES:

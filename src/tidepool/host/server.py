@@ -52,6 +52,7 @@ from tidepool.net.http import client_session, serve
 from tidepool.node.folder import Folder
 from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
+from tidepool.node.version import VERSION
 
 log = logging.getLogger(__name__)
 
@@ -70,7 +71,7 @@ async def run(folder: Folder) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS))
     with suppress(OSError, CalledProcessError):  # a capture will say, and copies are served without it
         await in_thread(native.calls)  # now, before an upgrade can replace it under this Python
-    offer, work = folder.host.offer, folder.data / "work"
+    offer, work = replace(folder.host.offer, version=VERSION), folder.data / "work"
     disk = HostDisk(work, offer.slots if folder.host.overcommit_disk else 0)
     runtime = Runtimes(folder.host.vms, disk)
     damage = Damage()

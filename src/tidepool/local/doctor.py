@@ -49,6 +49,7 @@ class Finding(NamedTuple):
     subject: str
     is_well: bool
     text: str  # with the fix, if it is not well
+    is_warning: bool = False  # it is well only if the administrator has chosen so
 
 
 async def examine_machine() -> AsyncIterator[Finding]:
@@ -165,7 +166,7 @@ def _ask_agent(folder: Folder) -> Iterator[Finding]:
 def _safeguards(unsafe: str) -> Finding:
     """An unsafe host is not wrong in itself, as the administrator may have allowed it."""
     if unsafe:
-        return Finding("Safeguards", True, f"This host is unsafe. {unsafe}\n{ALLOW_UNSAFE}")
+        return Finding("Safeguards", True, f"This host is unsafe. {unsafe}\n{ALLOW_UNSAFE}", is_warning=True)
     return Finding("Safeguards", True, "The agent sees signals that others send to jobs, and a full disk.")
 
 

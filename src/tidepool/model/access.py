@@ -79,6 +79,7 @@ class Act(StrEnum):
     TOKEN_ISSUE = "token.issue"
     TOKEN_REVOKE = "token.revoke"
     NODE_JOIN = "node.join"
+    NODE_REPLACE = "node.replace"
     NODE_REVOKE = "node.revoke"
     NODE_DRAIN = "node.drain"
     NODE_UNDRAIN = "node.undrain"

@@ -25,6 +25,8 @@ class Subcode(StrEnum):
     OUTPUT_LOST = "output_lost"
     INPUTS_GONE = "inputs_gone"
     BROKER_RETIRED = "broker_retired"
+    NAME_TAKEN = "name_taken"  # by another machine
+    NAME_IN_USE = "name_in_use"  # by a host that is in touch, or was a moment ago
 
 
 class TidepoolError(Exception):

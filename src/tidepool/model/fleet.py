@@ -130,6 +130,7 @@ class Offer(Struct, frozen=True):
     machine_cores: int = 0  # lent or not; 0 from a host of 0.3.0
     platform: Platform | None = None  # None from a host of 0.4.0
     unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
+    version: str = ""  # of its agent; empty if that or its controller is 0.4.0
 
     @property
     def snapshot_platform(self) -> Platform | None:
@@ -214,6 +215,7 @@ class HostInfo(Struct, frozen=True):
     cleared_for: JobId | None = None  # a waiting job that needs the disk that other jobs' copies take
     is_promised: bool = False  # `room` is kept for a new job, and so is open only to restores
     own_address: Address | None = None  # see `Hello`
+    enrolment: int = 0  # see `Member`. The broker fills it in.
 
 
 class Peer(Struct, frozen=True):

@@ -6,6 +6,7 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta, Struct
 
 from tidepool.model.fleet import CampusPlan, HostInfo
+from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address, CampusName, GroupName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
 from tidepool.model.network import NetworkReport
@@ -216,6 +217,7 @@ class PoolView(Struct, frozen=True):
     controllers: tuple[Address, ...]
     warning: str = ""  # why it takes no jobs
     inside_brokers: dict[CampusName, tuple[Address, ...]] = {}  # as each campus reaches its own, behind NAT
+    version: str = ""  # of Tidepool on the leader; empty from 0.4.0
 
 
 class UserRequest(Request, frozen=True, omit_defaults=True):
@@ -262,3 +264,5 @@ class Member(Struct, frozen=True):
     address: Address | None = None  # where a broker or a controller listens
     revoked: bool = False
     inside: Address | None = None  # where its own campus reaches it, if that differs
+    enrolment: int = 0  # rises whenever a host's name passes to a new key
+    hardware: Hardware | None = None  # of a host that joined unattended

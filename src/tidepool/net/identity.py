@@ -19,6 +19,7 @@ class Identity(Struct, frozen=True):
     name: str
     campus: CampusName
     lab: LabName = ""  # hosts only
+    enrolment: int = 0  # see `Member`
 
 
 def tls_name(role: Role, name: str | None = None) -> str:
@@ -43,4 +44,5 @@ def identity_in(certificate: dict[str, Any] | None) -> Identity | None:
         name=subject["commonName"],
         campus=subject["organizationName"],
         lab=subject.get("localityName", ""),
+        enrolment=int(subject.get("generationQualifier", 0)),
     )

@@ -24,6 +24,7 @@ _SUBJECT_PARTS = (
     NameOID.LOCALITY_NAME,
     NameOID.ORGANIZATIONAL_UNIT_NAME,
     NameOID.COMMON_NAME,
+    NameOID.GENERATION_QUALIFIER,
 )
 
 
@@ -128,7 +129,7 @@ class Authority:
 
 
 def _subject(identity: Identity) -> x509.Name:
-    values = (identity.campus, identity.lab, str(identity.role), identity.name)
+    values = (identity.campus, identity.lab, str(identity.role), identity.name, str(identity.enrolment or ""))
     parts = zip(_SUBJECT_PARTS, values, strict=True)
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in parts if value])
 
@@ -136,8 +137,8 @@ def _subject(identity: Identity) -> x509.Name:
 def _identity_in(subject: x509.Name) -> Identity:
     """Raises `ValueError` for the authority's own subject, which has no role."""
     values = {part.oid: str(part.value) for part in subject}
-    campus, lab, role, name = (values.get(oid, "") for oid in _SUBJECT_PARTS)
-    return Identity(Role(role), name, campus, lab)
+    campus, lab, role, name, enrolment = (values.get(oid, "") for oid in _SUBJECT_PARTS)
+    return Identity(Role(role), name, campus, lab, int(enrolment or 0))
 
 
 def _builder(

@@ -78,10 +78,15 @@ def node_key(path: Path) -> str:
     """The folder's private key, which is made on first use and never leaves it."""
     layout = Layout(path)
     if not layout.credentials.key.exists():
-        if not layout.keys.exists() and has_files(path):
-            raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Give the node a folder of its own.")
+        make_keys_folder(path)
         write_key(path, new_key())
     return layout.credentials.key.read_text()
+
+
+def make_keys_folder(path: Path) -> None:
+    if not Layout(path).keys.exists() and has_files(path):
+        raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Give the node a folder of its own.")
+    make_directory(Layout(path).keys)
 
 
 def write_key(path: Path, key: str) -> None:

@@ -4,6 +4,7 @@ from datetime import timedelta
 
 from msgspec import Struct
 
+from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address
 from tidepool.model.views import Request
 from tidepool.net.identity import Identity
@@ -27,6 +28,8 @@ class EnrolRequest(Request, frozen=True, omit_defaults=True):
     proof: bytes = b""  # the token's secret, signed with that key; it lets a used token repeat its join
     certificate: str = ""  # that it has, for a recovered ledger which has no record of its key
     inside: Address | None = None  # see `Member`
+    replace: bool = False  # the host that has this name, unless it is in touch
+    hardware: Hardware | None = None  # and unless it had other hardware
 
 
 class Enrolled(Struct, frozen=True):

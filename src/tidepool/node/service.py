@@ -3,6 +3,7 @@
 import grp
 import os
 import pwd
+import socket
 import subprocess
 import sys
 from contextlib import suppress
@@ -16,6 +17,8 @@ from tidepool.model.views import Role
 USER = "tidepool"
 HOME = Path("/var/lib/tidepool")
 UNITS = Path("/etc/systemd/system")
+PACKAGE = Path("/usr/lib/tidepool")
+JOIN_UNIT = "tidepool-join.service"  # only the package has it
 POLKIT_RULE = Path("/etc/polkit-1/rules.d/50-tidepool.rules")
 DBUS_POLICY = Path("/etc/dbus-1/system.d/tidepool-dbus.conf")
 HOST_HELPERS = ("tidepool-privacy.service", "tidepool-reserve.service")
@@ -28,6 +31,11 @@ _USUAL_PROGRAM = "/usr/local/bin/tidepool"
 
 def unit_name(role: Role) -> str:
     return f"tidepool-{role}.service"
+
+
+def is_packaged() -> bool:
+    """Then dpkg has put the units and the rules in place."""
+    return Path(sys.prefix) == PACKAGE
 
 
 def unit_text(role: Role) -> str:
@@ -61,44 +69,60 @@ def prepare_service(role: Role, path: Path) -> None:
 def start_service(role: Role) -> None:
     """Now, and at every boot. One that runs already is restarted, to read its settings again."""
     _call("chown", "--recursive", "--no-dereference", f"{USER}:", str(HOME / role))
-    write_file(UNITS / unit_name(role), unit_text(role).encode(), 0o644)
-    if role is Role.HOST:
-        _grant_hosts_rights()
-        _shield_jobs()
+    if is_packaged():
+        _remove_files(role)  # of an installation by pip, which would hide the package's
+    else:
+        _write_files(role)
     _call("systemctl", "daemon-reload")
     if role is Role.HOST:
+        with suppress(KeyError):  # a desktop gives it to whoever sits there, and not to a service
+            _call("usermod", "--append", "--groups", grp.getgrnam("kvm").gr_name, USER)
         _restart_process_readers()
-    _call("systemctl", "enable", unit_name(role))
+    _call("systemctl", "reenable", unit_name(role))
     _call("systemctl", "restart", unit_name(role), advice=f"See `journalctl -u {unit_name(role)}`.")
 
 
 def remove_service(role: Role, path: Path) -> bool:
     """Stops and removes the unit that runs that folder, if there is one. The user stays."""
-    unit = UNITS / unit_name(role)
-    if path.absolute() != HOME / role or not unit.exists():
+    if path.absolute() != HOME / role or not (is_packaged() or (UNITS / unit_name(role)).exists()):
         return False
-    _call("systemctl", "disable", "--now", unit.name, advice="Run this with sudo.")
-    unit.unlink()
-    if role is Role.HOST:
-        POLKIT_RULE.unlink(missing_ok=True)
-        for name in HOST_HELPERS:
-            if (UNITS / name).is_file():
-                _call("systemctl", "stop", name)
-        for each in _files_for_jobs():
-            each.unlink(missing_ok=True)
-            if each.parent.suffix == ".d" and each != DBUS_POLICY:
-                with suppress(OSError):  # it has the administrator's own files too
-                    each.parent.rmdir()
+    _call("systemctl", "disable", "--now", unit_name(role), advice="Run this with sudo.")
+    for name in HOST_HELPERS if role is Role.HOST else ():
+        if is_packaged() or (UNITS / name).is_file():
+            _call("systemctl", "stop", name)
+    _remove_files(role)
     _call("systemctl", "daemon-reload")
     return True
 
 
-def _grant_hosts_rights() -> None:
-    """A desktop gives both to whoever sits at it, and neither to a service."""
-    with suppress(KeyError):
-        _call("usermod", "--append", "--groups", grp.getgrnam("kvm").gr_name, USER)
-    if POLKIT_RULE.parent.is_dir():
-        write_file(POLKIT_RULE, (files("tidepool.node") / "units" / POLKIT_RULE.name).read_bytes(), 0o644)
+def stop_joining() -> None:
+    """Or a host that has left would be back at the next boot."""
+    if is_packaged():
+        _call("systemctl", "disable", "--now", JOIN_UNIT)
+
+
+def tell_systemd_ready() -> None:
+    if address := os.environ.pop("NOTIFY_SOCKET", None):
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
+            line.sendto(b"READY=1", address)
+
+
+def _write_files(role: Role) -> None:
+    write_file(UNITS / unit_name(role), unit_text(role).encode(), 0o644)
+    if role is Role.HOST:
+        if POLKIT_RULE.parent.is_dir():
+            write_file(POLKIT_RULE, (files("tidepool.node") / "units" / POLKIT_RULE.name).read_bytes(), 0o644)
+        _shield_jobs()
+
+
+def _remove_files(role: Role) -> None:
+    """A unit that was masked stays so."""
+    for each in (UNITS / unit_name(role), *((POLKIT_RULE, *_files_for_jobs()) if role is Role.HOST else ())):
+        if not each.is_symlink():
+            each.unlink(missing_ok=True)
+        if each.parent.name.endswith(".service.d"):
+            with suppress(OSError):  # it has the administrator's own files too
+                each.parent.rmdir()
 
 
 def _files_for_jobs() -> list[Path]:

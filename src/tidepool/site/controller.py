@@ -9,7 +9,7 @@ from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
 
-from tidepool.model.fleet import HostState
+from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.host_messages import (
     IDLE_BEAT_SECONDS,
     Beat,
@@ -41,7 +41,7 @@ from tidepool.policy.liveness import CHECK_SECONDS, Liveness
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
-from tidepool.site.session import CONNECTED_AGAIN, LOST_WRITES, REVOKED, Connection, Session
+from tidepool.site.session import CONNECTED_AGAIN, LOST_WRITES, REPLACED, REVOKED, Connection, Session
 from tidepool.site.waiting_room import WaitingRoom, most_needed_first
 
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
@@ -179,8 +179,17 @@ class ControllerCore:
         for item in message.items:
             if isinstance(item, Assign | Directory):
                 for info in item.hosts:
-                    if info.state is HostState.REVOKED and (session := self._sessions.get(info.name)):
-                        self._dismiss(session, REVOKED)
+                    if session := self._sessions.get(info.name):
+                        self._dismiss_if_put_out(session, info, now)
+
+    def _dismiss_if_put_out(self, session: Session, info: HostInfo, now: float) -> None:
+        if info.state is HostState.REVOKED:
+            self._dismiss(session, REVOKED)
+        elif session.enrolment < info.enrolment:
+            self._dismiss(session, REPLACED)
+            del self._sessions[info.name]
+            self._liveness.forget(info.name)
+            session.campus.host_died(session.host, now)
 
     def host_awaits_summons(self, connection: Connection, name: HostName, campus: CampusName) -> None:
         """It says nothing until it is summoned."""
@@ -200,15 +209,16 @@ class ControllerCore:
         hello: Hello,
         now: float,
         lab: LabName = "",
+        enrolment: int = 0,
     ) -> None:
-        """`name`, `campus` and `lab` come from its certificate. `address` is where peers would dial it."""
+        """`address` is where peers would dial it. All but that and `hello` is from its certificate."""
         self._notice_lag(now)
         self._room.leave(connection)
         self._callers.add(name)
         core = self._campuses.get(campus)
         host = core.host(name) if core else None
         self._shown = _later(self._shown, hello.stamp)
-        if refusal := self._refusal(campus, host, hello, now):
+        if refusal := self._refusal(campus, host, hello, enrolment, now):
             if host is None and refusal.try_instead is None:
                 self._effects.append(FromCampus(campus, 0, (Stranger(name, lab, hello.stamp),)))
             elif core is None and now >= self._astray_at.get(campus, -inf) + ASTRAY_SECONDS:
@@ -221,7 +231,8 @@ class ControllerCore:
         assert core and host
         if earlier := self._sessions.get(name):
             self._dismiss(earlier, CONNECTED_AGAIN)
-        self._sessions[name] = self._open[connection] = Session(connection, core, host, address, now)
+        session = Session(connection, core, host, address, now, enrolment)
+        self._sessions[name] = self._open[connection] = session
         self._liveness.expect(name, IDLE_BEAT_SECONDS, now)
         self._effects += [
             ToConnection(connection, self._welcome(campus)),
@@ -390,11 +401,15 @@ class ControllerCore:
         elsewhere = (p.address for p in self._roster.postings if p.campus == campus and not p.yours)
         return TurnAway(f"This controller does not serve {campus} now.", next(elsewhere, None))
 
-    def _refusal(self, campus: CampusName, host: Host | None, hello: Hello, now: float) -> TurnAway | None:
+    def _refusal(
+        self, campus: CampusName, host: Host | None, hello: Hello, enrolment: int, now: float
+    ) -> TurnAway | None:
         if campus not in self._generations or host is None:
             return self._redirect(campus)
         if host.state is HostState.REVOKED:
             return REVOKED
+        if enrolment < host.enrolment:
+            return REPLACED
         if hello.generation > self._generations[campus]:
             return TurnAway(f"A later controller has been given {campus}. {LOST_WRITES}")
         earlier = self._sessions.get(host.name)

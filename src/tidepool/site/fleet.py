@@ -97,6 +97,7 @@ class Host:
         self.unfit_since = inf  # by its own word
         self.reason = ""
         self.run = ""
+        self.enrolment = 0  # see `Member`
         self.address: Address | None = None
         self.own_address: Address | None = None
         self.offer: Offer | None = None

@@ -29,6 +29,11 @@ class Membership:
         if is_new:
             host.since = state.clock.now
             state.fleet.take_offer(host, info.offer)
+        if info.enrolment > host.enrolment:
+            host.enrolment = info.enrolment
+            if host.is_revoked:  # which nothing else undoes
+                host.state = HostState.AWAY
+                self.died(host)
         if host.local:
             if info.state is HostState.REVOKED:
                 self._set_state(host, info.state, info.reason)

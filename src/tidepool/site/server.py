@@ -175,7 +175,14 @@ class Controller:
                         self._take_suggestion(message.brokers)
                         address = _address_of(message, channel.peer_ip)
                         self._core.host_connected(
-                            channel, peer.name, peer.campus, address, message, time.monotonic(), peer.lab
+                            channel,
+                            peer.name,
+                            peer.campus,
+                            address,
+                            message,
+                            time.monotonic(),
+                            peer.lab,
+                            peer.enrolment,
                         )
                         self._stirred.set()
                     else:

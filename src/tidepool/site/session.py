@@ -13,7 +13,12 @@ from tidepool.site.fleet import Host
 Connection: TypeAlias = Hashable  # whatever the shell uses to tell connections apart
 
 REVOKED = TurnAway(
-    "This host was revoked. To lend it again, run `tidepool host join` with a new name.",
+    "This host was revoked. To lend it again, run `tidepool host join` with --replace.",
+    needs_person=True,
+    revoked=True,
+)
+REPLACED = TurnAway(
+    "Another folder has joined under this host's name, in place of this one. Run `tidepool host leave`.",
     needs_person=True,
     revoked=True,
 )
@@ -33,6 +38,7 @@ class Session:
     host: Host
     address: Address
     heard_at: float
+    enrolment: int  # in its certificate
     is_open: bool = True
     stamp: Stamp | None = None  # the latest that it was sent on a beat
     stamp_due_at: float = 0.0

@@ -22,6 +22,7 @@ from tidepool.broker.core.labels import Labels
 from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Batch, Outbox
+from tidepool.broker.core.replacements import Replacements
 from tidepool.broker.core.reports import Reports
 from tidepool.broker.core.schema import Snapshot, Table
 from tidepool.broker.core.settings import Clock, Settings
@@ -133,6 +134,7 @@ class BrokerCore:
             settings,
         )
         self.surveyor = Surveyor(self.reports, jobs, histories, queue, accounts, directory, clock)
+        self.replacements = Replacements(outbox, members, directory, assignments, clock)
         self.drainer = Drainer(members, directory, jobs, dispatcher)
         self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
         self.meter = Meter(snapshot, outbox, accounts, jobs, directory, clock)

@@ -133,10 +133,16 @@ class Directory:
             self.enrol(host, offers.get(host.name))
 
     def enrol(self, host: Member, offer: Offer | None = None) -> HostInfo:
-        """Takes in a new host, or a revocation."""
-        line = self.lines.get(host.name) or HostInfo(host.name, host.campus, host.lab or "", offer=offer)
-        if host.revoked:
-            line = HostInfo(line.name, line.campus, line.lab, HostState.REVOKED, offer=line.offer)
+        """Takes in a new host, a replacement or a revocation."""
+        line = self.lines.get(host.name)
+        if line is None or host.revoked or line.enrolment != host.enrolment:
+            state, offer = (
+                HostState.REVOKED if host.revoked else HostState.AWAY,
+                line.offer if line else offer,
+            )
+            line = HostInfo(
+                host.name, host.campus, host.lab or "", state, offer=offer, enrolment=host.enrolment
+            )
         self.campuses.setdefault(line.campus, CampusHosts()).labs.add(line.lab)
         self._set(line)
         return line
@@ -146,8 +152,9 @@ class Directory:
         known = self.lines.get(line.name)
         if known is None or known.campus != campus or HostState.REVOKED in (known.state, line.state):
             return None
-        if (line.campus, line.lab) != (campus, known.lab) or line.offer is None:
-            line = replace(line, campus=campus, lab=known.lab, offer=line.offer or known.offer)
+        if (line.campus, line.lab, line.enrolment) != (campus, known.lab, known.enrolment) or not line.offer:
+            offer = line.offer or known.offer
+            line = replace(line, campus=campus, lab=known.lab, offer=offer, enrolment=known.enrolment)
         if line.offer and line.offer != known.offer:
             if is_oversized(line.offer):
                 return None

@@ -10,19 +10,21 @@ from tidepool.broker.core.schema import Snapshot, Table
 from tidepool.broker.core.tokens import Tokens, hash_token, id_of
 from tidepool.model import limits
 from tidepool.model.access import Act, TokenView
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import CampusPlan
+from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address, CampusName, LabName, TokenId
 from tidepool.model.views import JoinGrant, Member, Role
 from tidepool.model.withdrawals import Withdrawn
 
 MAX_LABS_PER_CAMPUS = 2_000
 _A_CAMPUS = "a campus"
+_MAY_REPLACE = " If this is that machine, imaged afresh, add --replace."
 
 
 class Members:
     def __init__(self, snapshot: Snapshot, outbox: Outbox, audit: Audit, issued: Tokens) -> None:
-        self.on_member: Callable[[Member], None] = lambda member: None  # enrolled or revoked
+        self.on_member: Callable[[Member], None] = lambda member: None  # enrolled, replaced or revoked
         self.on_plans: Callable[[], None] = lambda: None
         self._outbox = outbox
         self._audit = audit
@@ -60,6 +62,10 @@ class Members:
         """Unlike `require`, it lets through one whose enrolment the ledger has lost."""
         if name in self._members or name in self._barred:
             self.require(name)
+
+    def refuse_if_replaced(self, name: str, enrolment: int) -> None:
+        if (member := self._members.get(name)) and enrolment < member.enrolment:
+            raise TidepoolError(Code.FORBIDDEN, f"Another folder has joined as {name}, in place of this one.")
 
     def brokers(self, campus: CampusName | None = None) -> tuple[Address, ...]:
         brokers = (each for each in self.of_role(Role.BROKER) if campus in (None, each.campus))
@@ -170,6 +176,7 @@ class Members:
         *,
         owns_key: bool = False,
         inside: Address | None = None,
+        hardware: Hardware | None = None,
     ) -> Member:
         """A server's used token only repeats a join, for one who has proved that the key is theirs."""
         self._outbox.refuse_if(self._outbox.doubt.copied or self._outbox.doubt.review)
@@ -181,9 +188,13 @@ class Members:
                 f"That token has been used, and admits only one {grant.role}. "
                 f"Get another from `tidepool token {grant.role}`.",
             )
-        is_new = name not in self._members
+        member = Member(name, grant.role, grant.campus, grant.lab, key, address, inside=inside)
+        known = self._members.get(name)
+        is_new, earlier = known is None, known or member
         with self._audit.acting(name, id_of(digest)):
-            member = self.add(Member(name, grant.role, grant.campus, grant.lab, key, address, inside=inside))
+            member = self.add(
+                replace(member, enrolment=earlier.enrolment, hardware=hardware or earlier.hardware)
+            )
         if grant.role is not Role.HOST and is_new:  # a ledger that loses this write revokes the token
             self._outbox.withdraw(Withdrawn.TOKEN, digest)
         if grant.role is Role.SITE and is_new:  # and its review waits for this controller
@@ -192,21 +203,43 @@ class Members:
         return member
 
     def add(self, member: Member) -> Member:
-        """May be repeated with the same key, and may then change the address. A name is never given twice."""
+        """May be repeated with the same key, and may then change the address."""
         _check_lab(member.role, member.lab)
         known = self._members.get(member.name)
+        advice = _MAY_REPLACE if known and known.lab and known.lab == member.lab else ""
         if member.name in self._barred or (known and known.revoked):
             raise TidepoolError(
-                Code.CONFLICT, f"{member.name} was revoked. Join under another name, in a new folder."
+                Code.CONFLICT,
+                f"{member.name} was revoked. Join under another name, in a new folder.{advice}",
+                Subcode.NAME_TAKEN,
             )
-        if known and replace(known, address=member.address, inside=member.inside) != member:
+        if (
+            known
+            and replace(known, address=member.address, inside=member.inside, hardware=member.hardware)
+            != member
+        ):
             raise TidepoolError(
-                Code.CONFLICT, f"Another machine has enrolled as {member.name}. Join under another name."
+                Code.CONFLICT,
+                f"Another machine has enrolled as {member.name}. Join under another name.{advice}",
+                Subcode.NAME_TAKEN,
             )
         _check_names(_member_names(member), self._meanings)
         if known != member:
             self._store(member, None if known and known.key == member.key else Act.NODE_JOIN)
         return member
+
+    def replace_host(
+        self, known: Member, key: str, enrolment: int, hardware: Hardware | None, token: str
+    ) -> None:
+        """See replacements.py."""
+        with self._audit.acting(known.name, id_of(hash_token(token))):
+            new = replace(known, key=key, revoked=False, enrolment=enrolment, hardware=hardware)
+            self._store(new, Act.NODE_REPLACE)
+
+    def learn_replacement(self, name: str, enrolment: int) -> None:
+        """From its certificate, if the ledger has lost it."""
+        if (known := self._members.get(name)) and not known.revoked and enrolment > known.enrolment:
+            self._store(replace(known, key="", enrolment=enrolment))
 
     def learn_key(self, member: Member, key: str) -> None:
         """From its certificate. One that a recovery took back has none on record."""

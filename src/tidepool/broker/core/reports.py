@@ -216,6 +216,7 @@ class Reports:
             self._assignments.addresses(),
             self._doubt(),
             self._members.inside_brokers(),
+            self._settings.version,
         )
 
     def absent_controllers(self) -> tuple[str, ...]:

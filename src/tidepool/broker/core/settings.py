@@ -9,6 +9,7 @@ from tidepool.model.limits import DEFAULT_MAX_QUEUED, DEFAULT_QUOTA_BYTES, SMALL
 class Settings:
     max_queued: int = DEFAULT_MAX_QUEUED  # held jobs count too
     default_quota: int = DEFAULT_QUOTA_BYTES
+    version: str = ""
     controller_grace_seconds: float = 2.0  # for the other controllers, once the first has connected
     last_controller_seconds: float = 0.5  # once all but one have; it may have died with the last leader
     lagging_grace_seconds: float = 10.0  # the longest that our own lag draws that out

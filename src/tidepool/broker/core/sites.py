@@ -193,6 +193,7 @@ class Sites:
         """A host whose certificate has expired cannot reach a controller to be taken back."""
         if holder.role is Role.HOST and not self._trust.is_grave:
             self._readmit(holder)
+            self._members.learn_replacement(holder.name, holder.enrolment)
         return self._members.require(holder.name)
 
     def _readmit(self, host: Member) -> None:

@@ -58,8 +58,10 @@ class WriteForJob(_Question, frozen=True):
     host: HostName
     job: JobId
     epoch: int
+    enrolment: int = 0  # in the host's certificate
 
     def put_to(self, core: BrokerCore) -> Answer:
+        core.members.refuse_if_replaced(self.host, self.enrolment)
         core.trust.require_heard(self.host)
         record = core.storage.for_upload(self.host, self.job)
         if record.runner is None or record.runner.epoch != self.epoch:
@@ -78,8 +80,10 @@ class ReadInputs(_Question, frozen=True):
     job: JobId
     bundle: Digest = ""
     of: JobId = ""  # in place of a bundle, the job whose results it reads
+    enrolment: int = 0
 
     def put_to(self, core: BrokerCore) -> Answer:
+        core.members.refuse_if_replaced(self.host, self.enrolment)
         if self.of:
             record = core.dependencies.record_read_by(core.storage.given_to(self.host, self.job), self.of)
             return Answer(Grant(Namespace.of_job(record.user, record.id), record.results))
@@ -93,8 +97,10 @@ class ListResults(_Question, frozen=True):
     parent: JobId
     first_task: int
     limit: int
+    enrolment: int = 0
 
     def put_to(self, core: BrokerCore) -> Answer:
+        core.members.refuse_if_replaced(self.host, self.enrolment)
         child = core.storage.given_to(self.host, self.job)
         return Answer(results=core.dependencies.results(child, self.parent, self.first_task, self.limit))
 
@@ -144,8 +150,10 @@ class WriteCheckpoint(_Question, frozen=True):
     host: HostName
     job: JobId
     bundle: Digest = ""
+    enrolment: int = 0
 
     def put_to(self, core: BrokerCore) -> Answer:
+        core.members.refuse_if_replaced(self.host, self.enrolment)
         user = core.storage.for_export(self.host, self.job).user
         return _go_on_uploading(core, user, self.bundle) if self.bundle else Answer()
 

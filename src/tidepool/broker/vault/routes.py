@@ -140,19 +140,19 @@ class _Public:
         return await self._put_part(request, WriteInputs(bearer_token(request), bundle, acting_as(request)))
 
     async def offer_checkpoint(self, request: web.Request) -> web.Response:
-        host, job, bundle = (
-            require_member(request, Role.HOST).name,
-            _job(request),
-            request.match_info["bundle"],
-        )
-        await self._vault(Vault.ask, WriteCheckpoint(host, job))
+        host, job, bundle = require_member(request, Role.HOST), _job(request), request.match_info["bundle"]
+        await self._vault(Vault.ask, WriteCheckpoint(host.name, job, enrolment=host.enrolment))
         async with self._upload(request) as blob:
             root = request.query.get("root", "")
-            return json_response(await self._vault(Vault.offer_checkpoint, host, job, bundle, blob, root))
+            return json_response(
+                await self._vault(Vault.offer_checkpoint, host.name, job, bundle, blob, root)
+            )
 
     async def put_checkpoint_part(self, request: web.Request) -> web.Response:
-        host, bundle = require_member(request, Role.HOST).name, request.match_info["bundle"]
-        return await self._put_part(request, WriteCheckpoint(host, _job(request), bundle))
+        host, bundle = require_member(request, Role.HOST), request.match_info["bundle"]
+        return await self._put_part(
+            request, WriteCheckpoint(host.name, _job(request), bundle, host.enrolment)
+        )
 
     async def get_checkpoint(self, request: web.Request) -> web.StreamResponse:
         bundle = request.match_info["bundle"]
@@ -181,10 +181,11 @@ class _Public:
         return await self._send_batch(request, [ReadResults(token, job, user) for job in _batch(request)], 0)
 
     async def get_inputs(self, request: web.Request) -> web.StreamResponse:
-        host, bundle = require_member(request, Role.HOST).name, request.query.get("bundle", "")
+        host, bundle = require_member(request, Role.HOST), request.query.get("bundle", "")
         rate = _number(request, "rate") if "rate" in request.query else 0
         grant, _ = await self._vault(
-            Vault.grant, ReadInputs(host, _job(request), bundle, request.query.get("of", ""))
+            Vault.grant,
+            ReadInputs(host.name, _job(request), bundle, request.query.get("of", ""), host.enrolment),
         )
         async with self._downloads.of(request):
             key = (grant.namespace, request.match_info["digest"])
@@ -193,15 +194,16 @@ class _Public:
             return await send_blob(self._vault, request, blob, rate)
 
     async def list_results(self, request: web.Request) -> web.Response:
-        host, parent = require_member(request, Role.HOST).name, request.match_info["parent"]
-        question = ListResults(
-            host, _job(request), parent, _number(request, "first"), _number(request, "limit")
-        )
+        host, parent = require_member(request, Role.HOST), request.match_info["parent"]
+        first, limit = _number(request, "first"), _number(request, "limit")
+        question = ListResults(host.name, _job(request), parent, first, limit, host.enrolment)
         return json_response((await self._vault(Vault.ask, question)).results)
 
     async def get_small_inputs(self, request: web.Request) -> web.StreamResponse:
-        host, job = require_member(request, Role.HOST).name, _job(request)
-        questions: list[Question] = [ReadInputs(host, job, of=parent) for parent in _batch(request)]
+        host, job = require_member(request, Role.HOST), _job(request)
+        questions: list[Question] = [
+            ReadInputs(host.name, job, "", parent, host.enrolment) for parent in _batch(request)
+        ]
         return await self._send_batch(request, questions, _number(request, "rate"))
 
     async def _send_batch(
@@ -272,8 +274,8 @@ class _Public:
         return json_response({})
 
     async def _for_runner(self, request: web.Request) -> tuple[Grant, Brokers]:
-        host = require_member(request, Role.HOST).name
-        return await self._vault(Vault.grant, WriteForJob(host, _job(request), _number(request, "epoch")))
+        host, epoch = require_member(request, Role.HOST), _number(request, "epoch")
+        return await self._vault(Vault.grant, WriteForJob(host.name, _job(request), epoch, host.enrolment))
 
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:

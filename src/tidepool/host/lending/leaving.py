@@ -9,13 +9,13 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host import memory_folders
 from tidepool.host.lending import wish
 from tidepool.host.lending.status import STATUS_FILE
-from tidepool.node.folder import Folder, Layout
+from tidepool.node.folder import Layout
 from tidepool.node.running import locked
 
 
-def leave(folder: Folder) -> list[Path]:
+def leave(directory: Path) -> list[Path]:
     """Returns what is still in the folder because someone else put it there. No link is followed."""
-    path = folder.path.resolve()
+    path = directory.resolve()
     layout = Layout(path)
     with locked(path, "The host's agent"):
         for user in {os.geteuid(), path.stat().st_uid}:

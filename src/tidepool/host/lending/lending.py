@@ -10,6 +10,7 @@ from tidepool.config.node_file import HostSettings
 from tidepool.config.timetable import Timetable
 from tidepool.host.core import events
 from tidepool.host.core.idleness import UNMEASURED, Idleness, Look
+from tidepool.host.lending.idle_command import IdleCommand
 from tidepool.host.lending.senses import Senses
 from tidepool.host.tasks import Tell, in_thread
 
@@ -40,10 +41,14 @@ class Lender:
         if self._settings.always:
             return
         idleness, hours = Idleness(self._settings.busy_cores), Timetable(self._settings.hours)
+        command = IdleCommand(self._settings.idle_command) if self._settings.idle_command else None
 
         def look() -> Look:
             time.tzset()  # or a change of the machine's zone is never seen
-            return Look(datetime.now() in hours, senses.on_battery(), senses.in_use(), senses.other_cores())
+            said = command.says_in_use() if command else False
+            return Look(
+                datetime.now() in hours, senses.on_battery(), senses.in_use(), senses.other_cores(), said
+            )
 
         while True:
             last = await in_thread(look)

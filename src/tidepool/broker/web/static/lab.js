@@ -14,7 +14,7 @@ export async function labView({ get, subject: lab, query }) {
   const { campuses } = await get("pool");
   const drained = campuses.flatMap(({ plan }) => plan.drained ?? []);
   const rows = hosts.map((host) => hostRow(host, drained.includes(lab) || drained.includes(host.name)));
-  const headings = ["Host", "State", ">Slots in use", ">Cores", ">Memory", ">Disk", "Kind", "Note"];
+  const headings = ["Host", "State", ">Slots in use", ">Cores", ">Memory", ">Disk", "Kind", "Version", "Note"];
   return [
     heading(lab, quiet(`${counted(hosts.length, "host")}${next ? " shown" : ""}, on ${hosts[0].campus}`)),
     html(
@@ -44,7 +44,8 @@ function hostRow(host, isDrained) {
     size(offer.total.memory),
     size(offer.total.disk),
     [offer.architecture, ...offer.labels].join(", "),
+    offer.version || "unknown",
   ];
   const slots = used === null ? "–" : `${used} of ${offer.slots}`;
-  return [name, [mark(kind), kind], slots, ...(lent ?? ["–", "–", "–", "–"]), html("span", "prose", note)];
+  return [name, [mark(kind), kind], slots, ...(lent ?? Array(5).fill("–")), html("span", "prose", note)];
 }

@@ -1,0 +1,54 @@
+"""`host join --unattended`, for machines that are filled from one disk image, again and again."""
+
+from pathlib import Path
+
+import click
+
+from tidepool.client.deployment import join_pool
+from tidepool.config.node_file import NodeFile
+from tidepool.durable import write_file
+from tidepool.host.lending.leaving import leave
+from tidepool.model.errors import Subcode, TidepoolError
+from tidepool.model.hardware import Hardware
+from tidepool.model.views import Role
+from tidepool.node import service
+from tidepool.node.checked_file import read_checked, write_checked
+from tidepool.node.create import make_keys_folder
+from tidepool.node.folder import Folder, Layout, writing_in
+from tidepool.node.hardware import tag_of, this_machine
+from tidepool.node.tokens import JoinToken
+
+_STEM_CHARACTERS = 56  # of a name, which leaves room for the tag
+
+
+def has_joined_here(directory: Path) -> bool:
+    """Deletes a folder that came in another machine's image. It asks nothing of the pool."""
+    layout, hardware = Layout(directory), this_machine()
+    with writing_in(directory):
+        try:
+            is_foreign = not read_checked(layout.hardware, Hardware).is_same_as(hardware)
+        except (FileNotFoundError, ValueError):  # it is new, or a person joined it here
+            is_foreign = False
+            if layout.keys.exists():
+                write_checked(layout.hardware, hardware, 0o644)
+        if is_foreign:
+            click.echo(f"{directory} was made on another machine, so this one starts afresh.")
+            service.remove_service(Role.HOST, directory)
+            leave(directory)
+    service.tell_systemd_ready()
+    return layout.identity.exists() and not layout.joining.exists()
+
+
+def join(directory: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:
+    """If another machine has the name, as clones of one image often do, this one's gets a tag."""
+    hardware = this_machine()
+    make_keys_folder(directory)
+    write_checked(Layout(directory).hardware, hardware, 0o644)
+    write_file(Layout(directory).joining, b"")
+    try:
+        return join_pool(directory, token, name, settings, replace=True, hardware=hardware)
+    except TidepoolError as error:
+        if error.subcode != Subcode.NAME_TAKEN:
+            raise
+    tagged = f"{name[:_STEM_CHARACTERS]}-{tag_of(hardware)}"
+    return join_pool(directory, token, tagged, settings, replace=True, hardware=hardware)
