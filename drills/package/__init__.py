@@ -1,0 +1,1 @@
+"""The Debian package through a desktop's life, in software-emulated machines."""

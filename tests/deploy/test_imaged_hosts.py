@@ -1,0 +1,102 @@
+"""Desktops that are cloned, imaged afresh and upgraded. `drills.package` does it to real systems."""
+
+import json
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+from click.testing import CliRunner
+
+from tests.deploy.test_real_deployment import deployment  # noqa: F401
+from tidepool import cli
+from tidepool.model.fleet import HostState
+from tidepool.node import hardware
+from tidepool.node.folder import Folder
+from tidepool.node.version import VERSION
+
+LENT = ("--memory=2G", "--disk=8G", "--always", "--vms=off")
+
+
+@pytest.fixture
+def lab(deployment):  # noqa: F811
+    deployment.lab_token = deployment.token("host", "--lab", "library")
+    return deployment
+
+
+def hosts(lab, *flags):
+    return {each["name"]: each for each in json.loads(lab.command("hosts", "--json", *flags).stdout)}
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_desktop_that_was_imaged_afresh_takes_its_name_and_its_old_disk_is_shut_out(lab, is_revoked):
+    def join(*flags):
+        return lab.join("host", "desk", lab.lab_token, *LENT, *flags, folder="fresh", check=False)
+
+    lab.join("site", "site", lab.token("site"))
+    lab.run("site", "site")
+    lab.join("host", "desk", lab.lab_token, *LENT)
+    lab.run("host", "desk")
+    lab.wait_for_host("desk", HostState.READY)
+    if is_revoked:
+        lab.command("revoke", "desk")
+    else:
+        assert "is in touch" in join("--replace").stderr
+    (old := lab.running.pop("desk")).kill()
+    old.wait()
+    assert "add --replace" in join().stderr
+    assert join("--replace").returncode == 0
+
+    command = [sys.executable, "-m", "tidepool.cli", "host", "run", lab.root / "desk"]
+    lab.running["desk"] = old = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+    answer = next(line for line in old.stderr if "in place of this one" in line or "Served by" in line)
+    assert "in place of this one" in answer
+    lab.run("host", "fresh")
+    lab.wait_for_host("desk", HostState.READY)
+    job = lab.command("submit", "--", "echo", "hello").stdout.strip()
+    lab.command("wait", job)
+    assert lab.command("logs", job).stdout == "hello\n"
+    assert {name: each["version"] for name, each in hosts(lab).items()} == {"desk": VERSION}
+    assert "node.replace" in lab.command("audit").stdout
+
+
+def test_clones_of_a_joined_image_each_join_once_and_keep_their_names(lab, tmp_path, monkeypatch):
+    def boot(machine, image=None):
+        folder, numbers = tmp_path / machine / "host", tmp_path / machine / "class/dmi/id"
+        numbers.mkdir(parents=True, exist_ok=True)
+        (numbers / "product_uuid").write_text(machine)
+        monkeypatch.setattr(hardware, "SYS", tmp_path / machine)
+        if image:
+            shutil.rmtree(folder, ignore_errors=True)
+            shutil.copytree(image, folder)
+        arguments = ["host", "join", str(folder), "-", "--unattended", "--name", "pc"]
+        done = CliRunner().invoke(cli.main, arguments, input=f"{lab.lab_token}\r\n".encode("utf-16"))
+        assert done.exit_code == 0, done.output
+        return Folder.load(folder).identity
+
+    master, image = boot("master"), tmp_path / "master/host"
+    first, second = boot("first", image), boot("second", image)
+    assert master.name == "pc" and len({master.name, first.name, second.name}) == 3
+    assert (boot("master"), boot("first")) == (master, first)
+    again = boot("first", image)
+    assert again.name == first.name and again.enrolment > first.enrolment
+    assert len(hosts(lab)) == 3
+
+
+def test_the_hosts_that_run_another_version_are_listed(lab, tmp_path, monkeypatch):
+    lab.join("site", "site", lab.token("site"))
+    lab.run("site", "site")
+    for name in ("unstarted", "current", "behind"):
+        lab.join("host", name, lab.lab_token, *LENT)
+    lab.run("host", "current")
+    (metadata := tmp_path / "path/tidepool_cloud-0.dist-info").mkdir(parents=True)
+    (metadata / "METADATA").write_text("Name: tidepool-cloud\nVersion: 0.0.1\n")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(metadata.parent))
+        lab.run("host", "behind")
+    while not all(hosts(lab)[name]["offer"] for name in ("current", "behind")):
+        time.sleep(0.1)
+    assert {name: each["version"] for name, each in hosts(lab, "--outdated").items()} == {"behind": "0.0.1"}
+    table = lab.command("hosts", "--outdated").stdout
+    assert "0.0.1" in table and f"The leader runs {VERSION}." in table
