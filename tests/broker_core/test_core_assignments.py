@@ -3,10 +3,11 @@
 import msgspec
 import pytest
 
-from tests.broker_core.harness import Pool
+from tests.broker_core.harness import OFFER, Pool
 from tidepool.broker.core.schema import Appointment
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Welcome
+from tidepool.model.spec import FEATURES
 from tidepool.model.views import Member, Role
 
 SITES = ("north", "south", "west")
@@ -132,3 +133,14 @@ def test_a_new_leader_waits_only_half_a_second_for_the_last_controller(pool):
     assert postings(pool)["north"][0] == before
     pool.wait(0.2)
     assert postings(pool)["north"][0] != before
+
+
+@pytest.mark.parametrize(("spec", "serves"), [({}, True), ({"campuses": ("north",)}, False)])
+def test_a_controller_of_0_4_stands_in_only_for_jobs_that_it_can_read(spec, serves):
+    pool = Pool()
+    pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
+    pool.running(**spec)
+    pool.disconnect("north")
+    pool.wait(60)
+    served = {each.name: each.controller for each in pool.core.reports.pool().campuses}
+    assert served == {"north": "south-site" if serves else None, "south": "south-site"}

@@ -85,12 +85,8 @@ class VaultClient:
         query = f"?epoch={epoch}&output={uploaded.stdout.length + uploaded.stderr.length}"
         if wire.fits_one_request(packed.manifest):
             message = await asyncio.to_thread(_whole, packed)
-            try:
-                answer = await self._put(f"/vault/jobs/{job}/small-results/{digest}{query}", message, pacer)
-                return wire.parse(answer, ResultsReceipt)
-            except TidepoolError as error:
-                if error.code is not Code.NOT_FOUND:  # as a broker of 0.3.0 says
-                    raise
+            answer = await self._put(f"/vault/jobs/{job}/small-results/{digest}{query}", message, pacer)
+            return wire.parse(answer, ResultsReceipt)
         receipt = (await self._upload(f"/vault/jobs/{job}/results/{digest}", query, packed, pacer)).receipt
         assert receipt is not None
         return receipt

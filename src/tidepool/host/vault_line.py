@@ -32,7 +32,7 @@ WAKING_SECONDS = 4.0  # brokers that were silent together wake together, and the
 SMALL_REQUESTS_A_CONNECTION = 8
 FULL_PACKET_BYTES = 1500  # a route with a wrong MTU carries a plain ping, and no upload
 OVERDUE_SECONDS = 10.0  # after a request has waited this long, the host asks whether it is cut off
-KEY_RETRY_SECONDS = 60.0  # a broker before 0.4.0 has no key for pings
+KEY_RETRY_SECONDS = 60.0
 HOMESICK_SECONDS = 10.0  # how often a host that has left its campus's broker sees whether it answers again
 
 T = TypeVar("T")

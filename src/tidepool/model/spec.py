@@ -44,6 +44,7 @@ FEATURES = (
     "campuses",
 )
 _features_of = attrgetter(*FEATURES)
+UNKNOWN_TO_0_4 = frozenset(FEATURES[FEATURES.index(CHECKPOINT) :]) - {SNAPSHOTS}  # which is no field
 _LINUX_NAMES = {"amd64": "x86_64", "x86-64": "x86_64", "arm64": "aarch64"}
 
 

@@ -25,6 +25,7 @@ from tidepool.model.site_messages import (
     JobNews,
     Roster,
 )
+from tidepool.model.spec import UNKNOWN_TO_0_4
 
 
 @dataclass(frozen=True)
@@ -35,7 +36,7 @@ class Controller:
     link: LinkId
     since: float
     can_deputise: bool
-    has_relay: bool
+    has_relay: bool  # as every one has since 0.5.0
 
 
 def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Controller:
@@ -180,10 +181,11 @@ class Assignments:
         appointment = self.appointments.get(campus)
         local = [controller for controller in self.connected.values() if controller.home == campus]
         if appointment is None or appointment.controller not in self.connected:
-            if not self.connected or (appointment and appointment.controller in self._awaited):
+            able = [each for each in self.connected.values() if self._can_serve(each, campus)]
+            if not able or (appointment and appointment.controller in self._awaited):
                 return None
-            deputy = [c for c in self.connected.values() if appointment and c.address == appointment.deputy]
-            return _least_loaded(deputy or local or self.connected.values(), self._loads())
+            deputy = [each for each in able if appointment and each.address == appointment.deputy]
+            return _least_loaded(deputy or local or able, self._loads())
         current = self.connected[appointment.controller]
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
@@ -195,6 +197,15 @@ class Assignments:
                 ):
                     return controller
         return current if current.address != appointment.address else None
+
+    def _can_serve(self, controller: Controller, campus: CampusName) -> bool:
+        """One of 0.4.0 drops its link at a job that it cannot read, and so would lose its own campus too."""
+        if controller.has_relay or controller.home == campus:
+            return True
+        return all(
+            UNKNOWN_TO_0_4.isdisjoint(each.submission.features)
+            for each in self._jobs.on_campus[campus].values()
+        )
 
     def _name_deputies(self) -> bool:
         """Gives each campus its own controller if it is away from it, and otherwise the least loaded."""
@@ -247,6 +258,7 @@ class Assignments:
             campus: (self.connected[appointment.controller].link, appointment.generation)
             for campus, appointment in sorted(self.appointments.items())
             if appointment.controller in self.connected
+            if self._can_serve(self.connected[appointment.controller], campus)
         }
         for controller in self.connected.values():
             self._outbox.send_roster(controller.link, self._roster(controller))

@@ -22,7 +22,7 @@ class Label(Struct, frozen=True):
 
 
 def label_for(record: JobRecord, root: Digest, bundle: Bundle) -> bytes:
-    """Empty unless `root` is that of the job's latest checkpoint. Older hosts name none."""
+    """Empty unless `root` is that of the job's latest checkpoint."""
     if not (record.saved and record.campus and record.saved.checkpoint.root == root):
         return b""
     save = record.committed(record.saved)

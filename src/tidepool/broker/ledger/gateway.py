@@ -22,7 +22,12 @@ HEDGE_SECONDS = 0.25  # before the next member is asked as well
 SLOWEST_BYTES_PER_SECOND = 2 << 20
 PAGE_BYTES = 4 << 20
 FEWEST_PAIRS, MOST_PAIRS = 100, 10_000  # to a page
+OUT_OF_RANGE = 11  # the code for a revision that is compacted, or yet to come
 _NO_DEADLINE = aiohttp.ClientTimeout()
+
+
+class _Refusal(Struct):
+    code: int
 
 
 class Header(Struct):
@@ -202,8 +207,16 @@ class Gateway:
         except (aiohttp.ClientError, OSError) as error:
             raise Unanswered(f"etcd at {endpoint} did not answer ({type(error).__name__})") from None
         if response.status != 200:
-            raise Unanswered(f"etcd at {endpoint} said {reply[:200].decode(errors='replace')}")
+            words = reply[:200].decode(errors="replace")
+            raise Unanswered(f"etcd at {endpoint} said {words}", _code_in(reply))
         return reply
+
+
+def _code_in(refusal: bytes) -> int | None:
+    try:
+        return msgspec.json.decode(refusal, type=_Refusal).code
+    except msgspec.DecodeError:
+        return None
 
 
 @asynccontextmanager

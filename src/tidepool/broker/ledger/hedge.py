@@ -23,6 +23,10 @@ RETRY_SECONDS = 0.03
 class Unanswered(Exception):
     """etcd refused or was silent. A write may still be applied."""
 
+    def __init__(self, message: str, code: int | None = None) -> None:
+        super().__init__(message)
+        self.code = code  # gRPC's, if it refused
+
 
 async def first_answer(attempt: Attempt[T], hedge: float, patience: float) -> T:
     """Begins another attempt whenever one raises `Unanswered`, or `hedge` seconds pass.

@@ -14,7 +14,7 @@ from typing import NamedTuple, NoReturn
 from tidepool.broker.ledger.aside import OpenGateway, aside
 from tidepool.broker.ledger.checksum import verify
 from tidepool.broker.ledger.etcd import all_records, steering_keys
-from tidepool.broker.ledger.gateway import Gateway, Outcome, Pair, Range
+from tidepool.broker.ledger.gateway import OUT_OF_RANGE, Gateway, Outcome, Pair, Range
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged
 from tidepool.broker.replication.process import client_endpoint
@@ -111,5 +111,5 @@ async def _opinion(member: Gateway, its_revision: int | None, at: int) -> _Opini
     try:
         outcome = await member.ask_once("kv/txn", {"success": steering_keys(at)}, Outcome)
     except Unanswered as error:
-        return _Opinion(its_revision, None) if "required revision" in str(error) else None
+        return _Opinion(its_revision, None) if error.code == OUT_OF_RANGE else None
     return _Opinion(its_revision, outcome.pairs)

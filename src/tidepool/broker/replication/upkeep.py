@@ -90,7 +90,7 @@ class Upkeep:
             await gateway.ask_once("maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, object)
 
     async def _is_full(self) -> bool:
-        """A member of an earlier release has a quota, and its alarm stops them all."""
+        """An alarm that an earlier release raised is stored, and stops them all."""
         return any("NOSPACE" in error for error in (await self._own.status()).errors)
 
     async def _shed_double_lead(self, view: View) -> None:

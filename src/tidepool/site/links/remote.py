@@ -91,9 +91,8 @@ class RemoteBookings:
             self._state.links.close(booking.flow)
 
     def dismiss_all_of(self, campus: CampusName) -> None:
-        """A controller of 0.3.0 does not sign its orders, so those go whenever any controller does."""
         for key, booking in list(self._bookings.items()):
-            if booking.sender in (campus, None) and isinstance(booking.order, Transfer):
+            if booking.sender == campus and isinstance(booking.order, Transfer):
                 self._stop(key)
 
     def dismiss_lapsed(self) -> None:

@@ -71,7 +71,7 @@ def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:
 
 
 def _copy_bytes(job: Job, host: Host, holders: Sequence[Host]) -> int:
-    """`job.size` is compressed, and a copy is not. Older hosts do not say."""
+    """`job.size` is compressed, and a copy is not."""
     told = (each.holdings[job.id].disk for each in ([host] if host in holders else holders))
     return (min(told) or job.size) if holders else 0
 

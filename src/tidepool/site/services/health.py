@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from math import inf
+from typing import NamedTuple
 
 from tidepool.model.fleet import FAILED_A_START
 from tidepool.model.host_messages import InstanceReport, TransferFault
@@ -100,6 +101,12 @@ class _ArrayHealth:
         return is_odd and len(self.bad) > REPEATED * len(self.good)
 
 
+class _Quarantine(NamedTuple):
+    until: float
+    why: str
+    is_for_failures: bool = False  # of jobs, which may yet prove to be those jobs' own
+
+
 class Health:
     def __init__(self, clock: Clock, fleet: Fleet, tuning: Tuning) -> None:
         self._clock = clock
@@ -109,13 +116,13 @@ class Health:
         self._hosts: dict[Host, _HostHealth] = {}
         self._arrays: dict[JobId, _ArrayHealth] = {}  # a lone job counts as one too
         self._labs: dict[Lab, _LabHealth] = {}
-        self._quarantined: dict[Host, tuple[float, str]] = {}  # until when, and why
+        self._quarantined: dict[Host, _Quarantine] = {}
         self._changed: dict[Host, None] = {}
 
     # Hosts and labs
 
     def quarantine_reason(self, host: Host) -> str | None:
-        return self._quarantined[host][1] if host in self._quarantined else None
+        return self._quarantined[host].why if host in self._quarantined else None
 
     def take_changed(self) -> Iterable[Host]:
         """The hosts that have gone into quarantine or come out of it since the last call."""
@@ -129,7 +136,7 @@ class Health:
 
     def expire(self) -> None:
         """The next job that a released host gets is its probe."""
-        for host in [host for host, (until, _) in self._quarantined.items() if until <= self._clock.now]:
+        for host in [host for host, each in self._quarantined.items() if each.until <= self._clock.now]:
             self._release(host)
         stale = self._clock.now - self._tuning.longest_quarantine_seconds
         for job in [job for job, known in self._jobs.items() if known.touched_at < stale]:
@@ -393,8 +400,8 @@ class Health:
                 for job, each in known.accused.items()
                 if submission_of(job) != array or each.kind is Kind.SET_UP
             }
-        for host, (_, why) in list(self._quarantined.items()):
-            if host in hosts and why.startswith(FAILS_JOBS) and not self._is_convicted(host):
+        for host, quarantine in list(self._quarantined.items()):
+            if host in hosts and quarantine.is_for_failures and not self._is_convicted(host):
                 self._release(host)
         for lab, health in list(self._labs.items()):
             if health.convicted <= hosts and not any(map(self._is_convicted, health.convicted)):
@@ -488,7 +495,9 @@ class Health:
             if failure.kind is Kind.EXIT and known.convictions < PERSISTENT - 1:
                 continue  # some programs fail by chance
             if failure.kind is not Kind.SET_UP:
-                self._quarantine(host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).")
+                self._quarantine(
+                    host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).", is_for_failures=True
+                )
             self._convict_lab(host, failure.at)
         if known_job := self._jobs.get(job.id):
             known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
@@ -507,15 +516,16 @@ class Health:
             is_idle = each.offer is not None and each.room.slots == each.offer.slots
             may_be_mended = each.since > known.first_at
             if (is_idle and not may_be_mended) or each in self._quarantined:
-                until, own = self._quarantined.get(each, (self._clock.now, why))
-                self._quarantined[each] = (max(until, known.until), own)
+                own = self._quarantined.get(each, _Quarantine(self._clock.now, why))
+                self._quarantined[each] = own._replace(until=max(own.until, known.until))
                 self._changed[each] = None
 
-    def _quarantine(self, host: Host, why: str) -> None:
+    def _quarantine(self, host: Host, why: str, *, is_for_failures: bool = False) -> None:
         if host.local and host not in self._quarantined:
             known = self._hosts.setdefault(host, _HostHealth())
             known.strikes += 1
-            self._quarantined[host] = (self._clock.now + self._quarantine_seconds(known.strikes), why)
+            until = self._clock.now + self._quarantine_seconds(known.strikes)
+            self._quarantined[host] = _Quarantine(until, why, is_for_failures)
             self._changed[host] = None
 
     def _quarantine_seconds(self, strikes: int) -> float:
