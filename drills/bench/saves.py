@@ -30,6 +30,7 @@ CLASSES = {
     "light-rarely": (2000, 150, 70),
     "medium": (2000, 600, 120),
     "medium-rarely": (2000, 600, 450),
+    "scattered": (2000, 2000, 150),
     "heavy": (2000, 2000, 2000),
 }
 SETTLE_SECONDS = 3.0  # for the drop of the save before, and the reading back
