@@ -159,6 +159,7 @@ class Inputs:
             for bundle in spec.mounted:
                 cached = await lent.enter_async_context(self._using(order.job, bundle))
                 folders[bundle] = await self._unpacked(order, bundle, cached, excess)
+                lent.push_async_callback(in_thread, folders[bundle].unmap)
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}

@@ -60,6 +60,10 @@ class Unpacked:
         else:
             self.is_damaged = True
 
+    def unmap(self) -> None:
+        """From any thread, when a job has done with it."""
+        self._known.unmap()
+
     def _has_right_content(self, entries: list[Entry]) -> bool:
         if opened := self._opened:
             opened.catch_up()
