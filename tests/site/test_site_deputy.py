@@ -78,7 +78,8 @@ def test_what_another_campus_has_booked_ends_with_its_controller():
 
     def copy_from(campus):
         ends = Peer(f"{campus}-a1", "there"), Peer("north-a1", "here")
-        return Tell("north-a1", Transfer(campus, campus, Checkpoint(1, 1, ""), *ends, 1 << 40, 56_000_000))
+        order = Transfer(campus, campus, Checkpoint(1, 1, ""), *ends, 1 << 40, 56_000_000)
+        return Tell("north-a1", order, sender=campus)
 
     core.from_broker(Roster(tuple(postings), (), ()), 0.0)
     hear(Assign((), lines, ()))
