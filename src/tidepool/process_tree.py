@@ -19,18 +19,18 @@ Stillness = dict[int, int]  # by thread: how often it has left a CPU, which rise
 
 def read_fields(path: str) -> dict[str, str]:
     """Parses a procfs file of `Name: value` lines. It is empty if the process has gone."""
-    lines = (line.partition(":") for line in _read(path).split("\n"))
+    lines = (line.partition(":") for line in read(path).split("\n"))
     return {name: value.strip() for name, colon, value in lines if colon}
 
 
 def cpu_seconds(pid: int) -> float:
     """With those of the children that it has collected."""
-    ticks = _read(f"/proc/{pid}/stat").rpartition(")")[2].split()[11:15]
+    ticks = read(f"/proc/{pid}/stat").rpartition(")")[2].split()[11:15]
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
 def children(pid: int) -> list[int]:
-    lists = (_read(f"/proc/{pid}/task/{thread}/children") for thread in threads(pid))
+    lists = (read(f"/proc/{pid}/task/{thread}/children") for thread in threads(pid))
     return [int(child) for listed in lists for child in listed.split()]
 
 
@@ -48,7 +48,7 @@ def living_thread(pid: int) -> int:
 
 def is_kernels_worker(status: dict[str, str]) -> bool:
     """Whether the kernel put this thread in the process, as KVM and vhost do. It runs none of its code."""
-    flags = _read(f"/proc/{status['Tgid']}/task/{status['Pid']}/stat").rpartition(")")[2].split()[6:7]
+    flags = read(f"/proc/{status['Tgid']}/task/{status['Pid']}/stat").rpartition(")")[2].split()[6:7]
     return bool(flags) and int(flags[0]) & (_USER_WORKER | _IO_WORKER) == _USER_WORKER
 
 
@@ -126,9 +126,14 @@ def threads(pid: int) -> list[int]:
         return []
 
 
-def _read(path: str) -> str:
+def read(path: str) -> str:
+    """Empty if the process has gone. A file object would take longer to make than this does."""
     try:
-        with open(path, "rb", buffering=0) as file:
-            return file.readall().decode("latin-1")  # a process may give itself any name
+        file = os.open(path, os.O_RDONLY | os.O_CLOEXEC)
+        try:
+            # A process may give itself any name.
+            return b"".join(iter(lambda: os.read(file, 4096), b"")).decode("latin-1")
+        finally:
+            os.close(file)
     except (FileNotFoundError, ProcessLookupError):
         return ""

@@ -170,7 +170,7 @@ def test_the_thread_that_kvm_adds_is_not_waited_for(monkeypatch):
         "/proc/7/task/8/stat": f"8 (kvm-nx-lpage-re) S 1 7 7 0 -1 {0x404040} 0",
     }
     monkeypatch.setattr(process_tree, "threads", lambda _: [7, 8])
-    monkeypatch.setattr(process_tree, "_read", lambda path: files.get(path, ""))
+    monkeypatch.setattr(process_tree, "read", lambda path: files.get(path, ""))
     monkeypatch.setattr(process_tree, "send_signal", lambda *_: None)
     assert process_tree.stop_tree(7, timeout=1) == {7: 3}
 

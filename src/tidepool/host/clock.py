@@ -3,8 +3,9 @@
 A job is stopped with its agent, for all that the agent can tell, so that time is not held against its limit.
 """
 
-import asyncio
 import time
+
+from tidepool.host.tasks import next_tick
 
 TICK_SECONDS = 1.0
 LEAST_PAUSE_SECONDS = 2.0  # a busy machine may keep the agent waiting for less
@@ -26,4 +27,4 @@ class WakingClock:
         while True:
             self.now()
             self._is_ticking = True
-            await asyncio.sleep(TICK_SECONDS)
+            await next_tick(TICK_SECONDS)

@@ -1,6 +1,7 @@
 """Waiting for work that must not be left half done."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, ParamSpec, TypeAlias, TypeVar
 
@@ -32,3 +33,9 @@ async def in_thread(
 ) -> Result:
     """A thread cannot be cancelled, so whoever cleans up after this must not start until it is over."""
     return await uninterrupted(asyncio.to_thread(function, *args, **kwargs))
+
+
+async def next_tick(period: float) -> None:
+    """Sleeps until a multiple of `period`, so that chores share a waking, which is most of their cost."""
+    early = period / 20  # a timer may ring a little before its time
+    await asyncio.sleep(period - (time.monotonic() + early) % period + early)

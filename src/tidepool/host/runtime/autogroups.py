@@ -2,10 +2,14 @@
 
 import asyncio
 import math
+import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
+
+from tidepool import process_tree
+from tidepool.host.tasks import next_tick
 
 LOWEST_NICE = 19
 LOOK_SECONDS = 1.0
@@ -33,16 +37,25 @@ async def keep_lowest(pids: Callable[[], list[int]]) -> None:
 
     def look() -> tuple[bool, float]:
         began = time.monotonic()
-        return all(map(_lower, pids())), time.monotonic() - began
+        return all(map(_lower, _one_of_each_session(pids()))), time.monotonic() - began
 
     are_lowest, seconds = True, math.inf
     while True:
-        await asyncio.sleep(LOOK_SECONDS if are_lowest else REST_SECONDS)
+        await (next_tick(LOOK_SECONDS) if are_lowest else asyncio.sleep(REST_SECONDS))
         are_lowest, seconds = look() if seconds < QUICK_SECONDS else await asyncio.to_thread(look)
+
+
+def _one_of_each_session(pids: list[int]) -> Iterable[int]:
+    """The oldest, which is least likely to be gone in a moment."""
+    found: dict[int, int] = {}
+    for pid in pids:
+        with suppress(OSError):
+            found.setdefault(os.getsid(pid), pid)
+    return found.values()
 
 
 def _lower(pid: int) -> bool:
     with suppress(OSError):
-        if not Path(f"/proc/{pid}/autogroup").read_text().endswith(f" nice {LOWEST_NICE}\n"):
+        if not process_tree.read(f"/proc/{pid}/autogroup").endswith(f" nice {LOWEST_NICE}\n"):
             return set_nice(pid, LOWEST_NICE)
     return True
