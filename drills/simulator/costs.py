@@ -7,7 +7,6 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 GB = 1 << 30
-PAGES_A_BLOCK = 16
 Amount = TypeVar("Amount", float, NDArray[np.float64])
 
 
@@ -17,10 +16,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A capture, on the runner
     pause_floor: float = 0.012
     scan_per_gb: float = 0.095  # of the whole state
-    copy_per_gb: float = 0.2  # of the blocks that have a changed page
+    copy_per_gb: float = 0.3  # of the changed pages
     new_memory_per_gb: float = 1.2  # if it holds everything
-    hash_per_gb: float = 0.3  # of those blocks, after the pause
-    encode_per_gb: float = 0.9  # of the changed pages
+    hash_per_gb: float = 0.3  # of those pages, after the pause
     capture_threads: int = 4
     seal_floor: float = 0.02
     always_whole_bytes: int = 64 << 20  # a runner holds all of so small a state
@@ -31,17 +29,15 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A transfer, and a holder's work
     handshake_seconds: float = 0.03
-    talk_per_end: float = 0.07  # a connection, and the reports around it
-    wire_per_gb: float = 0.8  # at each end
-    fetch_per_gb: float = 0.5  # more at the sending end, to read and encode the pages
-    check_per_gb: float = 0.9  # to rebuild and hash the blocks that have a changed page; not for a draft
-    take_per_gb: float = 0.25  # of what arrives
+    talk_per_end: float = 0.04  # a connection, and the reports around it
+    wire_per_gb: float = 0.5  # at each end
+    take_per_gb: float = 0.3  # to hash what arrives
     tables_per_gb: float = 0.015  # of the whole state
-    write_per_gb: float = 0.23
+    write_per_gb: float = 0.1
     written_per_byte_changed: float = 1.25  # compaction included
     written_per_byte_of_state: float = 0.0006  # its tables
     write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
-    read_back_per_gb: float = 0.24
+    read_back_per_gb: float = 0.12
 
     # A restore
     start_floor: float = 0.08
@@ -73,7 +69,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     def capture(self, state: Amount, changed: Amount) -> Amount:
         """A change of the whole state stands for a capture that holds everything."""
-        work = self.scan_per_gb * state + self.copy_per_gb * touched(state, changed)
+        work = self.scan_per_gb * state + self.copy_per_gb * changed
         return (work + self.new_memory_per_gb * state * (changed >= state)) / GB
 
     def pause(self, state: Amount, changed: Amount) -> Amount:
@@ -82,20 +78,15 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def dump(self, state: Amount) -> Amount:
         return self.dump_floor + self.dump_per_gb * state / GB
 
-    def seal(self, state: Amount, changed: Amount) -> Amount:
-        return (
-            self.seal_floor + (self.hash_per_gb * touched(state, changed) + self.encode_per_gb * changed) / GB
-        )
+    def seal(self, changed: Amount) -> Amount:
+        return self.seal_floor + self.hash_per_gb * changed / GB
 
     def send(self, size: Amount) -> Amount:
-        return self.talk_per_end + (self.wire_per_gb + self.fetch_per_gb) * size / GB
+        return self.talk_per_end + self.wire_per_gb * size / GB
 
     def receive(self, state: Amount, size: Amount) -> Amount:
         taking = (self.wire_per_gb + self.take_per_gb) * size + self.tables_per_gb * state
         return self.talk_per_end + taking / GB
-
-    def check(self, state: Amount, changed: Amount) -> Amount:
-        return self.check_per_gb * touched(state, changed) / GB
 
     def written(self, state: Amount, changed: Amount) -> Amount:
         return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state
@@ -105,8 +96,3 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     def restore_seconds(self, state: float, reading_seconds: float) -> float:
         return self.start_floor + max(self.restore_seconds_per_gb * state / GB, reading_seconds)
-
-
-def touched(state: Amount, changed: Amount) -> Amount:
-    """The bytes of the blocks that so many scattered pages lie in."""
-    return state * (1 - (1 - changed / state) ** PAGES_A_BLOCK)

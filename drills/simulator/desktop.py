@@ -7,7 +7,7 @@ from typing import Any, Protocol
 from drills.scenario import JobClass
 from drills.simulator.accounts import Account, Accounts, Part
 from drills.simulator.clock import Clock
-from drills.simulator.costs import Costs, touched
+from drills.simulator.costs import Costs
 from drills.simulator.hardware import Hardware
 from drills.simulator.runs import Run
 from drills.simulator.store import Store
@@ -366,9 +366,9 @@ class Desktop:
         step = int(fresh)
         if not (effect.draft or self.store.holds_any(run.job)):
             fresh = float(changed)
-        pause, seal = costs.pause(float(state), fresh), costs.seal(float(state), fresh)
-        if touched(float(state), fresh) > LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0):
-            pause, seal = pause + seal - costs.seal_floor, costs.seal_floor  # with no room to copy the blocks
+        pause, seal = costs.pause(float(state), fresh), costs.seal(fresh)
+        if fresh > LEAST_HELD_BYTES + max(self._spare_memory(run.job), 0):
+            pause, seal = pause + seal - costs.seal_floor, costs.seal_floor  # with no room to copy the pages
         is_snapshot = batch.kind.checkpoint == SNAPSHOT
         pause += costs.dump(float(state)) * is_snapshot
         looks = 0.0 if is_snapshot else worked / batch.kind.step

@@ -71,10 +71,8 @@ def _plans(scenario: Scenario, kind: JobClass, costs: Costs) -> Floats:
     written = HOLDERS * costs.written(state, save) / saves
     relay = costs.send(save) + costs.receive(state, save)
     capture = costs.pause(state, draft) + kind.save_time + kind.exits * kind.start_time
-    capture += on_runner * (costs.seal(state, draft) + costs.send(draft)) + on_holder * costs.receive(
-        state, draft
-    )
-    keeping = relay + HOLDERS * costs.check(state, save)
+    capture += on_runner * (costs.seal(draft) + costs.send(draft)) + on_holder * costs.receive(state, draft)
+    keeping = relay
     restore = SILENCE_SECONDS + costs.restore_seconds(state[0], 0.0) + kind.start_time
     lost = capture / drafts + on_holder * (keeping / saves + costs.write_per_gb * written / GB)
     lost += hazard * (drafts / 2 + draft / rate + restore) + on_runner * costs.watch(state)

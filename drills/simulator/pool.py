@@ -111,6 +111,10 @@ class Pool:
         self._lending.book(until)
         self.accounts.write(until, [desktop.hardware.written for desktop in self.desktops.values()])
 
+    def retune(self, tuning: Tuning) -> None:
+        for campus in self._servers.campuses.values():
+            campus.state.tuning = tuning
+
     def close(self) -> None:
         self._observer.book_waiting(self.clock.now)
 

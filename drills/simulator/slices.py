@@ -1,7 +1,7 @@
 """Cuts a long run into slices that are simulated side by side, and joins their books.
 
 A slice meets the trace's own faults. It begins a little early, with jobs that are part of the way through,
-and books nothing until it has warmed up.
+and books nothing until it has warmed up. It may be of one campus alone.
 """
 
 import gc
@@ -13,8 +13,9 @@ from math import inf
 from typing import NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from drills.scenario import Scenario
+from drills.scenario import Action, Fault, Scenario
 from drills.simulator.accounts import HOUR, Accounts
 from drills.simulator.baselines.plans import Plan
 from drills.simulator.baselines.pool import BaselinePool
@@ -22,9 +23,12 @@ from drills.simulator.costs import Costs
 from drills.simulator.figures import Simulation, advance
 from drills.simulator.pool import Pool
 from tidepool.policy.tuning import Tuning
+from tidepool.site.services.admission import LABS_TO_SAVE_AT_HOME
 
 WARM_UP_HOURS = 1
 STEP_SECONDS = HOUR / 12
+# Captures take most of a run's time. So a long warm-up has them seem dear, until shortly before its end.
+LONG_WARM_UP_HOURS, HURRIED_SAVE_COST, SETTLING_SECONDS = 3, 10.0, HOUR / 2
 GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
 Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
@@ -37,6 +41,29 @@ class Slice(NamedTuple):
     first_hour: int
     end_hour: int
     warm_up_hours: int = WARM_UP_HOURS
+    campus: str = ""  # if the others' hosts are off
+    share: float = 1.0  # of the pool's jobs, that it has
+
+    def by_campus(self) -> list["Slice"]:
+        """Jobs are shared out by slots, of which a lab that closes lends half.
+
+        A campus that cannot save by itself gets none.
+        """
+        whole = self.scenario
+        slots = {
+            campus.name: sum(lab.hosts * lab.slots / (1 if lab.closes is None else 2) for lab in campus.labs)
+            for campus in whole.campuses
+            if len(campus.labs) >= LABS_TO_SAVE_AT_HOME
+        }
+        pieces = []
+        for name, own in slots.items():
+            share = own / sum(slots.values())
+            others = (lab for campus in whole.campuses if campus.name != name for lab in campus.labs)
+            faults = (*whole.faults, *(Fault(0.0, Action.POWER_OFF, lab.name) for lab in others))
+            load = replace(whole.load, running=round(share * whole.load.running))
+            alone = replace(whole, faults=faults, load=load)
+            pieces.append(self._replace(scenario=alone, campus=name, share=share))
+        return pieces
 
     def cut(self, count: int) -> list["Slice"]:
         first, hours = self.first_hour, self.end_hour - self.first_hour
@@ -64,6 +91,10 @@ def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
     now = max(0.0, opens - piece.warm_up_hours * HOUR)
     pool = new_pool(piece.scenario, piece.seed, piece.policy, piece.costs, now)
     while now < piece.end_hour * HOUR and time.monotonic() < deadline:
+        if isinstance(pool, Pool) and isinstance(piece.policy, Tuning):
+            is_hurried = piece.warm_up_hours >= LONG_WARM_UP_HOURS and now < opens - SETTLING_SECONDS
+            hurried = replace(piece.policy, save_cost_seconds=HURRIED_SAVE_COST)
+            pool.retune(hurried if is_hurried else piece.policy)
         if now == opens:
             pool.accounts.open_at(now)
         now += STEP_SECONDS
@@ -73,6 +104,7 @@ def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
     pool.accounts.close_window()
     pool.close()
     pool.accounts.close()
+    pool.accounts.seconds *= piece.share  # so that the campuses' hours add up to the pool's
     return pool.accounts
 
 

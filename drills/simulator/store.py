@@ -89,9 +89,7 @@ class Store:
         size = min(float(state), costs.written(float(state), float(changed)))
         has_base = job in self.shelves and self.shelves[job].written_work < inf
         seconds = self._hardware.write(size, since, f"{purpose}, {'delta' if has_base else 'whole'}")
-        self._hardware.compute(
-            costs.check(float(state), float(changed)) + costs.read_back_per_gb * shared / GB
-        )
+        self._hardware.compute(costs.read_back_per_gb * shared / GB)
         return max(seconds, (shared + min(changed, costs.write_behind_bytes)) / self._disk_rate)
 
     def keep(self, job: str, copy: Copy) -> None:

@@ -22,8 +22,9 @@ from drills.simulator import tables
 from drills.simulator.accounts import HOUR
 from drills.simulator.baselines.plans import PLANS, plan_for
 from drills.simulator.costs import Costs
-from drills.simulator.slices import WARM_UP_HOURS, Slice, changed, play_slice
+from drills.simulator.slices import LONG_WARM_UP_HOURS, WARM_UP_HOURS, Slice, changed, play_slice
 from drills.trace import outages
+from tidepool.model.units import parse_size
 from tidepool.policy.tuning import Tuning
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
@@ -61,8 +62,8 @@ VARIANTS = {
     "small": Variant("small", 0.15),
     "small-whole": Variant("small-whole", 0.2, 24, 9),
     "small-whole-14": Variant("small-whole-14", 0.2, 24, 9),
-    "target": Variant("target", 15.0, 24, 5),
-    "small-target": Variant("small-target", 0.3, 24, 3),
+    "target": Variant("target", 6.0, 24, 5),
+    "small-target": Variant("small-target", 0.3, 24, 5),
 }
 USUAL = list(VARIANTS)[:9]
 
@@ -75,12 +76,15 @@ class Task(NamedTuple):
 
     @property
     def effort(self) -> float:
-        hours = self.piece.end_hour - self.piece.first_hour + self.piece.warm_up_hours
+        piece = self.piece
+        warm_up = min(piece.warm_up_hours, LONG_WARM_UP_HOURS - 1)
+        hours = (piece.end_hour - piece.first_hour + warm_up) * piece.share
         return hours * VARIANTS[self.variant].effort * (1.0 if self.policy == TIDEPOOL else BASELINE_EFFORT)
 
     @property
     def name(self) -> str:
-        return f"{self.variant}.{self.policy}.{self.piece.seed}.{self.piece.first_hour}"
+        piece = self.piece
+        return f"{self.variant}.{self.policy}.{piece.seed}.{piece.campus}{piece.first_hour}"
 
 
 def scenario_of(variant: str, hours: int) -> Scenario:
@@ -104,6 +108,8 @@ def scenario_of(variant: str, hours: int) -> Scenario:
 @click.option(
     "--at-outages", is_flag=True, help="Of Three labs and Blackout, run only the hours of power-offs."
 )
+@click.option("--by-campus", is_flag=True, help="Simulate each campus alone, with its share of the jobs.")
+@click.option("--daily-writes", metavar="SIZE", help="A host's budget, in place of the variant's.")
 @click.option("--tune", multiple=True, metavar="KEY=VALUE", help="Change one of Tidepool's figures.")
 @click.option("--cost", multiple=True, metavar="KEY=VALUE")
 @click.option("--cores", type=click.IntRange(1), default=os.cpu_count(), help="Of each machine.")
@@ -119,6 +125,8 @@ def main(
     hours: int | None,
     warm_up: int | None,
     at_outages: bool,
+    by_campus: bool,
+    daily_writes: str | None,
     tune: tuple[str, ...],
     cost: tuple[str, ...],
     cores: int,
@@ -139,10 +147,18 @@ def main(
             outage_hours = VARIANTS[variant].outage_hours * at_outages
             end = begin + (outage_hours or hours or VARIANTS[variant].hours)
             scenario = scenario_of(variant, end)
+            if daily_writes:
+                budget = parse_size(daily_writes)
+                campuses = tuple(replace(each, daily_writes=budget) for each in scenario.campuses)
+                scenario = replace(scenario, campuses=campuses)
             for policy in policies:
                 settings = tuning if policy == TIDEPOOL else plan_for(policy, variant)
                 run = Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, early))
                 runs += _at_outages(run) if outage_hours else [run]
+    if by_campus:
+        if any(run.piece.scenario.load.backlog for run in runs):
+            raise click.UsageError("--by-campus cannot share out a backlog.")
+        runs = [run._replace(piece=each) for run in runs for each in run.piece.by_campus()]
     lanes = share_out(runs, cores * machines)[machine::machines]
     folder.mkdir(parents=True, exist_ok=True)
     os.environ.update(WORKERS_ENVIRONMENT)

@@ -3,7 +3,7 @@
 import gzip
 import pickle
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -21,7 +21,7 @@ CAUSES = {
     "CPU": [Part.CPU],
     "Disk": [Part.DISK],
     "Redone": [Part.REDONE],
-    "Restore": [Part.DETECTION, Part.FETCHING, Part.PREPARING],
+    "Restore": [Part.DETECTION, Part.RESCUE, Part.FETCHING, Part.PREPARING],
     "Slot": [Part.SLOT],
     "Stranded": [Part.STRANDED],
     "Rest": [Part.HOST_PAUSED, Part.ENDS],
@@ -61,11 +61,12 @@ def of(folders: Iterable[Path]) -> str:
         groups[result.variant, result.policy].append(result)
     if not groups:
         raise click.ClickException("There are no books. A slice writes none before its first whole hour.")
-    lost, others, outages = [], [], []
+    lost, others, outages, groups_of_jobs = [], [], [], []
     for (variant, policy), results in groups.items():
         name, found = {"Variant": variant, "Policy": policy}, _figures(results)
         lost.append(name | _lost(found, results))
         others.append(name | _others(found, results[0].scenario))
+        groups_of_jobs += [name | row for row in _groups(found)]
         if after := found["restores"].get(cause := OUTAGES.get(variant)):
             times = {
                 (each.seed, hit.outage_at)
@@ -76,7 +77,10 @@ def of(folders: Iterable[Path]) -> str:
             outages.append(name | {"Outages": str(len(times))} | _outage(after))
     hours = sum(result.seconds for results in groups.values() for result in results) / HOUR
     return "\n\n".join(
-        [*(_table(rows) for rows in (lost, others, outages) if rows), f"{hours:.2f} core hours"]
+        [
+            *(_table(rows) for rows in (lost, others, outages, groups_of_jobs) if rows),
+            f"{hours:.2f} core hours",
+        ]
     )
 
 
@@ -111,11 +115,26 @@ def _others(found: dict[str, Any], scenario: Scenario) -> Row:
             f"{e['stranded']}/{e['count']}" if e else "-" for e in stranded
         ),
         "Saves; drafts an hour": _numbers([found["saves"] / job_hours, found["drafts"] / job_hours], 1),
+        "Ages, s: drafts; saves; oldest": _ages(found["age_seconds"]),
         "Failed sends": _numbers([sum(found["failed_transfers"].values()) / job_hours], 1),
         "Labs, %: mean; worst": _numbers(100 * found[f"{key}_link_use"]["labs"] for key in ("mean", "worst")),
         "Uplinks": _numbers(100 * found[f"{key}_link_use"]["uplinks"] for key in ("mean", "worst")),
         "MB a kept hour": f"{found['uplink_mb_per_kept_hour']:.0f}",
     }
+
+
+def _ages(ages: dict[str, dict[str, float]]) -> str:
+    if not ages:
+        return "-"
+    return _numbers([ages["saved or drafted"]["mean"], ages["saved"]["mean"], ages["saved"]["worst"]])
+
+
+def _groups(found: dict[str, Any]) -> Iterator[Row]:
+    """Only a pool of unlike jobs has them."""
+    for key in ("gb", "cores", "campus", "cpu_class") if len(found["by_gb"]) > 1 else ():
+        groups = found[f"by_{key}"].items()
+        figures = (f"{name}: {each['lost_percent']:.2f}" for name, each in groups if name != "none")
+        yield {"By": key.replace("_", " "), "Lost, %": "; ".join(figures)}
 
 
 def _outage(after: dict[str, Any]) -> Row:

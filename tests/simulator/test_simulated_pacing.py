@@ -67,3 +67,16 @@ def test_a_host_of_one_core_saves_its_job_less_often():
         for scenario in [replace(with_links(NORTH, 600 * MB), hosts=Hosts(cores=cores), churn=Churn())]
     ]
     assert intervals[0] > 2 * intervals[1]
+
+
+def test_a_link_is_not_kept_for_a_holder_that_is_reading_back():
+    large = with_jobs(CALM, length=(9e4,), state=(3000 * MB,), working_set=30 * MB, change_time=5.0)
+    large = replace(large, campuses=large.campuses[:1], load=replace(large.load, running=10), duration=9e4)
+    pool, _ = run(with_writes(with_links(large, 250 * MB), 1e14), 1800)
+    before = [(job.saves, job.saving_seconds) for job in pool.accounts.jobs]
+    pool.run(3600)
+    saves = sum(job.saves - then for job, (then, _) in zip(pool.accounts.jobs, before, strict=True))
+    seconds = sum(
+        job.saving_seconds - then for job, (_, then) in zip(pool.accounts.jobs, before, strict=True)
+    )
+    assert saves > 50 and seconds / saves < 1.2 * 3000 / 200

@@ -7,15 +7,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from drills.scenario import Action, Churn, Fault, Load
+from drills.scenario import Action, Churn, Fault, Load, Scenario
+from drills.simulator.accounts import Accounts
 from drills.simulator.baselines.plans import PLANS
 from drills.simulator.costs import Costs
+from drills.simulator.figures import figures
 from drills.simulator.lending import cpu_class, offers
-from drills.simulator.slices import new_pool
+from drills.simulator.slices import Slice, new_pool, play_slice
 from drills.simulator.sweep import scenario_of
 from drills.trace import Outage
 from tidepool.policy.save_plans import Plan, Planner
 from tidepool.policy.tuning import Tuning
+from tidepool.site.reconcile.earmarks import Earmarks
+from tidepool.site.reconcile.queue import WAITERS_A_SECOND
 
 TWIN = replace(scenario_of("small-target", 24), churn=Churn(), faults=())
 
@@ -83,3 +87,65 @@ def test_a_draft_that_was_saved_after_a_loss_leaves_its_peers_memory(monkeypatch
     assert job.record.epoch == 2 and float(job.record.checkpoint.root) > 900
     shelves = [each.store.shelves.get(job.id) for each in pool.desktops.values()]
     assert not any(job.record.checkpoint in shelf.memory for shelf in shelves if shelf)
+
+
+def two_classes(running, faults=()):
+    """Three labs of four hosts have one CPU class, and two labs of eight and one another."""
+    [campus] = TWIN.campuses
+    sizes = zip(campus.labs[1:], (8, 4, 4, 4, 1), strict=True)
+    labs = tuple(replace(lab, hosts=hosts, link=600 << 20, slots=8, memory=12 << 30) for lab, hosts in sizes)
+    small = next(replace(kind, length=(9e4,), array=(1,)) for kind in TWIN.jobs if kind.name == "light-95-1")
+    scenario = replace(TWIN, campuses=(replace(campus, labs=labs),), jobs=(small,), faults=faults)
+    return replace(scenario, load=Load(running=running))
+
+
+@pytest.fixture
+def dealt_classes(monkeypatch):
+    classes = {f"anchor-{number}": int(number in (2, 6)) for number in range(2, 7)}
+    monkeypatch.setattr(Scenario, "deal_labs", lambda *_: classes)
+
+
+def test_a_cpu_class_keeps_room_for_the_jobs_of_a_lab_that_a_class_takes(dealt_classes):
+    pool = new_pool(
+        two_classes(90, (Fault(300.0, Action.POWER_OFF, "anchor-2", count=5),)), 1, Tuning(), Costs()
+    )
+    pool.run(400.0)
+    pool.close()
+    assert len(pool.accounts.restores) >= 5 and all(each.is_over for each in pool.accounts.restores)
+
+
+def test_many_waiting_jobs_are_not_each_offered_every_host_at_every_report(dealt_classes, monkeypatch):
+    scenario = two_classes(140, (Fault(300.0, Action.POWER_OFF, "anchor-2", 200.0),))
+    pool = new_pool(scenario, 1, Tuning(class_loss_seconds=0.0), Costs())
+    pool.run(350.0)
+    offers, keep = [], Earmarks.keep
+    monkeypatch.setattr(Earmarks, "keep", lambda *args: (offers.append(args), keep(*args)))
+    pool.run(450.0)
+    assert len(offers) <= 1.1 * 100 * WAITERS_A_SECOND
+    pool.run(560.0)
+    pool.close()
+    assert len(pool.accounts.restores) >= 40 and all(each.is_over for each in pool.accounts.restores)
+
+
+def test_the_campuses_of_a_slice_add_up_to_the_pool():
+    whole = scenario_of("small", 4)
+    whole = replace(whole, load=replace(whole.load, running=60), jobs=(replace(whole.jobs[0], array=(1,)),))
+    pieces = Slice(whole, 1, PLANS["server_deltas"], Costs(), 2, 3).by_campus()
+    books = Accounts.joined([play_slice(piece) for piece in pieces])
+    found = figures(books, whole, drained=False)
+    assert books.seconds == pytest.approx(3600) and found["kept_hours"] == pytest.approx(60, rel=0.05)
+    assert found["by_campus"]["anchor"]["percent_of_hours"] == pytest.approx(100 * 408 / 712, abs=3)
+    assert set(found["by_campus"]) == {"anchor", "beacon"}
+
+
+def test_a_lab_of_one_host_holds_about_as_many_copies_as_other_hosts(dealt_classes):
+    scenario = two_classes(160)
+    [campus], [kind] = scenario.campuses, scenario.jobs
+    labs = tuple(replace(lab, link=250 << 20) for lab in campus.labs)
+    jobs = (replace(kind, checkpoint="files", state=(22 << 20,)),)
+    pool = new_pool(
+        replace(scenario, campuses=(replace(campus, labs=labs),), jobs=jobs), 1, Tuning(), Costs()
+    )
+    pool.run(60.0)
+    copies = Counter(host for record in pool._observer.records.values() for host in record.holders)
+    assert copies.total() == 320 and copies["anchor-6-host1"] < 2.2 * 320 / len(pool.desktops)

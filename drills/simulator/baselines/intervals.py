@@ -50,8 +50,8 @@ def _by_price(kind: JobClass, plan: Plan, costs: Costs, hazard: float) -> tuple[
     changed = kind.working_set * -np.expm1(-choices / kind.change_time)
     sizes = save_size(plan, np.full_like(choices, kind.memory), np.full_like(choices, state), changed)
     states, keepers = np.full_like(choices, state), 1 if plan.keeper == "server" else SAVE_LANES
-    taking = 0 if plan.keeper == "server" else costs.receive(states, sizes) + costs.check(states, sizes)
-    cpu = costs.seal(states, changed) + keepers * (costs.send(sizes) + taking)
+    taking = 0 if plan.keeper == "server" else costs.receive(states, sizes)
+    cpu = costs.seal(changed) + keepers * (costs.send(sizes) + taking)
     pauses = costs.pause(states, changed) + kind.save_time + kind.exits * kind.start_time
     pauses = pauses + costs.dump(state) * (kind.checkpoint == SNAPSHOT)
     pauses = pauses + max(plan.cpu_weight, costs.spare_core_loss) * cpu

@@ -144,7 +144,7 @@ class Scheduler:
         if job.doing is Part.FETCHING:
             self._end_fetch(job)
             state = float(job.account.task.state)
-            self.slots.compute(job.slot, self._costs.receive(state, state) + self._costs.check(state, state))
+            self.slots.compute(job.slot, self._costs.receive(state, state))
             self.slots.write(job.slot, state * self._plan.local_copy)
             self._prepare(job, at, is_cached=True)
 

@@ -153,10 +153,10 @@ class Slots:
         threads = costs.capture_threads
         taken = (others + threads - self._machine_cores[hosts]).clip(0, others)
         self._hold_up(Part.CPU, slots, costs.capture(state, changed) / threads * taken, at)
-        np.add.at(self._cpu, hosts, costs.seal(state, changed))
+        np.add.at(self._cpu, hosts, costs.seal(changed))
         if self._plan.local_copy:
             self._write(hosts, state, changed)
-        return changed, at + self._own[slots] + costs.pause(state, changed) + costs.seal(state, changed)
+        return changed, at + self._own[slots] + costs.pause(state, changed) + costs.seal(changed)
 
     def _busy_cores(self, working: Indices) -> Indices:
         """By host."""
@@ -171,7 +171,7 @@ class Slots:
                 self._state[slots[sending]],
             )
             np.add.at(self._cpu, self._host[slots[sending]], self._costs.send(size))
-            np.add.at(self._cpu, keepers, self._costs.receive(state, size) + self._costs.check(state, size))
+            np.add.at(self._cpu, keepers, self._costs.receive(state, size))
             self._write(keepers, state, size)
 
     def _write(self, hosts: Indices, state: Floats, changed: Floats) -> None:

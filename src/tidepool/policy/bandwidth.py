@@ -38,6 +38,7 @@ OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
 Rank: TypeAlias = tuple[Band, float, int]
+SPENT: Band = (1 << 9, 0)  # behind all that something waits for
 
 
 _rank = attrgetter("rank")
@@ -58,6 +59,7 @@ class Flow:
         "is_half_done",
         "is_outdated",
         "is_small",
+        "is_spent",
         "links",
         "on_change",
         "owed",
@@ -93,6 +95,7 @@ class Flow:
         self.is_half_done = False  # its save can no longer be captured afresh, and only grows older
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
+        self.is_spent = False  # see `LinkScheduler.set_spent`
         self.rate = 0  # 0 until it starts, and never again
         self.told = 0
         self.rank: Rank = ((0, 0), since, 0)
@@ -162,7 +165,7 @@ class LinkScheduler:
         if priority is Priority.FIRST_SAVE:
             turn += tuning.shortest_first_seconds * log(max(size, 1), tuning.band_ratio)
             turn = -inf if flow.is_half_done else turn
-        flow.rank = ((level, int(priority)), turn, next(self._numbers))
+        flow.rank = (SPENT if flow.is_spent else (level, int(priority)), turn, next(self._numbers))
         self._recount(flow, 0, flow.rate)
         self._wait_at(flow, None)
         if flow.rate:
@@ -180,6 +183,13 @@ class LinkScheduler:
         """It should have ended by now, and others may take its rate."""
         flow.is_fresh = False
         self._eased.update(dict.fromkeys(flow.links))
+
+    def set_spent(self, flow: Flow, is_spent: bool) -> None:
+        """One whose grant has covered its bytes keeps its rate only while no other wants it."""
+        for link in flow.links:
+            link.owed_bytes -= flow.owed
+        flow.owed, flow.is_spent, flow.is_fresh = 0, is_spent, False
+        self.rerank(flow, flow.priority, flow.size)
 
     def close(self, flow: Flow) -> None:
         flow.on_change = None

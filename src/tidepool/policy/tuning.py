@@ -19,10 +19,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     save_cost_seconds: float = 0.01  # what a save is taken to cost beyond what its host measures
     # The share of an agent's CPU time that its host's jobs lose: with no spare core, with one, and with more
     cpu_shares: tuple[float, float, float] = (1.0, 0.4, 0.03)
-    cpu_seconds_a_save: float = 0.1  # on each host that it passes
-    send_seconds_a_gigabyte: float = 2.7  # to hash a delta and send it
-    take_seconds_a_gigabyte: float = 1.1  # to receive it
-    keep_seconds_a_gigabyte: float = 1.7  # to check it, write it and pass it on
+    cpu_seconds_a_save: float = 0.05  # on each host that it passes
+    send_seconds_a_gigabyte: float = 0.8  # to hash a delta and send it
+    take_seconds_a_gigabyte: float = 0.8  # to receive it
+    keep_seconds_a_gigabyte: float = 0.5  # to write it, read it back and pass it on
     wear_seconds_a_gigabyte: float = 0.2  # of a job's time, that it is worth to spare an owner's disk
     # Past that price of a write, in jobs' seconds, no whole copy is made that a save does not need.
     dear_seconds_a_gigabyte: float = 3.0
@@ -82,6 +82,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Placement: what each thing is expected to cost a job
     restore_chance: float = 0.5  # that a placement ends in a restore, and not with the job's end
+    link_loss: float = 1.5  # of the interval that a lab's link affords a job: its own loss, and the others'
     power_off_loss_seconds: float = 200.0  # a lab that has just lost a host, and so may have lost power
     full_lab_loss_seconds: float = 100.0  # a lab with no other slot free, and in proportion
     full_memory_seconds_a_gigabyte: float = 120.0  # that the job asks for, in a lab with no other memory free
@@ -90,18 +91,24 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     remote_loss_seconds: float = 400.0  # another campus
     closing_loss_seconds: float = 800.0  # a lab that is about to close
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
-    last_core_loss_seconds: float = 200.0  # a host with no core to spare, whose jobs pay for its agent's CPU
+    last_core_loss_seconds: float = 450.0  # a host with no core to spare, whose jobs pay for its agent's CPU
+    class_share: float = 0.6  # of a lab's hosts, that a class takes
+    class_loss_seconds: float = 4000.0  # for each hour that a job may wait for them to come back
     stranding_loss_seconds: float = 1200.0  # a host whose snapshots no other lab could resume
     failure_loss_seconds: float = 2000.0  # a place like those where the job has failed
     usual_size: int = 3 << 30  # of a job that has not yet been captured
     usual_delta: int = 400 << 20
     bearable_save_seconds: float = 60.0
+    strained_lab_seconds: float = (
+        180.0  # of `link_loss`: past that, a restore weighs other labs than its holders'
+    )
     jobs_a_free_slot: int = 4  # that may count on it for their restores
     strained_link: float = 1.2  # times the usual load of a campus's lab links
     standby_free_share: float = 0.2  # of a campus's slots; with fewer free, a busy holder is not replaced
     spare_from_seconds: float = 5.0  # a job whose whole copy takes longer keeps an old one in a third lab
     wear_weight: float = 0.1  # of the time by which a shared disk delays saves, as drafts make up the rest
     worn_seconds_a_gigabyte: float = 400.0  # of a copy, on a host that will write all that it may
+    hoarding_loss_seconds: float = 100.0  # a lab whose hosts hold too many copies, for each average too many
     draws: int = 12  # hosts of a lab that are compared
     noise: float = 0.15
 
@@ -112,7 +119,8 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     answer_seconds: float = 1.5  # for a host to begin preparing, doubled for each that has not
     longest_answer_seconds: float = 12.0
     prepare_seconds: float = 600.0  # to be ready, beyond its bytes' time; doubled for each that was not
-    slowest_disk: float = 10e6  # bytes a second
+    usual_disk_rate: float = 200e6  # bytes a second
+    slowest_disk: float = 10e6
     hand_back_seconds: float = 1.0  # a new job that finds no slot returns to the broker's queue
     ripe_seconds: float = 4.0  # a new job that waits here leaves a freed slot to other campuses' restores
     usual_trial_seconds: float = 45.0
@@ -130,6 +138,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     drain_patience_seconds: float = 120.0  # how long a drained job's copy may take to another campus
     move_seconds: float = 240.0  # beyond its copy's time, for which a move may at first put off saves
     longest_move_seconds: float = 960.0  # that doubles each time that it runs out
+    last_save_margin: float = 2.0  # since a save before a stop crosses lab links twice
     stay_seconds: float = 60.0  # at least, after a move that found no better place
 
     # Health

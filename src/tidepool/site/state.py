@@ -46,6 +46,7 @@ class CampusState:
         self.unpublished: dict[Host, None] = {}
         self.dirty: dict[Job, None] = {}  # to be reconciled before anything is sent
         self.has_free_slot = False  # one may have come free since waiting jobs were last offered them
+        self.freed: dict[Host, None] = {}  # the hosts that have gained room since then
         self._deadlines: list[tuple[float, JobId]] = []
 
     # What is known
@@ -122,7 +123,7 @@ class CampusState:
             self.host_changed(host)
 
     def host_changed(self, host: Host) -> None:
-        was_free = host.counted[1]
+        was_free, had_memory = host.counted[1], host.counted[3]
         is_free = self.fleet.recount(host)
         self.has_free_slot |= is_free and host.local  # another campus's are shared out with the chores
         if was_free and not is_free:  # the jobs that would have been restored on it want another holder
@@ -130,6 +131,8 @@ class CampusState:
         if host.local:
             if is_free and not was_free:
                 self.fleet.slots_freed_at.append(self.clock.now)
+            if is_free and (host.counted[1] > was_free or host.counted[3] > had_memory):
+                self.freed[host] = None
             self.unpublished[host] = None
 
     # The work queue

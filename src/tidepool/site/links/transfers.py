@@ -30,6 +30,8 @@ from tidepool.site.placement.extra_copies import pause_drafts
 from tidepool.site.services.reach import Way, can_connect
 from tidepool.site.state import CampusState
 
+SIZE_MARGIN = 1.1
+
 
 class Shipping(NamedTuple):
     """What is to be sent."""
@@ -60,6 +62,7 @@ class Leg:
     allowed: dict[CampusName, int] = field(default_factory=dict)  # by those that gave less
     measured: float = inf  # its rate, while its target finds that it crawls
     crawled_at: float = -inf
+    read_by: float = -inf  # when its target should have read back its copy, once all should have arrived
 
     def sent_by(self, now: float) -> float:
         return self.sent + self.paced[0] * (now - self.paced[1])
@@ -307,10 +310,21 @@ class Transfers:
     def _ceiling(self, job: Job, leg: Leg) -> float:
         """A chained leg can go no faster than its feed. One that crawls leaves its links to others."""
         feed = self.of(job).get(leg.source) if leg.is_chained else None
+        is_held_back = feed and not any(each.flow.is_spent for each in feed.legs)
         usable = max(4 * CRAWL_FACTOR * leg.measured, self._state.tuning.least_top_rate)
-        return min(
-            [leg.most_rate, usable, float(feed.rate) if feed else inf, *map(float, leg.allowed.values())]
-        )
+        fed = float(feed.rate) if feed and is_held_back else inf
+        return min([leg.most_rate, usable, fed, *map(float, leg.allowed.values())])
+
+    def _spent_at(self, shipment: Shipment, leg: Leg) -> float:
+        """When a delta should have arrived. Its target then reads back the rest, and needs no link."""
+        (rate, since), brief = leg.paced, self._state.tuning.brief_seconds
+        if leg.read_by > -inf or leg.asked or not rate or self._reading_seconds(shipment, leg) < brief:
+            return inf
+        return since + (SIZE_MARGIN * leg.flow.size - leg.sent) / rate + brief / 2
+
+    def _reading_seconds(self, shipment: Shipment, leg: Leg) -> float:
+        unchanged = 0 if shipment.in_memory else shipment.job.size - leg.flow.size
+        return unchanged / self._state.tuning.usual_disk_rate
 
     def _granted(self, shipment: Shipment, leg: Leg) -> None:
         state, is_start = self._state, leg.started_at == inf
@@ -320,6 +334,8 @@ class Transfers:
             leg.started_at = state.clock.now
         if is_start or leg.flow.rate <= state.tuning.trickle_rate:
             state.mark(shipment.job)  # the next leg can now be ordered, or it may be as good as queued again
+        else:
+            state.wake(shipment.job, self._spent_at(shipment, leg))
         self._order(shipment, leg, both_ends=is_start)
         for _, onward in self._fed_by(shipment):
             state.links.limit(onward.flow, self._ceiling(shipment.job, onward))
@@ -329,6 +345,13 @@ class Transfers:
         state, tuning = self._state, self._state.tuning
         if leg.flow.is_fresh and state.clock.reached(leg.started_at + 2 * tuning.brief_seconds):
             state.links.overstay(leg.flow)
+        if state.clock.reached(self._spent_at(shipment, leg)):
+            leg.read_by = state.clock.now + 1.5 * self._reading_seconds(shipment, leg)
+        # If it is still not done by then, some bytes were left after all.
+        if (is_spent := not state.clock.reached(leg.read_by)) != leg.flow.is_spent:
+            state.links.set_spent(leg.flow, is_spent)
+            for _, onward in self._fed_by(shipment):
+                state.links.limit(onward.flow, self._ceiling(shipment.job, onward))
         if leg.measured < inf and state.clock.reached(leg.crawled_at + 3 * CRAWL_SECONDS):
             leg.measured = inf
             state.links.limit(leg.flow, self._ceiling(shipment.job, leg))

@@ -67,6 +67,8 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
 
 def has_near_neighbours(state: CampusState, job: Job, runner: Host) -> bool:
     """Not by way of a relay, which costs as many links as another lab does and is less safe."""
+    if runner.address is None and runner.lab in state.reach.walled:
+        return False
     other = next((host for host in runner.lab.hosts if host is not runner and host.in_touch), None)
     return other is not None and not state.reach.way(runner, other, job.spec.campuses, may_try=True).relay
 

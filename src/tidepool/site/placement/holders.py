@@ -6,6 +6,7 @@ from tidepool.policy.cadence import weight_of
 from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
 from tidepool.policy.tuning import Tuning
+from tidepool.policy.write_budget import BUSIEST_HOST
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.placement.disk import disk_for
@@ -26,6 +27,7 @@ from tidepool.site.placement.scoring import (
 )
 from tidepool.site.state import CampusState
 
+FEW_COPIES = 2
 RELAY_LOSS_SECONDS = 60.0  # a whole campus shares a relay's link, but two supplies of power matter more
 UNABLE_LOSS_SECONDS = 20.0  # a lab where the job cannot resume, besides the time of a fetch
 
@@ -161,12 +163,19 @@ class HolderPlacement:
         age += self._overused(job, lab.copies.weight / lab.link.inward.budget / tuning.spare_share)
         may_go_too = state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
         loss = tuning.power_off_loss_seconds * may_go_too
+        loss += tuning.hoarding_loss_seconds * self._hoarding(lab)
         if lab.campus != state.fleet.campus:
             age += self._age_behind(job, lab.uplink.inward)
             if beside and all(lab.uplink is not host.lab.uplink for host in beside):
                 loss += tuning.remote_loss_seconds  # a second copy beside the first would spare both uplinks
         fetch = 0.0 if lab.free else fetch_seconds(state, job, lab.hosts[0])
         return loss + noisy(state, tuning.restore_chance * (age + fetch))
+
+    def _hoarding(self, lab: Lab) -> float:
+        """A small lab's link is the least loaded, however many copies each of its hosts has."""
+        fleet = self._state.fleet
+        usual = fleet.writes.whole_copies.savers / max(1, sum(each.in_touch for each in fleet.home_labs))
+        return max(0.0, lab.copies.savers / max(1, lab.in_touch) / (usual + FEW_COPIES) - BUSIEST_HOST)
 
     def _overused(self, job: Job, share: float) -> float:
         """Of a budget that whole copies take."""

@@ -1,7 +1,6 @@
 """Chooses the host that runs a job."""
 
 from collections.abc import Callable, Sequence
-from itertools import chain
 from math import exp, inf
 
 from tidepool.model.fleet import least_room
@@ -9,7 +8,15 @@ from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.placement.crowding import Crowding
 from tidepool.site.placement.disk import can_fetch, is_cramped_by_copy, room_beside_copy
-from tidepool.site.placement.scoring import draw, fetch_seconds, is_closing, noisy, throttled, write_seconds
+from tidepool.site.placement.scoring import (
+    draw,
+    fetch_seconds,
+    is_closing,
+    labs_for,
+    noisy,
+    throttled,
+    write_seconds,
+)
 from tidepool.site.state import CampusState
 
 
@@ -22,10 +29,12 @@ class RunnerPlacement:
         self, job: Job, holders: Sequence[Host], patience: float, barred: Callable[[Host], bool]
     ) -> Host | None:
         """A host with a slot. On another campus, a copy from `holders` must get there within `patience`."""
-        state = self._state
+        state, needs = self._state, job.record.needs
         failed = [] if state.health.labs_to_return_to(job) else state.health.failed_on(job)
 
         def will_do(host: Host) -> bool:
+            if needs.memory > host.room.free.memory or needs.cores > host.room.free.cores:
+                return False
             wanted = room_beside_copy(job, host, holders)
             if not job.has_slot_on(host, wanted) or barred(host) or state.health.avoids(job, host):
                 return False
@@ -53,7 +62,7 @@ class RunnerPlacement:
             return in_lab + self._away(host.lab) + loss_on(host)
 
         best = min((h for h in holders if will_do(h) and h not in failed), key=loss_on_holder, default=None)
-        is_strained = best and self._crowding.of_link(job, best.lab) > state.tuning.bearable_save_seconds
+        is_strained = best and self._crowding.of_link(job, best.lab) > state.tuning.strained_lab_seconds
         if best and best.local and not (is_strained or self._ill_suited(job, best)):
             return best  # it needs no fetch
         least = loss_on_holder(best) if best else inf
@@ -74,7 +83,9 @@ class RunnerPlacement:
         """Those with a free slot, best first."""
         fleet, tuning = self._state.fleet, self._state.tuning
         scored = []
-        for lab in chain(fleet.home_labs, fleet.other_labs if patience else ()):
+        for lab in labs_for(
+            self._state, job.platform, fleet.home_labs + (fleet.other_labs if patience else [])
+        ):
             if not lab.free:
                 continue
             journey = journey_seconds(self._state, job, holders, lab)
@@ -82,7 +93,7 @@ class RunnerPlacement:
                 continue
             wait = min(journey, tuning.failure_loss_seconds) + lab.link.inward.backlog_seconds * bool(holders)
             crowding = self._crowding.of_link(job, lab) + self._crowding.of_room(job, lab)
-            loss = noisy(self._state, crowding) + wait + self._away(lab)
+            loss = noisy(self._state, crowding) + wait + self._away(lab) + self._crowding.of_class(job, lab)
             if any(holder.lab is lab for holder in job.save.holders):  # which would then be replaced
                 loss += min(write_seconds(self._state, job.size), tuning.full_lab_loss_seconds)
             scored.append((loss + self._hazard(job, lab, failed), lab))
@@ -105,10 +116,7 @@ class RunnerPlacement:
         if not (job.spec.snapshots and platform) or platform == job.platform:
             return 0.0
         labs = fleet.platforms.resuming(platform)
-        if len(labs) < 2:
-            return tuning.stranding_loss_seconds * (1 + 1 / labs[host.lab.name])
-        is_near = any(lab != host.lab.name and fleet.labs[lab].campus == host.lab.campus for lab in labs)
-        return 0.0 if is_near else tuning.full_lab_loss_seconds
+        return tuning.stranding_loss_seconds * (1 + 1 / labs[host.lab.name]) if len(labs) < 2 else 0.0
 
     def _cramped(self, job: Job, host: Host) -> float:
         free, tuning = host.unbooked.free, self._state.tuning

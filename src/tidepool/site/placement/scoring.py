@@ -4,6 +4,7 @@ from collections.abc import Callable
 from itertools import chain, islice
 from math import inf
 
+from tidepool.model.platforms import Platform
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -13,6 +14,14 @@ LEAST_SIZE = 1 << 20  # so that a job with next to nothing to save still prefers
 
 def is_closing(state: CampusState, lab: Lab) -> bool:
     return lab.closes - state.clock.now < state.tuning.closing_seconds
+
+
+def labs_for(state: CampusState, platform: Platform | None, labs: list[Lab]) -> list[Lab]:
+    """Those in which some host could resume a snapshot that is bound to that."""
+    if platform is None:
+        return labs
+    resuming = state.fleet.platforms.resuming(platform)
+    return [lab for lab in labs if lab.name in resuming]
 
 
 def write_seconds(state: CampusState, size: float) -> float:

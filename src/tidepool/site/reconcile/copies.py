@@ -188,7 +188,7 @@ class Copies:
         if not _span_two_labs([host for host in holders if host is not runner]):
             return Priority.REPAIR
         is_overdue = self._state.clock.reached(job.save.safe_at + self._state.tuning.oldest_save_seconds)
-        return Priority.FIRST_SAVE if is_overdue else Priority.SAVE
+        return Priority.FIRST_SAVE if is_overdue or job.run.move_after is not None else Priority.SAVE
 
     def _awaits_whole_copy(self, job: Job, capture: Capture, target: Host) -> bool:
         """Intervals allow for deltas alone. Behind those, a whole copy would get little but its floor."""

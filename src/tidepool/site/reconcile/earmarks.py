@@ -22,6 +22,7 @@ from tidepool.site.placement.disk import (
     is_cramped_by_copy,
     room_beside_copy,
 )
+from tidepool.site.placement.scoring import labs_for
 from tidepool.site.state import CampusState
 
 
@@ -79,7 +80,8 @@ class Earmarks:
     def keep(self, job: Job, waited: float, open_past: float) -> None:
         """The hosts on which it most nearly fits."""
         state, needs, saved = self._state, job.record.needs, job.record.checkpoint
-        free = (host for lab in state.fleet.home_labs if lab.closes > open_past for host in lab.free)
+        labs = labs_for(state, job.platform, state.fleet.home_labs)
+        free = (host for lab in labs if lab.closes > open_past for host in lab.free)
         suitable = [host for host in free if job.could_run_on(host)]
         if not suitable:
             return

@@ -6,6 +6,7 @@ from tidepool.model.site_messages import Book, Tell
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.placement.runners import journey_seconds
+from tidepool.site.placement.scoring import labs_for
 from tidepool.site.reconcile.earmarks import hosts_to_keep, room_wanted
 from tidepool.site.state import CampusState
 
@@ -32,7 +33,9 @@ def gather_afar(job: Job, waited: float, patience: float, open_past: float, stat
         for host in run.kept_afar
         if will_do(host) and (wanted := room_wanted(job, host, holders))
     }
-    for host in (host for lab in state.fleet.other_labs for host in lab.free):
+    labs = labs_for(state, job.platform, state.fleet.other_labs)
+    labs = [lab for lab in labs if journey_seconds(state, job, holders, lab) < patience]
+    for host in (host for lab in labs for host in lab.free):
         if len(kept) >= hosts_to_keep(waited, state):
             break
         if job.could_run_on(host) and will_do(host):

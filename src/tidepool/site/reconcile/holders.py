@@ -18,6 +18,7 @@ from tidepool.site.state import CampusState
 
 HOLDERS = 2
 LOOK_AGAIN_SECONDS = 0.1
+LOOKS_IN_A_QUEUE = 5
 
 
 class Holders:
@@ -127,7 +128,8 @@ class Holders:
                 state.clock.again_in(state.tuning.retry_seconds)
                 kept[index] = self._placement.holder(job, runner, others, better_than=Place.REMOTE) or host
             if kept[index] is host and not (shipment.rate or host.has_base(job.id)):
-                state.clock.again_in(state.tuning.retry_seconds)
+                queue = shipment.bottleneck.backlog_seconds if shipment.bottleneck else 0.0
+                state.clock.again_in(max(state.tuning.retry_seconds, queue / LOOKS_IN_A_QUEUE))
                 kept[index] = self._placement.holder_sooner(job, runner, others, host) or host
 
     def _bring_home(self, job: Job, runner: Host | None, kept: list[Host]) -> None:

@@ -101,7 +101,8 @@ def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
 def _save_before(stop: float, job: Job, runner: Host, state: CampusState) -> float:
     """Early enough for all the lab's jobs to get a delta like its own out. So large ones go first."""
     lab, delta = runner.lab, job.pace.delta_size or job.size
-    crowd = min((lab.slots - lab.free_slots) * delta / lab.link.outward.budget, state.tuning.evacuate_seconds)
+    sent = state.tuning.last_save_margin * (lab.slots - lab.free_slots) * delta
+    crowd = min(sent / lab.link.outward.budget, state.tuning.evacuate_seconds)
     alone = 3 * delta / runner.links[0].outward.budget + state.tuning.stay_seconds / 2
     return stop - alone - crowd * (0.3 + 0.7 * job.turn)
 

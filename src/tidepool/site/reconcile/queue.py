@@ -1,6 +1,6 @@
 """The jobs of this campus that wait for a slot. Restores go first, and then moves (rule 13)."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -14,6 +14,10 @@ from tidepool.site.reconcile.earmarks import Earmarks
 from tidepool.site.reconcile.far_earmarks import gather_afar
 from tidepool.site.reconcile.moves import Move
 from tidepool.site.state import CampusState
+
+MEMORY_A_CORE = 2 << 30
+SHORT_QUEUE = 10
+WAITERS_A_SECOND = 10  # of a longer one, that are offered every host afresh
 
 
 @dataclass(slots=True)
@@ -33,6 +37,7 @@ class SlotQueue:
         self._expected: dict[Job, float] = {}  # whose restores cannot begin yet, and since when
         self.misfits: dict[Job, None] = {}  # new jobs that stay until room has been made
         self.earmarks = Earmarks(state)
+        self._offered_all_at = -inf
 
     @property
     def movers(self) -> int:
@@ -140,8 +145,13 @@ class SlotQueue:
 
         The jobs that are `crossing` to another campus may be better off with a slot at home.
         """
-        state, waiters = self._state, self._waiters
-        ranked = sorted(waiters, key=lambda job: (not waiters[job].is_owed, -self.urgency(job)))
+        state = self._state
+        freed, state.freed = state.freed, {}
+        waiting = len(self._waiters) + len(self._movers)
+        if waiting > SHORT_QUEUE and state.clock.now < self._offered_all_at + waiting / WAITERS_A_SECOND:
+            self._offer_only(freed, reconcile, crossing)
+            return
+        self._offered_all_at, ranked = state.clock.now, self._ranked()
         restores, new = (
             [job for job in ranked if not job.is_new],
             [job for job in ranked if job.is_new],
@@ -153,6 +163,20 @@ class SlotQueue:
             self._offer(first, reconcile)
             self.earmarks.keep_for_guests()
             self._offer((job for job in (*movers, *new) if job not in first), reconcile)
+
+    def _ranked(self) -> list[Job]:
+        waiters = self._waiters
+        return sorted(waiters, key=lambda job: (job.is_new, not waiters[job].is_owed, -self.urgency(job)))
+
+    def _offer_only(
+        self, hosts: Collection[Host], reconcile: Callable[[Job], None], crossing: Iterable[Job]
+    ) -> None:
+        """To the jobs that they could take now. What is kept for the others stays as it is."""
+        ranked = self._ranked() if hosts else []
+        restores = [job for job in ranked if not job.is_new]
+        for job in dict.fromkeys([*restores, *crossing, *self._movers, *ranked]) if hosts else ():
+            if any(job.has_slot_on(host) for host in hosts):
+                reconcile(job)
 
     def _offer(self, jobs: Iterable[Job], reconcile: Callable[[Job], None]) -> None:
         state = self._state
@@ -173,11 +197,15 @@ class SlotQueue:
         return [job for job, waiter in self._waiters.items() if waiter.claims_slot]
 
     def urgency(self, job: Job) -> float:
-        """Its wait as a share of its life, so that short jobs do not lose most and no job starves."""
+        """Its wait as a share of its life, so that short jobs do not lose most and no job starves.
+
+        It is divided by the job's size, since several small jobs could run in a large one's room.
+        """
         record, tuning = job.record, self._state.tuning
         waited = self._state.clock.now - self._waiters[job].since
         life = record.ran_seconds + (record.saved.ran_seconds if record.saved and record.runner else 0.0)
-        return (waited + tuning.recheck_seconds) / (life + tuning.shortest_life_seconds)
+        size = record.needs.cores + record.needs.memory / MEMORY_A_CORE
+        return (waited + tuning.recheck_seconds) / (life + tuning.shortest_life_seconds) / size
 
     def wait_of_last(self, waiting: int) -> float:
         """If so many wait for this campus's slots."""

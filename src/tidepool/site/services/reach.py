@@ -20,7 +20,7 @@ from tidepool.model.host_messages import Rendezvous
 from tidepool.model.ids import Address, CampusName, LabName
 from tidepool.policy.links import Link, path
 from tidepool.site.clock import Clock
-from tidepool.site.fleet import Fleet, Host
+from tidepool.site.fleet import Fleet, Host, Lab
 
 MEMORY_SECONDS = 1800.0  # then the direct way is tried again, which costs a transfer two seconds
 RELAY_MEMORY_SECONDS = 30.0
@@ -45,6 +45,7 @@ class Way(NamedTuple):
 class Reach:
     def __init__(self, clock: Clock, fleet: Fleet, random: Random) -> None:
         self.behind_nat: Collection[CampusName] = ()  # their servers do not listen where they are dialled
+        self.walled: set[Lab] = set()  # two of its hosts that we cannot dial could not dial each other
         self._clock = clock
         self._fleet = fleet
         self._tokens = blake3(repr(random.getstate()).encode())  # which uses up no draw
@@ -120,6 +121,12 @@ class Reach:
         """Nothing answered. True if there is another way to try."""
         failures = self._failed_at.setdefault(frozenset((way.source, way.target)), {})
         failures[way.relay] = self._clock.now
+        if (
+            way.relay is None
+            and way.source.lab is way.target.lab
+            and self._is_doubted(way.source, way.target)
+        ):
+            self.walled.add(way.source.lab)
         return any(each not in failures for each in (None, *self._relays_for(way)))
 
     def worked(self, way: Way) -> None:
@@ -128,6 +135,8 @@ class Reach:
         failures.pop(relay, None)
         if relay is None:
             self._direct_at.update(dict.fromkeys(_places(source, target), now))
+            if source.lab is target.lab:
+                self.walled.discard(source.lab)
             return
         self.note_relayed(way)
         if None in failures:
