@@ -5,6 +5,7 @@ The others are for what the record cannot show, as it has only some statuses:
 
 - A disk is not held to a save once a later one is decided without it. `_had_an_unseen_save` counts one that
   only a reader of output met.
+- Nor once a status has shown it replaced by holders in two labs, as when its disk is wanted for a job.
 - A disk may have, in place of its save, any later one up to the next status.
 - `_took_over`: a save that is first seen after a restore no longer names the holder that now runs the job.
 - Clocks may differ a little, and a safe point may be dated late by a failover. A guest's is not dated at all.
@@ -101,8 +102,20 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
             is_replaced = newer and survey.host not in holders_of(newer[-1])
             if not newer and _number(after) > _number(claim) + 1 and survey.host not in holders_of(after):
                 is_replaced = _had_an_unseen_save(run, claim, survey.host, moment)
+            is_replaced = is_replaced or _made_way(run, survey, claim, named[-1])
             if not (is_replaced or _harmed(run, survey.host, claim, survey.at)):
                 yield survey, claim, after
+
+
+def _made_way(run: Evidence, survey: Survey, claim: Status, named: Status) -> bool:
+    """Whether a status since its last naming, and before the look, showed that save in two other labs."""
+    return any(
+        named.at < each.sent < survey.at
+        and _number(each) == _number(claim)
+        and survey.host not in holders_of(each)
+        and _span_two_labs(run, holders_of(each) - {each.view["host"]})
+        for each in run.statuses[claim.job]
+    )
 
 
 def _had_an_unseen_save(run: Evidence, before: Status, host: str, moment: float) -> bool:

@@ -302,3 +302,13 @@ def test_a_death_does_not_explain_the_late_loss_of_an_instance_granted_long_afte
     run = evidence({"runner dies": fault(-10, Action.KILL, "a1")})
     (death,) = run.outages_of("a1")
     assert not disruption._explains(run, replace(death, ends=1.1), run.instances["1"][0] | {"ended_at": 60})
+
+
+@pytest.mark.parametrize(
+    ("at", "holders", "is_sound"),
+    [(8, ["c1", "d1"], True), (8, ["c1"], False), (8, ["a1", "c1"], False), (12, ["c1", "d1"], False)],
+)
+def test_a_copy_may_go_once_a_status_has_shown_two_others_in_its_place(at, holders, is_sound):
+    replaced = status(at, 2, saved_at=5.5, holders=[{"host": host} for host in holders])
+    run = evidence({"replaced": replaced, "survey": Survey(10, "b1", "1", [], at=10.1)})
+    assert is_sound != any(saved.holders_have_their_copies(run))
