@@ -13,9 +13,9 @@ from tidepool.model.views import Member, Role
 SITES = ("north", "south", "west")
 
 
-def connect(pool, *campuses, can_deputise=True):
+def connect(pool, *campuses):
     for campus in campuses:
-        hello = site.SiteHello(f"{campus}:1", None, can_deputise)
+        hello = site.SiteHello(f"{campus}:1", None)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
         pool.flush()
 
@@ -44,11 +44,6 @@ def test_a_controller_that_waits_for_its_own_campus_is_not_taken_for_an_idle_one
     pool.disconnect("south")
     connect(pool, "south")
     assert postings(pool) == {"north": ("north:1", "west:1"), "south": ("north:1", "south:1")}
-
-
-def test_a_controller_of_an_older_version_is_no_deputy(pool):
-    connect(pool, "south", "west", can_deputise=False)
-    assert postings(pool) == {"north": ("north:1", None), "south": ("south:1", "north:1")}
 
 
 def test_a_new_leader_moves_no_deputy_while_the_controllers_return(pool):
@@ -118,7 +113,7 @@ def test_a_finished_job_leaves_no_invitation(pool):
         (Appointment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
         (site.ControllerAssignment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
         (Welcome(1, (), (), deputy="south:1"), "standby", "south:1"),
-        (site.SiteHello("south:1", None, can_deputise=True), "can_stand_by", True),
+        (site.SiteHello("south:1", None), "can_stand_by", True),
     ],
 )
 def test_a_deputy_is_sent_and_stored_by_the_name_that_older_versions_know(record, name, value):

@@ -132,7 +132,7 @@ def test_a_campus_fails_over_at_once_and_goes_home_later(pool):
         pool.core.sites.receive(link, site.FromCampus("north", old_generation, hold))
     pool.wait(29)
     assert (pool.record(job).state, controllers(pool)["north"]) == (JobState.RUNNING, "south-site")
-    pool.wait(1)
+    pool.wait(1.2)  # with the time for its hosts to connect to it as their deputy
     assert pool.routes["north"] == (pool.links["north"], old_generation + 2)
 
 

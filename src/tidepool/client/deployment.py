@@ -81,7 +81,7 @@ def join_pool(
 
 
 def _enrol_again_if_known(token: JoinToken, request: EnrolRequest, key: str, path: Path) -> Enrolled:
-    """Brokers before 0.4.0 refuse a request with a certificate, so it is not sent at first."""
+    """Its certificate is not sent at first, since a damaged one would have it refused."""
     try:
         return _enrol(token, request, key)
     except TidepoolError as error:

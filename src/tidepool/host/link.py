@@ -22,7 +22,6 @@ from tidepool.host.memory import Memory
 from tidepool.host.pulse import Pulse
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import (
-    DEPUTY_SPREAD_SECONDS,
     SILENCE_SECONDS,
     Beat,
     FromHost,
@@ -294,9 +293,8 @@ class ControllerLink:
         pulse = self._greeted[line]
         pulse.sparing = welcome.sparing
         self._near_brokers = welcome.near_brokers
-        within = DEPUTY_SPREAD_SECONDS if welcome.deputy_within is None else welcome.deputy_within
-        self._handshake_seconds = within
-        self._deputy.move_to(welcome.deputy, within)
+        self._handshake_seconds = welcome.deputy_within
+        self._deputy.move_to(welcome.deputy, welcome.deputy_within)
         self._host.welcomed(can_save=welcome.can_save)
         if line is self._serving:
             return

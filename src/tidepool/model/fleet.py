@@ -125,9 +125,9 @@ class Offer(Struct, frozen=True):
     flavours: tuple[Flavour, ...] = ()  # of virtual machine
     network_rate: int | None = None  # its owner's limit, each way, on all that it moves for jobs
     daily_writes: int | None = None  # its owner's limit on the bytes written to its disk in any 24 hours
-    # The newer fields of a spec that it can read. An older controller drops this, and gets no such job.
+    # The newer fields of a spec that it can read.
     features: tuple[str, ...] = ()
-    machine_cores: int = 0  # lent or not; 0 from a host of 0.3.0
+    machine_cores: int = 0  # lent or not, or 0 if that is not known
     platform: Platform | None = None  # None from a host of 0.4.0
     unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
     version: str = ""  # of its agent; empty if that or its controller is 0.4.0

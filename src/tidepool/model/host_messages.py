@@ -56,8 +56,8 @@ class InstanceReport(Struct, frozen=True):
     ending: Ending | None = None  # set exactly when it has ended
     trouble: str = ""  # why its latest capture failed, until one succeeds
     draft: Proposal | None = None  # the one so given up, which a new controller may yet have to save
-    uploading: int = 0  # bytes of output or results that want a `SetResultRate`; older hosts do not say
-    paused_seconds: float = 0.0  # of its agent's whole run, which `ran_seconds` leaves out; likewise
+    uploading: int = 0  # bytes of output or results that want a `SetResultRate`
+    paused_seconds: float = 0.0  # of its agent's whole run, which `ran_seconds` leaves out
     is_declined: bool = False  # `trouble` names something that the job holds, and a snapshot cannot
 
 
@@ -168,7 +168,7 @@ class Welcome(Message, frozen=True):
     # The controller that would take over, to keep an idle connection to.
     deputy: Address | None = field(default=None, name="standby")
     near_brokers: tuple[Address, ...] = ()  # on the host's own campus, and so to be preferred
-    deputy_within: float | None = None  # over which the campus's hosts are to connect to it
+    deputy_within: float = DEPUTY_SPREAD_SECONDS  # over which the campus's hosts are to connect to it
     inside: dict[Address, Address] = {}  # where the campus's own servers listen, by what they advertise
     can_save: bool = False  # not if it or the leader is of 0.4.0, and would forget a snapshot's platform
 

@@ -217,7 +217,7 @@ class Proposal(Struct, frozen=True):
     # or a later draft. None if it holds everything.
     base: Checkpoint | None = None
     changed: int = 0  # bytes of pages since the saved checkpoint, not compressed; what a holder writes
-    stored: int = 0  # what a whole copy takes of a holder's disk. Older hosts do not say.
+    stored: int = 0  # what a whole copy takes of a holder's disk.
     must_be_saved: bool = False  # its runner waits for that, so a draft will not do
     platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files
     use: ResourceUse | None = None

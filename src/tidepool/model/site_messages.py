@@ -219,7 +219,7 @@ class KnownSave(Struct, frozen=True, array_like=True):
 class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
-    can_deputise: bool = field(default=False, name="can_stand_by")
+    can_stand_by: bool = True  # a leader of 0.4.0 looks for this
     withdrawals: tuple[Withdrawal, ...] | None = None  # all that it has kept; None if it keeps none
     is_new: bool = False  # it has met no host since it started, so its disk may be as old as the brokers'
     run: str = ""  # new with each start of its process

@@ -143,7 +143,6 @@ class ControllerCore:
         return SiteHello(
             self._address,
             self._stamp or self._shown,
-            can_deputise=True,
             has_relay=True,
             is_new=not self._sessions,
             saves=self.known_saves(self.records().values()),

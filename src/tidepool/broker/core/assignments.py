@@ -35,7 +35,6 @@ class Controller:
     address: Address
     link: LinkId
     since: float
-    can_deputise: bool
     has_relay: bool  # as every one has since 0.5.0
 
 
@@ -215,7 +214,7 @@ class Assignments:
                 loads[each.name] += self._size(each.home)
         for campus in sorted(self.appointments, key=lambda campus: (-self._size(campus), campus)):
             appointment, deputy = self.appointments[campus], None
-            able = [c for c in self.connected.values() if c.can_deputise and c.name != appointment.controller]
+            able = [c for c in self.connected.values() if c.name != appointment.controller]
             if able:
                 chosen = _least_loaded([each for each in able if each.home == campus] or able, loads)
                 loads[chosen.name] += self._size(campus)

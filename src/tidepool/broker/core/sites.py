@@ -110,7 +110,7 @@ class Sites:
                 self._members.add(replace(member, address=hello.address, inside=hello.inside))
             now = self._clock.now
             self._assignments.arrive(
-                Controller(name, member.campus, hello.address, link, now, hello.can_deputise, hello.has_relay)
+                Controller(name, member.campus, hello.address, link, now, hello.has_relay)
             )
             self._trust.tick()
         return link
