@@ -8,6 +8,7 @@ granted rate. It also runs on 0.4.0, for `drills.bench.against`.
 import asyncio
 import gc
 import logging
+import random
 import secrets
 import time
 from collections.abc import Sequence
@@ -30,6 +31,7 @@ from tidepool.host.link import ControllerLink
 from tidepool.host.memory import Memory
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
+    Due,
     Hello,
     Holding,
     JobOrder,
@@ -52,6 +54,7 @@ from tidepool.node.tokens import JoinToken
 
 STATE_BYTES, DELTA_BYTES = 32 << 20, 2 << 20
 PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 0.1
+SOON_SECONDS = 25.0  # longer than before a job's first two saves
 TARGET_RATE = 100 << 20  # at least
 RARE_LABEL = "rare"
 BRIEF = ("brief",)  # the command of a job that succeeds at once
@@ -117,6 +120,8 @@ class ImitatedHost:
         self._copies: set[tuple[JobId, Checkpoint]] = set()
         self._proposed: dict[JobId, Checkpoint] = {}
         self._transfers: dict[str, _Moving] = {}
+        # A job's first long interval is cut short, or jobs that start together would save in waves for hours.
+        self._shifted: dict[JobId, tuple[int, float]] = {}
         self._wake_at = inf
 
     @property
@@ -136,6 +141,9 @@ class ImitatedHost:
             if proposed and saved == proposed:
                 self._note("save", order.job, proposed.epoch, proposed.number)
                 del self._proposed[order.job]
+        if isinstance(order, Due) and order.after > SOON_SECONDS:
+            number, share = self._shifted.setdefault(order.job, (order.number, random.random()))
+            order = replace(order, after=order.after * share) if order.number == number else order
         if isinstance(order, events.Order):
             self._tell(order)
 

@@ -14,7 +14,7 @@ import argparse
 import multiprocessing
 import random
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from math import inf
@@ -166,7 +166,6 @@ class Bench:
         self._pool.start(*victims)
 
     def _uneven_interval(self) -> float:
-        """Jobs that start together would otherwise save in waves."""
         return float(self._options.jobs / (self._options.saves * random.uniform(0.4, 1.6)))
 
     def _show_servers(self, seconds: float, when: str = "") -> None:
@@ -186,15 +185,15 @@ class Bench:
         show("Busiest imitator" + when, f"{max(used[pid] for pid in self._crowd.pids):.0%}")
 
     def _wait_for_saves(self) -> None:
-        """A job's second save soon follows its first, whatever its interval.
+        """A job's second capture soon follows its first, whatever its interval, and may take its place.
 
         A pool that cannot warm up in time is measured all the same, to show which process is full.
         """
         crowd, began, shown = self._crowd, time.time(), 0.0
         while crowd.pids and not self.is_warm and shown < self._options.warm_up:
             time.sleep(1)
-            saves = Counter(each.job for each in crowd.sightings("save"))
-            twice, seconds = sum(count > 1 for count in saves.values()), time.time() - began
+            saves = {each.job: each.checkpoint for each in crowd.sightings("save")}
+            twice, seconds = sum(number > 1 for number in saves.values()), time.time() - began
             self.is_warm = twice >= len(self._jobs)
             if self.is_warm or seconds >= min(shown + PROGRESS_SECONDS, self._options.warm_up):
                 counts = f"{len(crowd.jobs_with('start')):,} started, {len(saves):,} saved, {twice:,} twice"
@@ -240,7 +239,7 @@ def main() -> None:
             bench.measure()
             if options.pause:
                 bench.pause()
-            require(bench.is_warm, "every job had saved twice before the measurement")
+            require(bench.is_warm, "every job had saved its second capture before the measurement")
 
 
 if __name__ == "__main__":

@@ -41,6 +41,7 @@ from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 from tidepool.policy.tuning import Tuning
 from tidepool.relay.process import RelayProcess
 from tidepool.site.controller import ControllerCore, Grant, MustStop, Probe, ToConnection
+from tidepool.site.gathering import Gathering
 from tidepool.site.saves_file import SavesFile
 from tidepool.site.stamp_file import StampFile
 
@@ -108,7 +109,7 @@ class Controller:
         self._tasks.create_task(self._stamp_file.keep_written(lambda: self._core.stamp))
         self._tasks.create_task(self._saves_file.keep_written(self._core))
         self._tasks.create_task(self._ask_for_brokers())
-        loop = asyncio.get_running_loop()
+        loop, gathering = asyncio.get_running_loop(), Gathering()
         unread = 0  # of the reports that were waiting when the campuses last acted
         while self._bug is None:
             self._stirred.clear()
@@ -140,6 +141,7 @@ class Controller:
             timer = loop.call_later(max(0.001, self._core.next_wake - time.monotonic()), self._stirred.set)
             await self._stirred.wait()
             timer.cancel()
+            await gathering.before_turn()
         raise self._bug
 
     async def serve_host(self, request: web.Request, *, idle: bool = False) -> web.StreamResponse:
