@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import aiohttp
 from aiohttp import web
@@ -20,6 +20,7 @@ from tidepool.net.identity import Role, tls_name
 FORWARD_SECONDS = 45.0  # beyond the longest poll
 FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
 CROWD_WAIT_SECONDS = 1.0
+ELECTION_SECONDS = 1.5  # with the wait itself, less than a client allows a silent broker
 _ONE_HOP_HEADERS = frozenset(
     {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
     | {LINGER_HEADER.lower()}  # since the leader's signs of life would end here
@@ -45,6 +46,20 @@ class Forwarder:
         self._leader: Address | None = None
         self._turns = asyncio.Semaphore(FORWARDS_AT_ONCE)
         self._deadlines: set[asyncio.Timeout] = set()
+        self._is_led = asyncio.Event()
+
+    def note_led(self, is_led: bool) -> None:
+        (self._is_led.set if is_led else self._is_led.clear)()
+
+    async def outlast_election(self, request: web.Request) -> None:
+        """Holds a request that asked to wait. Refused, it would be back at once on a new connection.
+
+        A thousand of those take all the time that the next leader needs to read the ledger.
+        """
+        if not self._is_led.is_set() and FORWARDED not in request.headers:
+            with suppress(TimeoutError, ValueError):
+                if (seconds := float(request.query.get("wait", "0"))) > 0:
+                    await asyncio.wait_for(self._is_led.wait(), min(seconds, ELECTION_SECONDS))
 
     def follow(self, leader: Address) -> None:
         """Gives up what was sent to the last leader, which may be paused and never answer."""

@@ -80,6 +80,8 @@ class Routes:
         if not is_for_the_leader(request):
             return await handler(request)
         if not self._leadership.leading:
+            await self._forwarder.outlast_election(request)
+        if not self._leadership.leading:
             return await self._forwarder.forward(request, self._dates.sent_after(request))
         if self._ledger.is_in_sqlite and request.method != "GET" and not self._leadership.halted:
             self._require_own_ledger(request)

@@ -126,6 +126,7 @@ class Broker:
         while True:
             self._peers.leading = self._leadership.leading
             self._peers.disk_trouble = self._vault.disk_trouble
+            self._forwarder.note_led(self._health.is_led())
             if self._health.is_led():
                 self._ledger.why_not_leading = ""
             if self._leadership.leading:
