@@ -141,7 +141,7 @@ class Controller:
             self._leader, self._leader_heard_at = end, self.process.now
             end.on_message, end.on_close = self._from_broker, self._lose_broker
             is_forwarded = self.name.removesuffix("-site") in self._world.barriers.behind_nat
-            end.send(replace(self.core.greet_broker(), inside=self.name if is_forwarded else None))
+            end.send(replace(self.core.greet_broker(), is_forwarded=is_forwarded))
 
     def _from_broker(self, message: ToSite) -> None:
         self._leader_heard_at = self.process.now

@@ -69,8 +69,9 @@ class Servers:
             broker.members.add(Member(node.name, Role(node.role), node.campus, node.lab, node.name, address))
         for node in nodes:
             if node.role == "site":
-                inside = address_of(f"{node.name}-inside") if scenario.firewalls.nat else None
-                hello = SiteHello(address_of(node.name), None, has_relay=True, inside=inside)
+                hello = SiteHello(
+                    address_of(node.name), None, has_relay=True, is_forwarded=scenario.firewalls.nat
+                )
                 broker.sites.connect(node.name, hello)
         self._tick()
 
@@ -138,7 +139,6 @@ class Servers:
                     for posting in message.postings:
                         self.campuses[posting.campus].state.fleet.has_broker = bool(posting.brokers)
                         for campus in self.campuses.values():
-                            campus.state.reach.behind_nat = message.inside.keys()
                             campus.place_controller(posting)
                 elif isinstance(message, ToCampus):
                     self._routes[message.campus] = (link, message.generation)

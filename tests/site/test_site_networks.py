@@ -74,15 +74,14 @@ def test_a_restore_behind_nat_does_not_first_try_the_direct_way():
     assert pool.reached[RELAYED] and not pool.reached["transfer failed: unreachable"]
 
 
-def test_campuses_that_only_seem_to_be_behind_nat_soon_do_without_a_relay():
-    """As when their servers advertise DNS names."""
-    pool = pool_of((*grid("north", 1, 2), *grid("south", 1, 2), *grid("west", 1, 2)), nat=True)
+def test_transfers_that_queue_for_a_needless_relay_go_directly_after_all():
+    """As when only the servers are behind NAT."""
+    desktops = (*grid("north", 1, 4), *grid("south", 1, 4), *grid("west", 1, 4))
+    plans = tuple(CampusEntry(name, relay_link=200_000).plan for name in ("north", "south", "west"))
+    pool = pool_of(desktops, plans, nat=True)
     pool.barriers.behind_nat = set()
-    jobs = [pool.saved_job() for _ in range(4)]
-    pool.run(60)
-    relayed = pool.reached[RELAYED]
-    pool.finish(*jobs)
-    assert pool.reached[DIRECT] and pool.reached[RELAYED] == relayed
+    array = pool.submit(replace(LONG, size=20 * MIB), array=9)
+    pool.until(lambda: all(pool.status(f"{array}.{task}").saved_checkpoint for task in range(9)), 40)
 
 
 def test_a_relay_carries_no_more_than_its_plan_allows():

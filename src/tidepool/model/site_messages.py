@@ -228,6 +228,7 @@ class SiteHello(Message, frozen=True):
     own_sequence: int | None = None  # of the latest stamp that came with its withdrawals, and not by a host
     has_relay: bool = False
     inside: Address | None = None  # see `Member`
+    is_forwarded: bool = False  # its address is a NAT's
 
 
 class FromCampus(Message, frozen=True):
@@ -255,6 +256,7 @@ class ControllerAssignment(Message, frozen=True, tag="Posting"):
     brokers: tuple[Address, ...] = ()  # those that stand on the campus
     reserved: tuple[int, int] = (0, 0)  # of its uplink, out and in, while a broker's ledger catches up
     relay_on: CampusName | None = None  # where its controller stands, if that is connected and has a relay
+    is_forwarded: bool = False  # that controller's port, so the campus where it stands is behind NAT
 
 
 class Roster(Message, frozen=True):

@@ -3,11 +3,13 @@
 import ipaddress
 import re
 import socket
+from contextlib import suppress
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 
 LEADER_HEADER = "Tidepool-Leader"  # on an answer that a follower passed on: the address that is quicker
+_FAR_AWAY = ("192.0.2.1", "2001:db8::1")  # kept for documents, so they lie along the default route
 _ADDRESS = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9][A-Za-z0-9.-]{0,252})):([0-9]{1,5})")
 
 
@@ -54,15 +56,35 @@ def inside_address(listen: Address, advertise: Address | None) -> Address | None
     host, port = split_address(listen)
     if advertise and is_wildcard(host):
         try:
-            with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM) as line:
-                line.connect(split_address(advertise))  # which sends nothing, and picks the interface
-                host = line.getsockname()[0]
+            host = _interface_for(name := split_address(advertise)[0], host)
+            if ipaddress.ip_address(host).is_loopback:  # as Debian has a machine's own name
+                if as_ip(name) or name == "localhost":
+                    return None
+                host = _interface_for(_FAR_AWAY[":" in host], host)
         except OSError:
-            return None
-        if ipaddress.ip_address(host).is_loopback:  # as Debian has a machine's own name
             return None
     inside = join_address(host, port)
     return inside if advertise and inside != advertise else None
+
+
+def _interface_for(far: str, like: str) -> str:
+    with socket.socket(socket.AF_INET6 if ":" in like else socket.AF_INET, socket.SOCK_DGRAM) as line:
+        line.connect((far, 9))  # which sends nothing
+        return str(line.getsockname()[0])
+
+
+def is_forwarded(listen: Address, advertise: Address) -> bool:
+    """Whether what a server advertises is another machine's, as a NAT's is. It may wait for DNS."""
+    host, port = split_address(advertise)
+    try:
+        places = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)
+    except OSError:
+        return False
+    for family, _, _, _, place in places:
+        with suppress(OSError), socket.socket(family) as line:
+            line.bind(place)
+            return port != split_address(listen)[1]
+    return True
 
 
 def source_ip(listen: Address) -> str | None:

@@ -135,6 +135,8 @@ class CampusCore:
     def place_controller(self, posting: ControllerAssignment) -> None:
         """Of this campus or another."""
         state = self.state
+        if posting.relay_on:
+            state.reach.is_behind_nat[posting.relay_on] = posting.is_forwarded
         if state.reach.set_relay(posting.campus, posting.address, posting.relay_on):
             state.dirty.update(dict.fromkeys(filter(self._transfers.of, state.jobs.values())))
         if posting.campus == state.fleet.campus and posting.relay_on:

@@ -380,7 +380,6 @@ class ControllerCore:
             for each in self._campuses.values():
                 each.place_controller(posting)
             if campus := self._campuses.get(posting.campus):
-                campus.state.reach.behind_nat = self._roster.inside.keys()
                 campus.state.fleet.has_broker = bool(posting.brokers)
                 campus.reserve_for_ledger(posting.reserved)
 

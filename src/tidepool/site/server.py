@@ -29,7 +29,7 @@ from tidepool.model.site_messages import (
     ToSite,
     Witness,
 )
-from tidepool.net.addresses import checked_address, join_address
+from tidepool.net.addresses import checked_address, is_forwarded, join_address
 from tidepool.net.channel import ANY_FRAME_BYTES, SMALL_FRAME_BYTES, Channel, accept, connect
 from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
@@ -72,13 +72,19 @@ async def run(folder: Folder) -> None:
         app.router.add_get("/standby", partial(controller.serve_host, idle=True))
         async with serve(app, folder.listen, tls.server, controller.relay.handover):
             tasks.create_task(controller.relay.keep_running())
+            tasks.create_task(controller.keep_placed(folder))
             await controller.act()
+
+
+def _place_of(folder: Folder) -> tuple[Address | None, bool]:
+    """Where its own campus reaches it, and whether others come through a NAT."""
+    return folder.inside_address, is_forwarded(folder.listen, folder.address)
 
 
 class Controller:
     def __init__(self, folder: Folder, session: aiohttp.ClientSession, tasks: asyncio.TaskGroup) -> None:
         self._source_ip = folder.source_ip
-        self._campus, self._inside = folder.identity.campus, folder.inside_address
+        self._campus, self._place = folder.identity.campus, _place_of(folder)
         self._run = secrets.token_hex(8)
         self._session = session
         self._tasks = tasks
@@ -261,6 +267,16 @@ class Controller:
                 self._dialling.add(address)
                 self._tasks.create_task(self._dial(address))
 
+    async def keep_placed(self, folder: Folder) -> None:
+        """Its machine's address may change, and DNS may not have answered at its start."""
+        while True:
+            await asyncio.sleep(REPROBE_SECONDS)
+            place = await asyncio.to_thread(_place_of, folder)
+            if place[0] and place != self._place:
+                self._place = place
+                if self._leader:
+                    self._leader.abort("this controller's address has changed")
+
     async def _dial(self, address: Address) -> None:
         """Every broker is tried at once, so that a paused one delays nothing. Only the leader accepts."""
         while address in self.known.addresses:
@@ -315,7 +331,8 @@ class Controller:
             self._core.greet_broker(),
             withdrawals=withdrawals,
             run=self._run,
-            inside=self._inside,
+            inside=self._place[0],
+            is_forwarded=self._place[1],
             own_sequence=own.sequence if own else 0,
         )
         channel.send(hello if self._core.stamp else replace(hello, saves=self._saves_file.stored))

@@ -36,6 +36,7 @@ class Controller:
     link: LinkId
     since: float
     has_relay: bool  # as every one has since 0.5.0
+    is_forwarded: bool
 
 
 def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Controller:
@@ -280,6 +281,7 @@ class Assignments:
                 self._members.brokers(campus),
                 self._reserved.get(campus, (0, 0)),
                 relay_on=relays.get(each.controller),
+                is_forwarded=each.controller in relays and self.connected[each.controller].is_forwarded,
             )
             for campus, each in sorted(self.appointments.items())
         )

@@ -110,7 +110,15 @@ class Sites:
                 self._members.add(replace(member, address=hello.address, inside=hello.inside))
             now = self._clock.now
             self._assignments.arrive(
-                Controller(name, member.campus, hello.address, link, now, hello.has_relay)
+                Controller(
+                    name,
+                    member.campus,
+                    hello.address,
+                    link,
+                    now,
+                    hello.has_relay,
+                    hello.is_forwarded,
+                )
             )
             self._trust.tick()
         return link

@@ -27,7 +27,7 @@ from tidepool.policy.links import Link, path
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.placement.extra_copies import pause_drafts
-from tidepool.site.services.reach import Way, can_connect
+from tidepool.site.services.reach import TRY_SECONDS, Way, can_connect
 from tidepool.site.state import CampusState
 
 SIZE_MARGIN = 1.1
@@ -165,9 +165,7 @@ class Transfers:
         for source in chosen:
             is_chained = not source.can_send(job.id, shipping.checkpoint)
             name = f"{self._id_prefix}-{next(self._numbers)}"
-            way = state.reach.way(
-                source, target, job.spec.campuses, may_try=shipping.priority > Priority.REPAIR
-            )
+            way = state.reach.way(source, target, job.spec.campuses, may_try=shipping.priority in _MAY_TRY)
             leg = Leg(name, source, is_chained, shipping.most_rate, way, state.reach.rendezvous(way))
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(state.reach.links(way), size, shipping.priority, since, granted)
@@ -249,14 +247,24 @@ class Transfers:
             state.health.transfer_failed(job, leg.source, shipment.target, fault, sources)
 
     def _is_in_vain(self, shipment: Shipment, leg: Leg) -> bool:
-        """Its source or its relay has gone, or it crawls where another source would not."""
+        """Its source or relay has gone, it needs no relay, or it crawls where another source would not."""
         state = self._state
         if not leg.source.in_touch or state.reach.has_lost_relay(leg.way):
+            return True
+        if leg.way.relay and self._may_go_directly(shipment, leg):
             return True
         if leg.measured == inf or state.speeds.rate_of(leg.source, shipment.target) == inf:
             return False
         best = min(shipment.sources, key=lambda source: self._cost(shipment.job, source, shipment.target))
         return state.speeds.rate_of(best, shipment.target) == inf
+
+    def _may_go_directly(self, shipment: Shipment, leg: Leg) -> bool:
+        """Its relay may only have been presumed, and it may wait long for that link."""
+        state, (source, target, _, campuses) = self._state, leg.way
+        if state.reach.is_untried(source, target):
+            state.clock.again_in(TRY_SECONDS)
+        way = state.reach.way(source, target, campuses, may_try=leg.flow.priority in _MAY_TRY)
+        return not way.relay and state.clock.reached(shipment.requested_at + state.tuning.retry_seconds)
 
     def _learn_from(self, arrived: Shipment) -> None:
         state, used = self._state, [leg for leg in arrived.legs if leg.flow.rate]
@@ -427,6 +435,7 @@ class Transfers:
 
 
 _OF_ITS_FEED = (TransferFault.BROKEN, TransferFault.BAD_SOURCE)
+_MAY_TRY = (Priority.FIRST_SAVE, Priority.SAVE, Priority.SPARE)  # a way that is thought to be closed
 _LINKS_ON_A_CAMPUS = 4  # two hosts' and two labs'
 
 

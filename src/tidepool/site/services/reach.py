@@ -8,7 +8,7 @@ Until then, two hosts of which neither seems able to dial the other are presumed
 one of their transfers, for which no job stands still, tries the direct way.
 """
 
-from collections.abc import Collection, Hashable
+from collections.abc import Hashable
 from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
@@ -44,7 +44,7 @@ class Way(NamedTuple):
 
 class Reach:
     def __init__(self, clock: Clock, fleet: Fleet, random: Random) -> None:
-        self.behind_nat: Collection[CampusName] = ()  # their servers do not listen where they are dialled
+        self.is_behind_nat: dict[CampusName, bool] = {}  # as its controller's port is forwarded
         self.walled: set[Lab] = set()  # two of its hosts that we cannot dial could not dial each other
         self._clock = clock
         self._fleet = fleet
@@ -116,6 +116,9 @@ class Reach:
 
     def has_lost_relay(self, way: Way) -> bool:
         return way.relay is not None and way.relay not in self._relays_for(way)
+
+    def is_untried(self, source: Host, target: Host) -> bool:
+        return self._is_blocked(_places(source, target)) is None
 
     def failed(self, way: Way) -> bool:
         """Nothing answered. True if there is another way to try."""
@@ -194,7 +197,7 @@ class Reach:
         """A deputy's failure to dial it says nothing of its neighbours'."""
         campus = host.lab.campus
         if from_afar:
-            return host.address is None or campus in self.behind_nat
+            return host.address is None or self.is_behind_nat.get(campus, False)
         return host.address is None and campus in self._relays and self._relays[campus].campus == campus
 
 
