@@ -47,8 +47,13 @@ class ExecutorSettings(ExecutorSettingsBase):  # type: ignore[misc]
     container: Optional[str] = field(  # noqa: UP045
         default=None, metadata={"help": "An image that has them, or for --tidepool-software to run in."}
     )
+    campuses: Optional[str] = field(  # noqa: UP045
+        default=None, metadata={"help": "Keep the jobs and their data on these, as in north,west."}
+    )
 
     def __post_init__(self) -> None:
+        if self.campuses == "":  # as from a variable that is not set, which must not allow them all
+            raise WorkflowError("--tidepool-campuses is empty. Name a campus, or leave it out.")
         _reads.start()  # nothing else of this plugin runs before the Snakefile is read
 
 

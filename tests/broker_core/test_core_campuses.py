@@ -26,7 +26,7 @@ def pool():
 
 
 def campuses_of(pool, job):
-    return pool.core.reports.spec("ada", job).campuses
+    return pool.status(job).campuses
 
 
 def test_it_waits_for_its_own_campus_beside_free_slots_elsewhere(pool):

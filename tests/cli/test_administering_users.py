@@ -4,10 +4,12 @@ import csv
 import io
 import json
 import stat
+from contextlib import closing
 
 import pytest
 
 from tidepool.client import Client, Code, JobSpec, TidepoolError
+from tidepool.client.session import Session
 
 FORMULA = '=HYPERLINK("x");@SUM(1)'
 SEAN = "s.o'brien+hpc@north.edu"
@@ -57,3 +59,17 @@ def test_users_come_from_a_spreadsheet_and_an_administrators_reads_are_recorded(
     assert float(usage["'=HYPERLINK(\"x\");'@SUM(1)"]["core_hours"]) > 0
     assert "has 3 shares and 1 user" in run("group", "FÍSICA", "--shares", 3).stdout
     assert "node.join" in run("audit", "--action", "node").stdout
+
+
+def test_each_way_of_submitting_can_bind_a_job(run, client, tmp_path):
+    campus = client.pool().campuses[0].name
+    (tmp_path / "job.toml").write_text(f'command = ["true"]\ncampuses = ["{campus}"]')
+    for words in (["job.toml"], ["--campus", campus, "--", "true"]):
+        assert f"Kept on    {campus}" in run("status", run("submit", *words).stdout.strip()).stdout
+    assert (
+        "called nowhere" in run("submit", "job.toml", "--campuses", f"{campus},nowhere", check=False).stderr
+    )
+    (tmp_path / "job.toml").write_text('command = ["true"]\ncampuses = []')
+    assert "`campuses` is empty" in run("submit", "job.toml", check=False).stderr
+    with closing(Session(client, "an Executor or Snakemake", {"campuses": campus})) as session:
+        assert client.spec(client.submit(session.spec)).campuses == (campus,)

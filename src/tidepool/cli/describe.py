@@ -42,6 +42,7 @@ def details(view: JobView) -> str:
             ("Jobs" if is_array else "Why", view.reason),
             *([] if is_array else _progress(view)),
             ("Needs", _needs(view)),
+            ("Kept on", ", ".join(view.campuses)),
             ("Submitted", _moment(view.submitted_at)),
             ("Started", _moment(view.started_at)),
             ("Ended", _moment(view.ended_at)),

@@ -25,7 +25,8 @@ RETRY_SECONDS = 2.0
 SHOWN_BYTES = 4000  # of a failed job's stderr
 _UPLOADED = ("inputs", "software", "data", "guest_software")
 _COMPLETED = ("inputs", "software", "data", "excerpts", "job_data")
-_PARSERS: dict[str, Callable[[str], float]] = {
+_PARSERS: dict[str, Callable[[str], object]] = {
+    "campuses": lambda text: tuple(map(str.strip, text.split(","))),
     "memory": parse_size,
     "disk": parse_size,
     "time_limit": parse_duration,

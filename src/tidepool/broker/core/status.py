@@ -80,6 +80,7 @@ class Viewer:
             counts,
             reason_code=code,
             checkpoint=submission.spec.checkpoint_kind,
+            campuses=submission.spec.campuses,
         )
 
     def job(self, family: Family, record: JobRecord) -> JobView:
@@ -107,6 +108,7 @@ class Viewer:
             retries_used=record.failures,
             reason_code=code,
             checkpoint=submission.spec.checkpoint_kind,
+            campuses=submission.spec.campuses,
             warning=MAY_LACK_OUTPUT if record.gaps or may_lack_end else "",
             gaps=record.gaps,
             may_lack_end=may_lack_end,
