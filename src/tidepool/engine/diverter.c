@@ -4,6 +4,7 @@
  * wakes each side several times, and only for that moment: a tracer that stayed would make ignored signals cut calls short. */
 // cc: -shared -fPIC -nostdlib -ffreestanding -fno-stack-protector
 #include <linux/audit.h>
+#include <linux/poll.h>
 #include <linux/ptrace.h>
 #include <linux/seccomp.h>
 #include <linux/wait.h>
@@ -14,7 +15,8 @@ enum { R10 = 7, R9, R8, RAX, RCX, RDX, RSI, RDI, ORIG_RAX, RIP, REGISTERS = 27 }
 enum { RESTART = -512, ALWAYS_RESTART = -513 }; /* results that the kernel acts on if the thread is about to stop */
 enum { TRAPPED = 4, STOPPED, LAST_SIGNAL = 64, AT_CALL = 0x85 };
 enum { HELD = 1, SERVED = 2, AFTER_A_CALL_OFF = 4, RESTORED = 0x7d1e }; /* also in traps.py */
-enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, FIRST_WAY_IN = 16, JUMP = 0xe9, ALL_SAMPLED = 64, ONE_SAMPLED_IN = 128 };
+enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, WAKE_ON_ONE_CPU = 0x40082104 };
+enum { FIRST_WAY_IN = 16, JUMP = 0xe9, ALL_SAMPLED = 64, ONE_SAMPLED_IN = 128 };
 
 static long listener, shim_size;
 static const char *shim;
@@ -25,7 +27,13 @@ EXPORT void set_up(int descriptor, const char *code, int size, struct seccomp_no
     listener = descriptor, shim = code, shim_size = size, call = held, caller = found;
 }
 
-static long respond(long result) { return SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result})); }
+static int was_queued; /* so it did not wake us, and we are on another thread's core */
+
+static void respond(long result) {
+    if (was_queued) SYS(ioctl, listener, WAKE_ON_ONE_CPU, 0);
+    SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result}));
+    if (was_queued) SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1);
+}
 
 static long next_stop(long thread) {
     struct { int number, error, code, unused, pid, user, status, rest[25]; } event;
@@ -143,6 +151,7 @@ static int is_trapped(void) {
 EXPORT int receive(int tells_all) {
     static uint64_t last, starts;
     for (;;) {
+        was_queued = SYS(poll, (&(struct pollfd){listener, POLLIN}), 1, 0) > 0;
         long error = SYS(ioctl, listener, RECEIVE, memset(call, 0, sizeof *call));
         if (error == -EINTR) continue;
         if (error) return AFTER_A_CALL_OFF;
