@@ -13,12 +13,14 @@
 | **The leader refuses** | Chosen |
 
 A host takes no byte without an order. A controller reaches its own hosts directly, and all others only through the leader. A job is given only to a campus that it allows.
-So one test in `Sites._may_give` covers every copy, draft, replica and input, and also every invitation to the vault, with the campus from the ledger's enrolment.
+So one test, `Storage.may_have`, covers every copy, draft, replica and input, and every read from the vault, with the campus from the ledger's enrolment.
 Controllers ask the same function, `model.campuses.allows`, so as not to order what would be dropped. That is in `could_run_on` and `could_hold`, under all the choosers.
 With the controller's test taken out, a job lost its runner and a holder, and still put nothing abroad in 300 s.
 
 **A wrong guess** was that this covered relays. A controller that stands in for another campus relays between that campus's own hosts, and the leader never sees the order. So a way carries its job's campuses.
 The price is that a job behind closed labs is not saved until its own controller is back. The bytes are under TLS from end to end, but whoever restricts data has usually promised where it goes.
+
+**Another** was that orders were enough. A host elsewhere could claim a copy, be named as a holder, and so read the inputs from the vault. Its reports are now dropped, and the vault asks the rule itself.
 
 **Children** get the campuses that they and their parents have in common, at admission. A rerun cannot narrow its campuses, since the first run's children read it under that run's name.
 

@@ -8,7 +8,7 @@ from tidepool.broker.vault.questions import ReadInputs
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostInfo, HostState, Peer, Room
-from tidepool.model.host_messages import Prepare, Transfer
+from tidepool.model.host_messages import Holding, Prepare, Transfer
 from tidepool.model.job import Checkpoint
 from tidepool.model.spec import FEATURES, Bundle, Excerpt, JobSpec
 from tidepool.model.views import Member, RerunRequest, Role
@@ -61,7 +61,7 @@ def test_no_controller_can_give_its_bytes_to_another_campus(pool, campuses, is_p
     if is_passed:
         assert ReadInputs("south-a1", job).put_to(pool.core).grant.bundle == inputs
     else:
-        refused(Code.CONFLICT, ReadInputs("south-a1", job).put_to, pool.core)
+        refused(Code.FORBIDDEN, ReadInputs("south-a1", job).put_to, pool.core)
 
 
 def test_it_is_refused_with_the_reason(pool):
@@ -100,3 +100,16 @@ def test_a_rerun_keeps_its_campuses_and_cannot_bring_in_more_restricted_results(
     assert campuses_of(pool, rerun("ada", secret, RerunRequest()).id) == NORTH
     mended = RerunRequest(excerpts=(Excerpt("x", job=secret),))
     assert "Submit a new job" in refused(Code.INVALID, rerun, "ada", public, mended)
+
+
+def test_a_host_elsewhere_gains_nothing_by_claiming_a_copy(pool):
+    inputs = Bundle("a" * 64, 10)
+    pool.core.storage.finish_inputs("ada", inputs.digest, pool.core.storage.open_inputs("ada", inputs))
+    job = pool.running(campuses=NORTH, inputs=inputs)
+    assert not pool.save(job)
+    saved = pool.record(job).checkpoint
+    pool.mail.clear()
+    pool.say("south", site.Heard("south-a1", Holding(job, "run", 1, copies=(saved,))))
+    assert not pool.mail
+    pool.change(job, site.SetHolders(saved, ("north-b1", "south-a1")))  # as by a controller that believed it
+    refused(Code.FORBIDDEN, ReadInputs("south-a1", job).put_to, pool.core)

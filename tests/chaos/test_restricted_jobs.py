@@ -8,7 +8,7 @@ from drills.chaos.lineage import CAMPUSES
 from drills.chaos.trial import run_seed
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import Pool
-from tidepool.broker.core import admission, changes, dispatch, sites
+from tidepool.broker.core import admission, changes, dispatch, storage
 from tidepool.site import job as site_job
 from tidepool.site.services import reach
 
@@ -33,7 +33,7 @@ def first_broken(first_seed=0, **options):
 
 
 def test_a_leak_is_caught(monkeypatch):
-    allow_all(monkeypatch, site_job, sites, changes, dispatch)
+    allow_all(monkeypatch, site_job, storage, changes, dispatch)
     assert first_broken() == CAMPUSES
 
 

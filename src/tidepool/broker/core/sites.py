@@ -17,7 +17,6 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.trust import LedgerTrust
 from tidepool.model import site_messages
-from tidepool.model.campuses import allows
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import AskTail, Holding, News, Prepare, Tail, Transfer
@@ -214,6 +213,9 @@ class Sites:
         host, job = self._directory.usable(heard.host), heard.report.job
         if host is None or host.campus != campus:
             return
+        record = self._storage.record(job)
+        if record and not record.is_settled and not self._storage.may_have(host.name, job):
+            return  # or a claim to have a copy would make it a holder
         lost_save = heard.report.lost_save if isinstance(heard.report, Holding) else None
         if lost_save:
             self._lost_saves.take_back(job, lost_save, [host], campus)
@@ -236,14 +238,8 @@ class Sites:
             self._outbox.send(host.campus, tell)
 
     def _may_give(self, campus: CampusName, job: JobId, name: HostName) -> bool:
-        """Only through this does a controller reach another campus's host, or open the vault to any.
-
-        A host takes no byte that it has not been told to, so this keeps rule 16 whatever controllers choose.
-        """
-        found, host = self._jobs.find(job), self._directory.usable(name)
-        if not (found and host) or looked_after_by(found[1]) != campus:
-            return False
-        return allows(found[0].submission.spec.campuses, host.campus)
+        record = self._storage.record(job)
+        return bool(record and looked_after_by(record) == campus and self._storage.may_have(name, job))
 
     def _close(self, link: LinkId) -> None:
         del self._names[link]

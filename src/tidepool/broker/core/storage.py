@@ -17,6 +17,7 @@ from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Inputs, SkippedNumbers, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
+from tidepool.model.campuses import allows
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Digest, HostName, JobId, UserName, submission_of, task_of
 from tidepool.model.job import JobRecord
@@ -109,10 +110,18 @@ class Storage:
             raise TidepoolError(Code.FORBIDDEN, f"{host} is not the runner of job {job[:80]}.")
         return record
 
+    def may_have(self, name: HostName, job: JobId) -> bool:
+        """Rule 16, by the host's enrolment. It is asked of the vault's readers, and of all between campuses.
+
+        A host takes no byte without an order, so this holds whatever controllers choose or hosts say.
+        """
+        found, host = self._jobs.find(job), self._directory.usable(name)
+        return bool(found and host and allows(found[0].submission.spec.campuses, host.campus))
+
     def given_to(self, host: HostName, job: JobId) -> Family:
         """Of a job whose inputs that host may read."""
         found = self._jobs.find(job)
-        if not (found and looked_after_by(found[1]) and self._directory.usable(host)):
+        if not (found and looked_after_by(found[1]) and self.may_have(host, job)):
             raise TidepoolError(Code.FORBIDDEN, f"{host} has not been given job {job[:80]}.")
         if not self._is_named(host, found[1]):  # its invitation may be on its way, so it asks again
             raise TidepoolError(Code.CONFLICT, f"No controller has yet named {host} for job {job}.")
