@@ -80,9 +80,28 @@ handovers wakes an idle virtual core. Holding both threads on one core would avo
 
 ### Starting without tracing
 
-That cause was right: tracing a thread wakes each side five times. A new program has one thread and no handlers, so nothing else can run its code. Process 1 now writes 59 bytes after its first
-trapped call, and answers. They map the shim and enter it, and the shim drops that page again. Both handovers stay on one core. The loader's `mmap` of a library is trapped too,
+Tracing a thread wakes each side five times. But a new program has one thread and no handlers, so nothing else can run its code. Process 1 now writes 59 bytes after its first
+trapped call, and answers. They map the shim and enter it, and the shim drops that page again. The loader's `mmap` of a library is trapped too,
 so the shim rewrites the library's places before it runs, with one `mprotect`.
+
+**That did nothing for the shell on an idle machine:** +108, +124 and +120%, against +117, +118 and +112%. So the guess above was wrong. The listener asks the kernel to hand over on one core, and its
+answers obey that too. Each program of a pipeline was thus woken on the listener's core, and the three ran in turn. Now a caller that had to queue is woken where it was.
+
+| On three idle cores, median of three pairs | The shell's pipelines | One program at a time |
+|---|--:|--:|
+| Tracing | +69% | +78% |
+| No tracing | +44% | +41% |
+| And never on one core | +34% | +39% |
+| **And on one core unless the caller queued** | +21% | +28% |
+
+Five more pairs of the last three gave +69, +52 and +20% for the pipelines.
+
+**The floor.** A profile of `sort /dev/null` in a loop is now flat: 9% in process 1, 6% in the shim with its page faults, and 3% in the filter. Each new program must get page tables for the shim,
+and its own copy of each page that is rewritten. Showing the job a loader and a C library that were rewritten beforehand would leave perhaps 5%. That still misses 3%, and `cp` or `sha256sum` of those files would give
+other bytes, so it was not built.
+
+In a loop of `stat` in C, the filters take 2% and the shim 3.4%. Half of that is at the one return after the call, which is probably mispredicted. The kernel cannot cache a verdict that depends on the caller's address, so
+the filters alone use most of the 3%.
 
 ### Many files
 

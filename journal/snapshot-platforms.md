@@ -18,6 +18,18 @@ The runner may die, so the files go with the snapshot, and not at the restore. H
 Locales travel even when they are not mapped. A `sort` that starts after a move would otherwise fall back to the C locale in silence, and a script that
 kept its place in a sorted list skipped some cases and repeated others.
 
+**They still travel with each job,** in its first copy to each holder, where the design has them travel once for the pool. Later deltas have none of them.
+
+| Job | The host's files, MB | Compressed |
+|---|--:|--:|
+| A shell | 4 | 2 |
+| Python with SQLite and workers | 14 | 7 |
+| Python with OpenBLAS | 34 | 15 |
+| Java | 173 | 59 |
+
+Against the target pool's mean state of 1.2 GB, that is 0.2 to 5% of a first copy on the wire. A holder cannot rely on its own `/usr`, which an update may change, so it must store them anyway. Storing them once needs blocks that outlive
+a job's copy, with their own rule for deletion, and that was not built. Such a store is also what would make it affordable to carry whole packages.
+
 A program that compares itself with its installed files [still fails after an update](bugs/2301-update-under-a-running-program.md).
 
 ## CPUs
@@ -65,3 +77,11 @@ No second real CPU was tried, and QEMU does not emulate AVX-512.
 
 `python -m drills.desktop snapshots` passed after that tuning. A job moved among services with cgroups when one was killed and another stopped, and its 300 lines were
 those of an undisturbed run. Two earlier runs were stopped for lack of time.
+
+## Later releases
+
+No release has snapshots yet, so `tests/snapshot/test_released_snapshots.py` has none to list. In place of one, 40bde371 took three snapshots each of a Python with workers and of a forking shell, and f482c0eb carried both
+on through three more. Between those two the shim, its filter and the engine had all changed. Both jobs were right.
+
+A host finds out at each start whether it can restore what it saves, and that test whether it can restore what earlier releases saved. Neither tries a user's own snapshot before it is needed, for [lack of room](snapshot-engine.md#left-open). One that restores nowhere
+holds its job, and never starts it afresh.

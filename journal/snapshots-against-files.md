@@ -18,6 +18,22 @@ A program that keeps its state in a mapped file has no writing to do, and so pay
 The goals were pauses of 0.05 s and 0.25 s for the first and last, and both are missed by a sixth. That of 0.6 s to run a job of 64 MiB again is met.
 A restore reads and verifies the memory twice, once for fingerprints and once to fill the processes. That is the likely cause of its doubling, and was not profiled.
 
+## Shortening the pause
+
+By a profile of the sandbox alone, without the capture's reading. Each is the least of 8 or 40 saves, on a busy machine:
+
+| Part | Before | After | Change |
+|---|--:|--:|---|
+| Finding the pages of 2,000 MiB | 85 ms | 18 ms | CRIU reads `smaps` anyway, which counts each mapping's own pages. One with under 1 hole in 256 is now read whole, with no walk of `pagemap`. |
+| The engine, for 30 MiB | 19 ms | 16 ms | To list no TCP sockets, the kernel searched the whole host's table, twice. It is no longer asked. |
+
+What is left of the engine for 2,000 MiB is `smaps`, at 65 ms. Only that file has a mapping's flags, and it visits every page to print them. Reading it before the freeze could miss an `madvise`.
+
+**A wrong turn.** Skipping the request for sockets altogether failed every job with an unconnected one, since CRIU notes which kinds it has asked for.
+
+On an idle machine, in three alternate runs, the pause for 30 MiB went from 59, 55 and 59 ms to 52, 50 and 44. That for 2,000 MiB went from 285 and 303 ms, with one run cut off, to 253, 211 and 193. The new code
+also had the first changes to the capture's reading.
+
 ## With no idle core
 
 The same at a load of 166 on 32 cores, over nine saves each. Medians and ranges, in seconds:

@@ -36,6 +36,7 @@ The machine's load was 6 to 42.
 | After | 5 | 36, 37, 15, 25, 25 |
 
 So each runner is now asked, but this drill is hardly quicker. No runner lives long enough, and a killed agent loses its cache, so most restores fetch and unpack it all.
+Alone on a core, unpacking its 31,392 files takes 8 s under a profiler: 1.8 s to write, 1.4 s to decompress and verify, and the rest for each file's own calls. 263 MB are fetched before that.
 
 **A transfer was "larger than its order allows".** A delta's size is estimated from six of its frames, and a holder allows a quarter more. PyTorch passed that in 2 of 13 captures: after 39 MB were ordered and the quarter used, up to 13 MB were left. The transfer resumes under a new order, as designed. But it counted as a break, and three breaks set both hosts aside. Now it counts only if the new order is outgrown too. The estimate is unchanged.
 
