@@ -9,7 +9,7 @@ import time
 import uuid
 from pathlib import Path
 
-from drills.desktop.__main__ import CPU, TCG, run
+from drills.desktop.__main__ import TCG, run
 
 # No compiler, no pip, and nothing that only the package needs but bubblewrap, which GNOME brings.
 PACKAGES = (
@@ -17,6 +17,7 @@ PACKAGES = (
     *("iproute2", "procps", "python3", "bubblewrap"),
 )
 HOSTNAME = "lab-pc"
+CPU = "SandyBridge,check=off"  # on the "max" of QEMU 7.2 without AVX2, apt meets an illegal instruction
 FILES = {
     "etc/hostname": f"{HOSTNAME}\n",
     "etc/fstab": "/dev/vda / ext4 defaults 0 0\n/dev/vdb /media ext4 ro 0 0\n",
