@@ -139,7 +139,8 @@ def token_revoke(ids: tuple[str, ...]) -> None:
 def revoke(node: str | None, user: str | None, join_token: str | None) -> None:
     """Put a node, a user or a token out of the pool.
 
-    NODE is a host, a site controller or a broker. Its name cannot be used again.
+    NODE is a host, a site controller or a broker. Only a host's name can be used again, by `host join
+    --replace`.
     """
     if sum(given is not None for given in (node, user, join_token)) != 1:
         raise click.UsageError("Give one of NODE, --user and --token.")

@@ -1,0 +1,54 @@
+# One package, and desktops that are imaged afresh
+
+Installing meant `pip install .` from a checkout on each of 4,000 desktops, with a network and a compiler. Nothing showed a host's version, and a
+desktop that was imaged afresh could not join again ([2312](bugs/2312-imaged-desktop-cannot-rejoin.md)).
+
+## Whose Python
+
+Debian 12, Ubuntu 24.04 and Debian 13 have Python 3.11, 3.12 and 3.13, and most of our libraries are compiled for one of them.
+
+| Option | Why, or why not |
+|---|---|
+| A package for each release | Three files to hand out, and an upgrade of the OS breaks the agent |
+| Our own Python inside | One set of libraries, but we would answer for every fix to Python and its OpenSSL on every desktop |
+| Debian's own libraries | Too old: `aiohttp`, `click` and `cryptography` are all below what we need |
+| **One virtual environment with `lib/python3.11`, `3.12` and `3.13`** | Its `bin/python` is the system's, which finds its own folder with no code of ours. Equal files are hard links. |
+
+Only the last was built. It is 73 MB, 313 MB installed, and takes 20 s to build once the engine exists. Bytecode is compiled at installation, for the one Python that is there,
+and again by a trigger if that changes. The engine's static libraries are under the LGPL, so the script also fetches their exact sources.
+
+## A name passes to a new key
+
+| Option | Why, or why not |
+|---|---|
+| A new name inside, and the old one for show | No checks change, but every record, `drain`, `revoke` and history would need the mapping |
+| Swap the key in the ledger, and nothing more | Only renewal looks at the key. The old disk, or a stolen one that was revoked, would be let in for up to a year. |
+| **A number in the certificate** | Controllers and vaults refuse a lower one than the ledger's. The name is the same holder as before, with an empty disk, which the pool already understands. So it never counts twice. |
+
+The number comes from the clock, so a ledger that lost a replacement cannot give it again. A higher one than the ledger's is admitted, since only a broker can have
+signed it, and the ledger learns it at renewal. A controller of 0.4.0 does not read the number. Under one, two folders with one name are treated as clones are, and a revoked name is not given again.
+Hosts do not check each other's numbers, just as they do not check revocations.
+
+## Who may replace whom
+
+The first idea was "any host that is not in touch". But clones of one image often have one hostname, and half of a lab is off or asleep at any time, so they would push each other out at every imaging.
+So an unattended join sends digests of the firmware's serial numbers and of the built-in network cards, and replaces only the same machine. Serial numbers alone fail on cheap
+boards, which all have the same. `/etc/machine-id` is the opposite of what is needed: it is cloned with an image, and changes with a new one. These digests guard against accidents. Whoever has the lab's token can give `--replace`.
+
+A host that is in touch is never replaced. A new leader lists every host as away, so that counts only once a controller has seen the host go, or has had 20 s to hear from it.
+A host that was joined by hand has no hardware on record, so the first machine of its lab to come with its name while it is off takes it. That is how a pool of 0.4.0 is imaged onto the package.
+
+The same digests, kept beside the key, tell a clone that its folder is the master's. It deletes that before the agent starts, without asking the pool. They are written before the key is made,
+since a master that never reached the pool would otherwise hand one key to all its clones.
+
+## The units
+
+`tidepool-join.service` says that it is ready after that local check, and joins afterwards. As a one-shot unit it would hold up the boot of every desktop while the pool is down. It retries by
+failing, so a new token is read with no more code. A preset keeps an image's first boot from enabling the broker and the controller too.
+
+The AppArmor profile is for Tidepool's own command, and passes to its children. One for `/usr/bin/bwrap` would give user namespaces to every user's programs, and Ubuntu's own for bubblewrap denies what a restore needs.
+
+## An owner's command
+
+`idle_command` exits with 0 or 1. Anything else, or 5 s of silence, is treated as logind's silence is: the host is not lent if that is so from the start, and is taken back once it has lasted 10 s.
+It adds to the other signs, and never overrides them. A command that cannot be killed, as on a dead mount, is not started again beside itself.
