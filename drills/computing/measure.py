@@ -103,10 +103,10 @@ def restore_and_cancel(runs: list[Run]) -> None:
     waiting = [
         run for run in runs if run.status["saved_checkpoint"] and PROGRAMS[run.program].verifies_itself
     ]
-    deadline, released = time.time() + RESTORE_SECONDS, {}
     for run in waiting:
         tidepool("hold", run.job)
         run.restored = "too slow"
+    deadline, released = time.time() + RESTORE_SECONDS * len(waiting), {}
     while waiting and time.time() < deadline:
         for run in list(waiting):
             if run.job not in released:
