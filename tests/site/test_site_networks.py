@@ -190,8 +190,9 @@ def test_a_job_is_not_shown_running_on_a_dead_host_while_a_new_controller_awaits
     assert (pool.status(job).state, pool.status(job).host) == ("restoring", None)
 
 
-def test_a_crowded_pool_behind_firewalls_goes_on_saving():
-    result = run_seed(36004126, streams=True, crowd=True, networks=True)
+@pytest.mark.parametrize("seed", [36004126, 41000000])
+def test_a_crowded_pool_behind_firewalls_goes_on_saving(seed):
+    result = run_seed(seed, streams=True, crowd=True, networks=True)
     assert not result.promise, result.how
 
 

@@ -57,6 +57,7 @@ class Leg:
     ordered_at: float = inf  # when both ends were last told
     sent: float = 0.0  # as granted, up to its latest change of rate
     paced: tuple[int, float] = (0, 0.0)  # that rate and time
+    wasted: float = 0.0  # bytes of its job's transfers that were given up since one last arrived
     is_repeated: bool = False
     asked: dict[CampusName, int] = field(default_factory=dict)  # of the other campuses that it crosses
     allowed: dict[CampusName, int] = field(default_factory=dict)  # by those that gave less
@@ -108,6 +109,7 @@ class Transfers:
         self._state = state
         self._shipments: dict[JobId, dict[Host, Shipment]] = {}
         self._needs: dict[JobId, int] = {}  # the size to order, after a push that outgrew its order
+        self._wasted: dict[JobId, float] = {}
         self._refusals: dict[JobId, _Refusal] = {}
         self._id_prefix = f"{state.random.getrandbits(48):x}"
         self._numbers = count()
@@ -167,6 +169,7 @@ class Transfers:
             name = f"{self._id_prefix}-{next(self._numbers)}"
             way = state.reach.way(source, target, job.spec.campuses, may_try=shipping.priority in _MAY_TRY)
             leg = Leg(name, source, is_chained, shipping.most_rate, way, state.reach.rendezvous(way))
+            leg.wasted = self._wasted.get(job.id, 0.0)
             granted = partial(self._granted, shipment, leg)
             leg.flow = flow = Flow(state.reach.links(way), size, shipping.priority, since, granted)
             flow.bypasses_vault, flow.owed, flow.ceiling = True, size // len(chosen), self._ceiling(job, leg)
@@ -185,6 +188,8 @@ class Transfers:
             has = target.can_send if shipment.in_memory else target.has_copy
             if has(job.id, shipment.checkpoint) and target in shipments:
                 self._forgive(job)
+                if not shipment.in_memory:
+                    self._wasted.pop(job.id, None)
                 self._state.health.transfer_arrived(job, target)
                 self._learn_from(shipment)
                 self._close(shipment, list(shipment.legs), has_arrived=True)
@@ -198,6 +203,9 @@ class Transfers:
                     self._repeat(shipment, leg)
 
     def cancel(self, shipment: Shipment) -> None:
+        job, now = shipment.job.id, self._state.clock.now
+        if not shipment.in_memory:
+            self._wasted[job] = self._wasted.get(job, 0.0) + sum(leg.sent_by(now) for leg in shipment.legs)
         self._close(shipment, list(shipment.legs))
 
     def cancel_with(self, job: Job, host: Host) -> None:
@@ -208,6 +216,7 @@ class Transfers:
         for shipment in list(self.of(job).values()):
             self.cancel(shipment)
         self._shipments.pop(job.id, None)
+        self._wasted.pop(job.id, None)
         self._forgive(job)
 
     def failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
@@ -283,7 +292,9 @@ class Transfers:
         )
 
     def _has_got_far(self, leg: Leg) -> bool:
-        return leg.sent_by(self._state.clock.now) > self._state.tuning.discardable_share * leg.flow.size
+        """Or those before it have, together, as on a link that is free only now and then."""
+        sent, size = leg.sent_by(self._state.clock.now), leg.flow.size
+        return sent > self._state.tuning.discardable_share * size or leg.wasted > size
 
     def _choose(self, job: Job, shipping: Shipping, sources: list[Host], target: Host) -> list[Host]:
         """A restore asks two holders. The second starts only if the first leaves room on the way in."""
