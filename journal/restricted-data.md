@@ -34,3 +34,9 @@ The price is that a job behind closed labs is not saved until its own controller
 |---|---|
 | The fault simulation with `--restricted` | Each order that reaches a host or names a relay is held to campuses that are worked out afresh from the job's ancestors. The first 1,500 seeds found no leak. They did find [2810](bugs/2810-a-slowed-transfer-never-speeds-up.md) and [2811](bugs/2811-no-repair-on-the-lost-runner.md), which small pools meet. |
 | `promises-restricted` | Marked jobs and their children run on 17 hosts behind NAT, under 33 faults aimed at their campus. Each host's disk and memory are searched every 2 s, and its log names every job and relay. |
+| Its runs | Every promise held on seed 994830 at 9d0392ea, and on seed 534018 at 6e7d9bfb. Restricted jobs were restored 10 and 9 times. The search found unbound jobs on the south's disks, in its memory and in its logs. |
+| With `drills/leaky.py`, where the rule allows all | 196 findings: 70 on disks, 65 in memory, 33 in logs and 28 at relays. No other check noticed. |
+| A real pool in mid-upgrade | Brokers of 0.4.0 refused the job, and so did newer ones while every host was old. On a half-upgraded campus it lost its runner, a holder and its controller, and its mark was never on the other campus's disks. That run found [2812](bugs/2812-an-old-stand-in-loses-its-own-campus.md). |
+| 1,500 fresh seeds, 5000 to 5249 of six mixes | No leak. Seed 5172 of `--restricted --crowd --streams` broke rule 13, and was left. A new job took a slot on a host where others' copies left too little disk for a waiting restore. Such a host is cleared only after a wait, and the checker does not allow for disk. |
+
+Disks and memory are sampled, so a brief visit shows only in the host's own log. The real drill's saves are small, and do not call for drafts. The simulation has those.
