@@ -1,9 +1,9 @@
 """Measures how much work each way of stopping a job loses, on a real pool whose budget for writes is spent.
 
-    python -m drills.bench.planned_stops [--seconds 200]
+    python -m drills.bench.planned_stops [--seconds 300]
 
 Each job runs for so long, with only its first save on disk. It prints the time at each step, beside that of
-the step before. So its committed output shows what it went back to, whatever the pool says.
+the step before. So its output shows what it went back to, whatever the pool says.
 """
 
 import os
@@ -42,6 +42,7 @@ class Scenes:
 
     def __init__(self, pool: LocalPool, client: Client) -> None:
         self._pool, self._client = pool, client
+        self.stopped_at = 0.0
 
     def hold(self, job: str) -> float:
         self._run("hold", job)
@@ -78,16 +79,17 @@ class Scenes:
         return run_command(self._pool.client_file, *arguments)[1]
 
     def _kept(self, job: str) -> float:
-        """The step before the longest gap, as the job is stopped once."""
+        """The step from which it went on to one after the stop."""
         wait_until("it to run", lambda: self._client.status(job).state is JobState.RUNNING)
         time.sleep(1)
-        self._client.hold(job)
-        steps = [tuple(map(float, line.split())) for line in b"".join(self._client.logs(job)).splitlines()]
-        return max(steps, key=lambda step: step[1] - step[0])[0]
+        output = b"".join(self._client.logs(job))
+        output += self._client.tail(job, offset=len(output)).data
+        steps = [tuple(map(float, line.split())) for line in output.splitlines()]
+        return next(before for before, at in steps if at > self.stopped_at)
 
 
 @click.command(help=__doc__)
-@click.option("--seconds", type=click.FloatRange(40), default=200.0)
+@click.option("--seconds", type=click.FloatRange(40), default=300.0)
 def main(seconds: float) -> None:
     fleet = regular_fleet(1, 4, 3)
     fleet = replace(fleet, campuses=(replace(fleet.campuses[0], daily_writes=100 * MIB),))
@@ -99,11 +101,14 @@ def main(seconds: float) -> None:
             return client.submit(JobSpec(command, memory=200 * MIB, retries=1, time_limit=time_limit))
 
         def play(scene: Callable[[str], float], job: str, at: float) -> None:
+            scenes.stopped_at = at
             show(scene.__name__, f"loses {max(0.0, at - scene(job)):.1f} s")
 
         asked = (scenes.hold, scenes.fetch_checkpoint, scenes.rerun_resume, scenes.drain, scenes.stop_agent)
         jobs = {scene: submit() for scene in asked}
         failing, limited = submit(fails_at=began + seconds), submit(time_limit=seconds)
+        time.sleep(max(0.0, began + seconds - 1 - time.time()))
+        show("The draft of the job that fails", f"{client.status(failing).draft_age_seconds} s old")
         play(scenes.failure, failing, began + seconds)
         play(scenes.time_limit, limited, (client.status(limited).started_at or 0.0) + seconds)
         for scene, job in jobs.items():

@@ -12,7 +12,7 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("bug 421: a heavy job on a host that lends every core is saved too seldom")
+@open_bug("bug 421: with no memory for drafts, a heavy job is saved too seldom")
 def test_a_heavy_job_among_busy_hosts_is_saved_within_a_quarter_of_an_hour():
     pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n}", 2, spare_disk=40_000 * MIB) for n in range(3)))
     heavy = replace(LONG, size=2000 * MIB, delta_size=2000 * MIB, step_seconds=10)

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import force_setattr, replace
 
-from drills.chaos.layout import MIB, grid
+from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
@@ -133,3 +133,14 @@ def test_the_budget_for_writes_does_not_put_off_saves_that_the_owner_asked_for(a
         return len(seen)
 
     assert saves(100 * MIB) >= 0.9 * saves(2**50) > 3
+
+
+@pytest.mark.parametrize(("slots", "asked"), [(24, None), (2, 600.0)], ids=["memory for drafts", "asked"])
+def test_a_heavy_job_among_hosts_that_lend_every_core_has_under_a_quarter_of_an_hour_to_redo(slots, asked):
+    pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n}", slots, spare_disk=40_000 * MIB) for n in range(3)))
+    pool.submit(replace(LONG, step_seconds=1000, safe_every=0), array=3 * slots - 1, memory=MIB)
+    heavy = replace(LONG, size=2000 * MIB, delta_size=2000 * MIB, step_seconds=10)
+    job = pool.saved_job(heavy, 300, checkpoint_every=asked, memory=MIB)
+    for _ in range(250):
+        pool.run(10)
+        assert (pool.status(job).draft_age_seconds or pool.status(job).at_risk_seconds) < 900

@@ -24,6 +24,7 @@ from tidepool.model.site_messages import MOST_MISFITS, Load
 from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
+MOST_RESERVING = 8  # users in a round, since each has every host compared
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
@@ -172,24 +173,30 @@ class Dispatcher:
 
     def _turns(self, places: "_Places") -> Iterator[tuple[Place, int]]:
         weighed: set[Claimant] = set()
+        served: list[Claimant] = []
         for demand, in_line in self._queue.turns(lambda each: self._best_place(each, places) is not None):
             number = split_place(in_line)[0]
-            if self._queue.passed_over and self._reserve_ahead_of(number, demand, weighed):
+            if self._queue.passed_over and self._reserve_ahead_of(number, demand, weighed, served):
                 places.search_afresh()
             if place := self._best_place(demand, places, number):
                 yield place, in_line
 
-    def _reserve_ahead_of(self, number: int, rival: Demand, weighed: set[Claimant]) -> bool:
+    def _reserve_ahead_of(
+        self, number: int, rival: Demand, weighed: set[Claimant], served: list[Claimant]
+    ) -> bool:
         """A job is about to overtake those that have missed their turns. False if no host was kept."""
         user, has_kept = self._jobs.numbered(number).submission.user, False
         for claimant in map(Claimant._make, self._queue.passed_over):
+            if len(served) >= MOST_RESERVING:
+                break
             if claimant in weighed or not self._is_ahead(claimant.user, user):
                 continue
             if campuses := self._contested(claimant.demand, rival):
-                has_kept |= self.reservations.reserve(
-                    claimant, campuses, partial(self._is_ahead, claimant.user, user)
-                )
-                if self._is_ahead(claimant.user, user):  # so it can have no more in this round
+                is_owed = partial(self._is_ahead, claimant.user, user)
+                if self.reservations.reserve(claimant, campuses, is_owed):
+                    has_kept = True
+                    served.append(claimant)
+                if is_owed():  # so it can have no more in this round
                     weighed.add(claimant)
         return has_kept
 
@@ -273,7 +280,9 @@ class Dispatcher:
         assert old is not None
         self._outbox.boundary()
         new = replace(old, version=old.version + 1, campus=campus, state=waiting_state(old))
-        self._jobs.put(family, old, new, dispatched=True, reserved=self.reservations.tempting(demand))
+        self._jobs.put(
+            family, old, new, dispatched=True, reserved=self.reservations.tempting(demand, place.campus)
+        )
         intake = self.intakes[campus]
         intake.dispatched += 1
         if family.submission.spec.inputs and number not in intake.fed:

@@ -50,9 +50,13 @@ class Reservations:
     def hosts_of(self, claimant: Claimant) -> list[HostName]:
         return self._claims[claimant].hosts if claimant in self._claims else []
 
-    def tempting(self, demand: Demand) -> tuple[HostName, ...]:
-        """The reserved hosts on which such a job would fit."""
-        lines = (self._directory.lines[host] for host in self._directory.reserved)
+    def tempting(self, demand: Demand, campus: CampusName) -> tuple[HostName, ...]:
+        """The reserved hosts of that campus on which such a job would fit."""
+        lines = (
+            each
+            for host in self._directory.reserved
+            if (each := self._directory.lines[host]).campus == campus
+        )
         return tuple(line.name for line in lines if line.room and demand.fits_but_for_disk(line.room))
 
     def review(self, served: Iterable[CampusName]) -> bool:
