@@ -64,6 +64,8 @@ VARIANTS = {
     "small-whole-14": Variant("small-whole-14", 0.2, 24, 9),
     "target": Variant("target", 6.0, 24, 5),
     "small-target": Variant("small-target", 0.3, 24, 5),
+    "small-target-full": Variant("small-target-full", 0.5, 24, 5),
+    "small-full": Variant("small-full", 0.4, 24, 2),
 }
 USUAL = list(VARIANTS)[:9]
 

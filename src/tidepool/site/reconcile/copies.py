@@ -17,6 +17,7 @@ from tidepool.site.placement.disk import (
 from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile.holders import HOLDERS, Holders
 from tidepool.site.reconcile.moves import leave_at
+from tidepool.site.services.pacing import LATEST_SAVE
 from tidepool.site.state import CampusState
 
 MOST_HOLDERS = 6  # keeps a job's record small
@@ -187,7 +188,10 @@ class Copies:
         holders = self._state.holders(job, job.record.saved.checkpoint)
         if not _span_two_labs([host for host in holders if host is not runner]):
             return Priority.REPAIR
-        is_overdue = self._state.clock.reached(job.save.safe_at + self._state.tuning.oldest_save_seconds)
+        clock, oldest = self._state.clock, self._state.tuning.oldest_save_seconds
+        if clock.reached(job.save.safe_at + LATEST_SAVE * oldest):
+            return Priority.REPAIR
+        is_overdue = clock.reached(job.save.safe_at + oldest)
         return Priority.FIRST_SAVE if is_overdue or job.run.move_after is not None else Priority.SAVE
 
     def _awaits_whole_copy(self, job: Job, capture: Capture, target: Host) -> bool:

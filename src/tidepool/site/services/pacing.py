@@ -22,6 +22,7 @@ from tidepool.site.services.reach import Reach
 from tidepool.site.state import CampusState
 
 GB = 1e9
+LATEST_SAVE = 1.05  # times the longest interval, however rare its drafts are
 EASED = 0.7  # of the pressure on a job's links for which its saves were slowed
 
 
@@ -181,7 +182,9 @@ class Pacer:
 
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
-        return self._save_at(job) + 2 * job.pace.draft_interval
+        due, oldest = self._save_at(job), self._state.tuning.oldest_save_seconds
+        latest = max(due, job.save.safe_at + LATEST_SAVE * oldest)
+        return min(due + 2 * job.pace.draft_interval, latest)
 
     def _has_eased(self, job: Job, runner: Host) -> bool:
         """Its next capture may be days away, and meanwhile holders, budgets and other jobs change."""
