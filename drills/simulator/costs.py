@@ -46,8 +46,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
-    watch_share: float = 0.002  # of a core, for each running job
-    watch_share_per_gb: float = 0.006  # of its state
+    watch_share: float = 0.0015  # of a core, for each running job
+    watch_share_per_gb: float = 0.001  # of its state
     # The share of it that jobs lose with one core to spare, and with more. With none they lose it all.
     last_core_loss: float = 0.4
     spare_core_loss: float = 0.03

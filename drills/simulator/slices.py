@@ -27,8 +27,8 @@ from tidepool.site.services.admission import LABS_TO_SAVE_AT_HOME
 
 WARM_UP_HOURS = 1
 STEP_SECONDS = HOUR / 12
-# Captures take most of a run's time. So a long warm-up has them seem dear, until shortly before its end.
-LONG_WARM_UP_HOURS, HURRIED_SAVE_COST, SETTLING_SECONDS = 3, 10.0, HOUR / 2
+# Captures and looks at jobs take most of a run's time. A long warm-up has fewer, until just before its end.
+LONG_WARM_UP_HOURS, SETTLING_SECONDS = 3, HOUR / 2
 GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
 Settings = TypeVar("Settings", Tuning, Plan, Costs)
 
@@ -93,7 +93,7 @@ def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
     while now < piece.end_hour * HOUR and time.monotonic() < deadline:
         if isinstance(pool, Pool) and isinstance(piece.policy, Tuning):
             is_hurried = piece.warm_up_hours >= LONG_WARM_UP_HOURS and now < opens - SETTLING_SECONDS
-            hurried = replace(piece.policy, save_cost_seconds=HURRIED_SAVE_COST)
+            hurried = replace(piece.policy, save_cost_seconds=10.0, revisit_seconds=300.0)
             pool.retune(hurried if is_hurried else piece.policy)
         if now == opens:
             pool.accounts.open_at(now)
