@@ -114,6 +114,7 @@ class Controller:
                 try:
                     async with dial(session, address, "/site", name, site.ToSite) as channel:
                         channel.send(site.SiteHello(folder.address, None))
+                        self._generation = 0  # so that what was decided before the next `Assign` is ignored
                         speaking = asyncio.create_task(self._speak(channel))
                         async for message in channel:
                             self._take(message)

@@ -50,7 +50,8 @@ class Pacer:
 class Pieces:
     """A body whose every piece waits until it is admitted."""
 
-    def __init__(self, body: bytes, admit: Callable[[int], Awaitable[None]]) -> None:
+    def __init__(self, body: bytes, admit: Callable[[int], Awaitable[None]], size: int = PIECE_BYTES) -> None:
+        self._size = size
         self._body = body
         self._admit = admit
 
@@ -62,10 +63,10 @@ class Pieces:
             await self._admit(size)
             await also(size)
 
-        return Pieces(self._body, admit)
+        return Pieces(self._body, admit, self._size)
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        for start in range(0, len(self._body), PIECE_BYTES):
-            piece = self._body[start : start + PIECE_BYTES]
+        for start in range(0, len(self._body), self._size):
+            piece = self._body[start : start + self._size]
             await self._admit(len(piece))
             yield piece

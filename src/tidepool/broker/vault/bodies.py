@@ -15,6 +15,7 @@ STALL_SECONDS = 15.0
 BODY_SECONDS = 300.0
 LEAST_RATE = 8 << 10  # so that no download keeps its turn for ever
 PACED_STALL_SECONDS = 60.0
+PIECE_SECONDS, LARGEST_PIECE_BYTES = 0.02, 512 << 10  # within a campus, as each piece costs a wake
 
 
 async def send_blob(
@@ -31,9 +32,12 @@ async def send_blob(
         if member:  # a user's campus is not known
             await vault(Vault.await_room_to_send, member.campus, size)
 
+    piece_bytes = min(int(rate * PIECE_SECONDS), LARGEST_PIECE_BYTES)
+    if piece_bytes < PIECE_BYTES or not (member and await vault(Vault.is_near, member.campus)):
+        piece_bytes = PIECE_BYTES
     try:
         await response.prepare(request)
-        async for piece in Pieces(blob, admit):
+        async for piece in Pieces(blob, admit, piece_bytes):
             async with asyncio.timeout(STALL_SECONDS):
                 await response.write(piece)
     except (ConnectionError, TimeoutError, TidepoolError):

@@ -153,6 +153,10 @@ class Vault:
         assert answer.grant is not None
         return answer.grant, answer.brokers
 
+    async def is_near(self, campus: CampusName) -> bool:
+        """Whether it is known to be this broker's own."""
+        return self.peers.uplinks.is_near(campus)
+
     async def await_room_to_send(self, campus: CampusName, size: int) -> None:
         await self.peers.uplinks.send(campus, size)
 

@@ -62,6 +62,9 @@ class Uplinks:
         )
         return Pieces(blob, admit) if may_cross and len(blob) > UNPACED_BYTES else blob
 
+    def is_near(self, campus: CampusName) -> bool:
+        return self._campuses.get(self._me) == campus
+
     async def send(self, campus: CampusName, size: int) -> None:
         """Returns once one piece may go."""
         if size > UNPACED_BYTES:
