@@ -122,6 +122,26 @@ async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_
     assert deputy.calls.empty()
 
 
+async def test_a_summoned_host_dials_no_other_controller_while_it_awaits_its_welcome(served, monkeypatch):
+    monkeypatch.setattr("tidepool.host.link.LEAST_SUMMONS_SECONDS", 60)
+    monkeypatch.setattr("tidepool.host.link.SUMMONS_SECONDS", 60)
+    link, _, channel, home, deputy = served
+    channel.send(Welcome(1, (home.address, deputy.address), (), deputy=deputy.address))
+    idle = await deputy.idle_calls.get()
+    await until(lambda: link._deputy.is_ready)
+    channel.abort()
+    redial = await home.calls.get()
+    idle.send(Summons())
+    await hears(idle, Hello)
+    for _ in range(2):  # rounds of its search
+        redial.send(TurnAway("Not yet."))
+        redial = await home.calls.get()
+    assert deputy.calls.empty()
+    redial.send(TurnAway("Not yet."))
+    idle.send(Welcome(2, (deputy.address,), ()))
+    await until(lambda: link.is_connected)
+
+
 async def test_a_deputy_with_an_older_generation_is_not_obeyed(served):
     link, host, channel, home, deputy = served
     channel.send(Welcome(3, (home.address,), (), deputy=deputy.address))

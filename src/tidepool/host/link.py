@@ -70,7 +70,8 @@ class ControllerLink:
         self._first_brokers = first_brokers
         self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
-        self._deputy = Deputy(http, self._tasks, self._greet)
+        self._deputy = Deputy(http, self._tasks, self._answer_summons)
+        self._summoned: Line | None = None
         self._handshake_seconds = 0.0  # of the whole campus
         self._suggested: Sequence[Address] = ()  # by a broker or a redial, since the last welcome
         self._greeted: dict[Line, Pulse] = {}  # each has had a hello, so every report goes to all
@@ -175,8 +176,14 @@ class ControllerLink:
 
     @property
     def _awaits_summons(self) -> bool:
+        """Or the welcome that follows it. A second hello would only make a busy deputy slower."""
         patience = min(LEAST_SUMMONS_SECONDS + self._handshake_seconds, SUMMONS_SECONDS)
-        return self._deputy.is_ready and self._alone_for() < patience
+        is_answering = self._summoned is not self._serving and self._summoned in self._greeted
+        return (self._deputy.is_ready or is_answering) and self._alone_for() < patience
+
+    def _answer_summons(self, line: Line) -> None:
+        self._summoned = line
+        self._greet(line)
 
     def _relies_on_deputy(self) -> bool:
         return self._deputy.is_ready and self._handshake_seconds >= CROWD_SECONDS

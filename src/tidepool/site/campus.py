@@ -290,6 +290,8 @@ class CampusCore:
 
     def _reconcile(self, job: Job) -> None:
         self._backlog.discard(job)
+        if job.greeted_by:
+            self._records.answer_greetings(job)
         try:
             self.state.wake(job, self._reconciler.reconcile(job))
         except Exception as error:

@@ -275,6 +275,7 @@ class Job:
         self.shed_at = -inf  # when a host was last told to give up a surplus copy
         self.refused_export: set[Host] = set()
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
+        self.greeted_by: tuple[Host, ...] = ()  # they are told its record when it is next looked at
 
     def could_export(self, host: Host) -> bool:
         """A host of 0.4.0 can hold a snapshot, but would export it as if it were files."""

@@ -76,7 +76,7 @@ class Records:
         """Learn from a host's report, and tell it the record if it seems not to know it."""
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
-        behind = greeting or not (host.local or instance)
+        behind = not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY
             if instance.phase in (Phase.FINISHING, Phase.ENDED):
@@ -92,8 +92,16 @@ class Records:
         elif instance:
             on_trial = record.trial is not None and instance.ticket == record.trial.ticket
             behind |= not instance.epoch if on_trial else bool(instance.epoch)
-        if behind and not is_empty(holding):
+        if greeting and not is_empty(holding):
+            job.greeted_by += (host,) * (host not in job.greeted_by)
+        elif behind and not is_empty(holding):
             self.tell(job, host)
+
+    def answer_greetings(self, job: Job) -> None:
+        """Not at once, or after a failover every save would wait behind news of every job."""
+        for host in job.greeted_by:
+            self.tell(job, host)
+        job.greeted_by = ()
 
     def tell(self, job: Job, host: Host) -> None:
         self._state.order(host, News(job.id, job.record, self._state.stamp))
