@@ -129,6 +129,7 @@ async def test_a_summoned_host_dials_no_other_controller_while_it_awaits_its_wel
     channel.send(Welcome(1, (home.address, deputy.address), (), deputy=deputy.address))
     idle = await deputy.idle_calls.get()
     await until(lambda: link._deputy.is_ready)
+    monkeypatch.setattr(line, "CONNECT_SECONDS", 0)  # so that it makes no second idle connection
     channel.abort()
     redial = await home.calls.get()
     idle.send(Summons())

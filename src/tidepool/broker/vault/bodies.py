@@ -33,7 +33,7 @@ async def send_blob(
             await vault(Vault.await_room_to_send, member.campus, size)
 
     piece_bytes = min(int(rate * PIECE_SECONDS), LARGEST_PIECE_BYTES)
-    if piece_bytes < PIECE_BYTES or not (member and await vault(Vault.is_near, member.campus)):
+    if piece_bytes < PIECE_BYTES or member is None or not await vault(Vault.is_near, member.campus):
         piece_bytes = PIECE_BYTES
     try:
         await response.prepare(request)
