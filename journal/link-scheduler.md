@@ -175,3 +175,8 @@ Simulated on *Start* unless it says otherwise, each against the state of that ti
 - *The stall after a failover is the links'.* Of the last 4.5 s, two were the new leader's wait for a controller that had died with the old. It now waits one for the last.
 
 Pre-emption costs messages: in a steady pool about half as many orders again as there are ends of transfers, and six times as many while a crowd starts.
+
+## Where grants lie unused
+
+The simulator was sampled every 15 s from 9:00 to 10:30, with one seed. On `small-whole`, 23% of all granted bytes belonged to transfers that had arrived and waited for the holder's disk, and up to 73% of one lab's link.
+On `small-target` that was under 1%, and lab links carried 75 to 94% of what may be granted. So the target pool's twin is bound by its links, and not by waste.
