@@ -88,3 +88,13 @@ def test_a_small_copy_does_not_keep_a_restore_off_a_host_with_the_disk_for_its_f
     pool.until_saved(other)
     pool.runner(job).power_off()
     pool.until(lambda: pool.status(job).host == "small", 300)
+
+
+def test_a_job_that_has_failed_on_every_host_goes_back_to_where_it_failed_least():
+    result = run_seed(420003, crowd=True, snapshots=True, streams=True, dear_writes=True)
+    assert not result.promise, result.how
+
+
+def test_a_restore_that_a_copy_leaves_a_little_short_of_disk_goes_before_a_new_job():
+    result = run_seed(5172, crowd=True, restricted=True, streams=True)
+    assert not result.promise, result.how

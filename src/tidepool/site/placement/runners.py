@@ -48,7 +48,8 @@ class RunnerPlacement:
             others = len(host.holder_of) - (job.id in host.holder_of)  # each loses a place to be restored
             others += sum(each not in state.jobs for each in host.holdings)  # other campuses' replicas
             spoilt = others * fetch_seconds(state, job, host) / state.tuning.jobs_a_free_slot
-            unfit = state.tuning.failure_loss_seconds * (host in failed)
+            failures = max(1, state.health.times_failed_on(job, host)) if host in failed else 0
+            unfit = state.tuning.failure_loss_seconds * failures
             return (
                 state.tuning.restore_chance * spoilt
                 + throttled(state, job, host)

@@ -17,6 +17,7 @@ from tidepool.site.job import Candidate, Job, RunPhase
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.placement.disk import (
+    can_fetch,
     disk_to_restore,
     room_beside_copy,
 )
@@ -149,13 +150,16 @@ class Candidates:
         state, run = self._state, job.run
         for host, since in () if run.needs_all_its_disk else run.clearing.items():
             wanted, room = room_beside_copy(job, host, holders), host.room_for(job.id)
-            short = wanted.disk - room.free.disk
+            needed = wanted.disk if host in holders else disk_to_restore(job, host, holders)
+            short = needed - room.free.disk
             if (
-                host.cleared_for == job.id
+                (job.is_restore or host.cleared_for == job.id)
+                and job.could_run_on(host)
+                and job.instance_on(host) is None
                 and state.clock.reached(since + state.tuning.stay_seconds)
                 and 0 < 2 * short <= job.record.needs.disk - job.stored_size
                 and room.fits(replace(wanted, disk=0))
-                and (host in holders or not holders)
+                and can_fetch(job, host, holders, short)
                 and host.takes_more
                 and not (state.health.avoids(job, host) or (no_better and no_better(host)))
             ):

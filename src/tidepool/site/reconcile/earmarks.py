@@ -7,7 +7,7 @@ copies take the disk that it needs, they are first asked to leave.
 import heapq
 from collections.abc import Iterator
 from contextlib import contextmanager
-from math import log2
+from math import inf, log2
 
 from msgspec.structs import replace
 
@@ -123,7 +123,11 @@ class Earmarks:
         run.short_of_disk_since = min(run.short_of_disk_since, now - waited)
         count = hosts_to_keep(now - run.short_of_disk_since, self._state) - 1
         hosts = heapq.nsmallest(count, shortfalls, key=shortfalls.__getitem__)
-        run.clearing = {host: run.clearing.get(host, now) for host in hosts}
+        before, run.clearing = run.clearing, {host: run.clearing.get(host, now) for host in hosts}
+        if job.is_restore and not job.record.faults:  # it starts beside them at once, or a new job would
+            run.clearing[nearest := min(shortfalls, key=shortfalls.__getitem__)] = -inf
+            if nearest not in before:
+                self._state.mark(job)
         return hosts
 
     def keep_for_guests(self) -> None:

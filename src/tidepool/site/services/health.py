@@ -170,6 +170,9 @@ class Health:
         recorded = (self._fleet.hosts[name] for name in job.record.faults)
         return list(dict.fromkeys((*recorded, *(known.failures if known else ()))))
 
+    def times_failed_on(self, job: Job, host: Host) -> int:
+        return self._jobs[job.id].counts.get(host, 0) if job.id in self._jobs else 0
+
     def last_failure(self, job: Job) -> Failure | None:
         known = self._jobs.get(job.id)
         return max(known.failures.values(), key=lambda each: each.at, default=None) if known else None
