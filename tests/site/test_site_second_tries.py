@@ -80,3 +80,15 @@ def test_saves_go_on_while_the_two_holders_cannot_reach_each_other():
     pool.cut([STORES[0].name], [STORES[1].name])
     for _ in range(3):
         pool.until_saved(job, 30)
+
+
+def test_failures_on_one_host_do_not_keep_a_job_from_the_rest_of_its_lab_for_long():
+    pool = Pool(grid("north", 1, 2))
+    blocker = pool.submit(replace(LONG, steps=3000))
+    pool.until_state(blocker, "running")
+    freed = pool.runner(blocker)
+    job = pool.submit(Program(fail_chance=1.0), retries=30)
+    pool.until(lambda: len(pool.starts(job)) == 8 and pool.status(job).state == "queued", 1000)
+    cancel(pool, blocker)
+    pool.until(lambda: len(pool.starts(job)) > 8, 30)
+    assert pool.starts(job)[8].machine is freed

@@ -440,7 +440,9 @@ class Health:
         in_lab = known.counts[host.lab] = known.counts.get(host.lab, 0) + 1
         known.until[host] = self._clock.now + doubled(first, on_host, longest)
         if in_lab >= REPEATED:
-            known.until[host.lab] = self._clock.now + doubled(first, in_lab, longest)
+            tried = sum(isinstance(each, Host) and each.lab is host.lab for each in known.counts)
+            times = min(in_lab, REPEATED * tried)  # or one host would close its lab for ever longer
+            known.until[host.lab] = self._clock.now + doubled(first, times, longest)
 
     def _recall_restores(self, job: Job, known: _JobHealth, outcome: Outcome) -> None:
         """A restore fails only once the job has gone to that host's campus, so no controller sees all."""
