@@ -14,6 +14,22 @@ TARGET static inline Words NAMED(rotated)(Words x, int bits) {
 
 /* From a vector for each lane, to one for each word. */
 TARGET static inline void NAMED(transpose)(Words *rows) {
+#if LANES == 8 /* AVX2 moves words quickly only within each half of a vector */
+    Words pairs[8], quads[8];
+    UNROLLED for (int i = 0; i < 8; i += 2) {
+        pairs[i] = SHUFFLED(rows[i], rows[i + 1], 0, 8, 1, 9, 4, 12, 5, 13);
+        pairs[i + 1] = SHUFFLED(rows[i], rows[i + 1], 2, 10, 3, 11, 6, 14, 7, 15);
+    }
+    UNROLLED for (int i = 0; i < 8; i += 2) {
+        int from = i / 4 * 4 + i / 2 % 2;
+        quads[i] = SHUFFLED(pairs[from], pairs[from + 2], 0, 1, 8, 9, 4, 5, 12, 13);
+        quads[i + 1] = SHUFFLED(pairs[from], pairs[from + 2], 2, 3, 10, 11, 6, 7, 14, 15);
+    }
+    UNROLLED for (int i = 0; i < 4; i++) {
+        rows[i] = SHUFFLED(quads[i], quads[i + 4], 0, 1, 2, 3, 8, 9, 10, 11);
+        rows[i + 4] = SHUFFLED(quads[i], quads[i + 4], 4, 5, 6, 7, 12, 13, 14, 15);
+    }
+#else
     UNROLLED for (int step = 1; step < LANES; step *= 2) {
         Words next[LANES];
         UNROLLED for (int i = 0; i < LANES / 2; i++) {
@@ -22,6 +38,7 @@ TARGET static inline void NAMED(transpose)(Words *rows) {
         }
         UNROLLED for (int i = 0; i < LANES; i++) rows[i] = next[i];
     }
+#endif
 }
 
 /* Each node is a chunk of sixteen blocks, or a parent of one. A parent's output may overwrite its input. */

@@ -17,9 +17,9 @@ static const uint8_t PERMUTATION[16] = {2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 
 
 #define UNROLLED _Pragma("GCC unroll 16")
 #ifdef __clang__
-#define SHUFFLED(a, b, order) __builtin_shufflevector(a, b, order)
+#define SHUFFLED(a, b, ...) __builtin_shufflevector(a, b, __VA_ARGS__)
 #else
-#define SHUFFLED(a, b, order) __builtin_shuffle(a, b, (Words){order})
+#define SHUFFLED(a, b, ...) __builtin_shuffle(a, b, (Words){__VA_ARGS__})
 #endif
 #define ZIP_2(at) at, at + LANES, at + 1, at + 1 + LANES
 #define ZIP_4(at) ZIP_2(at), ZIP_2(at + 2)
@@ -34,7 +34,6 @@ static const uint8_t PERMUTATION[16] = {2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 
 #define LANES 8
 #define TARGET __attribute__((target("avx2")))
 #define NAMED(name) name##_avx2
-#define ZIPPED ZIP_4
 #include "lanes.h"
 
 #define LANES 16
