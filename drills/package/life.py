@@ -13,8 +13,8 @@ from drills.package.machine import HOSTNAME, MOST_SECONDS, Machine
 from drills.package.pool import Pool
 
 MASTER, CLONE = 1, 2  # serial numbers
-STEPS = 240
-MOST_LOST_SECONDS = 20.0  # the agent's time to save as it stops
+STEPS = 180
+MOST_LOST_SECONDS = 10.0
 JOURNAL = "journalctl --no-pager -o cat -b -u"
 
 
@@ -95,14 +95,14 @@ class Life:
         (self._work / "chain.py").write_text(CHAIN.replace("STEPS", str(STEPS)).replace("PAUSE", "1"))
         flags = ("--label=desk", "--memory=200MB", "--disk=200MB", "--checkpoint-every=1h", "-i", "chain.py")
         job = pool.tidepool("submit", *flags, "--", "python3", "chain.py")
-        until(lambda: pool.json("status", job)["state"] == "running")
-        until(lambda: len(pool.tidepool("logs", "--live", job).splitlines()) > 3 * MOST_LOST_SECONDS)
+        until(lambda: pool.json("status", job)["at_risk_seconds"] > 2 * MOST_LOST_SECONDS)
+        saved = pool.json("status", job)["saved_checkpoint"]
         assert self._name in self._hosts("--outdated")
         self._install(1)
         until(lambda: pool.json("status", job)["epoch"] == 2)
         first, second = pool.json("history", job)["instances"]
         say(f"{pool.tidepool('history', job)}\nThe upgrade lost {first['unsaved_seconds']:.1f} s of work.")
-        assert second["resumed_from"] and first["unsaved_seconds"] < MOST_LOST_SECONDS
+        assert second["resumed_from"] > saved and first["unsaved_seconds"] < MOST_LOST_SECONDS
         assert list(self._hosts("--outdated")) == [HOSTNAME]
         return job
 
@@ -132,6 +132,10 @@ class Life:
         until(self._ready)
         assert self._hosts()[self._name]["enrolment"] == enrolment
         say("Removed, it stopped and kept its folder. Installed again, it went on as the same host.")
+        self.sh(f"tidepool host leave {HOST} --yes && ! systemctl is-enabled tidepool-join tidepool-host")
+        self.sh("systemctl enable --now tidepool-join")
+        until(lambda: self._hosts()[self._name]["enrolment"] > enrolment and self._ready())
+        say("Once it had left, it came back only when told to.")
         self.sh("apt-get purge -y tidepool")
         for search in (
             "find / -xdev -name '*tidepool*'",

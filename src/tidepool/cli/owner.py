@@ -23,7 +23,7 @@ from tidepool.config.timetable import checked_period
 from tidepool.model.flavours import Vms
 from tidepool.model.units import counted, format_rate, format_size, parse_rate
 from tidepool.model.views import Role
-from tidepool.node.folder import Folder, Layout, writing_in
+from tidepool.node.folder import Folder, writing_in
 from tidepool.node.machine import host_settings
 
 
@@ -117,7 +117,8 @@ def host_join(
         raise click.UsageError(str(error)) from None
     asked = node_settings(listen, advertise, host=settings)
     settings = join_node(Role.HOST, directory, join_token, name, asked, service, join).host
-    Layout(directory).joining.unlink(missing_ok=True)
+    if service or unattended:
+        unattended_join.finish(directory)
     click.echo(
         f"It lends slots: {settings.slots}, cores: {settings.cores}, "
         f"memory: {format_size(settings.memory)}, disk: {format_size(settings.disk)}."

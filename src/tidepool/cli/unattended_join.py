@@ -27,7 +27,7 @@ def has_joined_here(directory: Path) -> bool:
     with writing_in(directory):
         try:
             is_foreign = not read_checked(layout.hardware, Hardware).is_same_as(hardware)
-        except (FileNotFoundError, ValueError):  # it is new, or a person joined it here
+        except (FileNotFoundError, ValueError):  # it is new, or 0.4.0 joined it
             is_foreign = False
             if layout.keys.exists():
                 write_checked(layout.hardware, hardware, 0o644)
@@ -37,6 +37,12 @@ def has_joined_here(directory: Path) -> bool:
             leave(directory)
     service.tell_systemd_ready()
     return layout.identity.exists() and not layout.joining.exists()
+
+
+def finish(directory: Path) -> None:
+    """Also after a join by hand, whose machine may become a lab's master all the same."""
+    write_checked(Layout(directory).hardware, this_machine(), 0o644)
+    Layout(directory).joining.unlink(missing_ok=True)
 
 
 def join(directory: Path, token: JoinToken, name: str, settings: NodeFile) -> Folder:

@@ -40,8 +40,8 @@ class Layout:
         self.credentials = Credentials(keys / "ca.pem", keys / "node.pem", keys / "node.key")
         self.known_brokers = keys / "brokers.txt"  # hosts and controllers only
         self.inside_addresses = keys / "inside.txt"  # likewise
-        self.hardware = keys / "hardware.json"  # on which a host's key was made, if it joined unattended
-        self.joining = keys / "joining"  # until such a join has set up the service too
+        self.hardware = keys / "hardware.json"  # of the machine on which a host joined
+        self.joining = keys / "joining"  # until an unattended join has set up the service too
         self.pool_keys = keys / "pool.json"  # brokers only
         tls = (self.credentials.authority, self.credentials.certificate, self.credentials.key)
         self.spares = Spares(keys / "spares.jsonl", self.settings, (self.identity, self.pool_keys, *tls))

@@ -343,6 +343,7 @@ def _check_names(names: list[tuple[str, str]], meanings: dict[str, str]) -> dict
                 Code.CONFLICT,
                 f"{name} is the name of {taken}, so it cannot name {meaning}. Names of nodes, labs and "
                 "campuses are unique across the pool: choose another.",
+                Subcode.NAME_TAKEN,
             )
     return checked
 
