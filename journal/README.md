@@ -51,7 +51,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [save-latency](save-latency.md), [standbys](standbys.md) | Quicker saves, and restores that are ready beforehand |
 | Speed | [lost-time](lost-time.md), [baselines](baselines.md) | The scheduling policies, and their rivals |
 | | [computing-jobs](computing-jobs.md) | What jobs that really compute lose, and what each change gained |
-| | [cpu-for-each-gigabyte](cpu-for-each-gigabyte.md), [admitting-captures](admitting-captures.md) | Where a save's CPU goes; pauses on a full host |
+| | [cpu-for-each-gigabyte](cpu-for-each-gigabyte.md), [admitting-captures](admitting-captures.md), [planned-stops](planned-stops.md) | Where a save's CPU goes; a full host; saving before a hold |
 | | [two-levels](two-levels.md), [drafts-on-the-peer](drafts-on-the-peer.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
 | | [controller](controller.md) | The controller's states and services |

@@ -50,5 +50,22 @@ The leader knew shares and guessed at hosts, while campuses kept hosts for waiti
 A host is reserved only when a job is about to be overtaken, and counts in its user's share at once. So fairness itself limits how many a user gets, and a pool without rivals idles nothing.
 Campuses still keep hosts for restores, which have no turn to wait for, and clear disks of copies, which the leader cannot see.
 
+`python -m drills.bench.shares` simulates the target pool's twin under a backlog, with 60 users of one size each. Those of large jobs come to a full pool. The table has hours 30 to 36, and each size's slots as a percentage of an equal share.
+
+| Hosts that may be reserved | Churn, seed | Cores busy, % | 1 core | 2 cores | 6 GB | 4 cores | 15 GB | 8 cores |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | Yes, 2 | 97 | 59 | 145 | 80 | 185 | 145 | 213 |
+| **15%** | Yes, 2 | 99 | 99 | 103 | 104 | 101 | 92 | 103 |
+| 5% | Yes, 1 | 98 | 98 | 100 | 97 | 104 | 100 | 126 |
+| Before | None, 1 | 96 | 90 | 96 | 97 | 117 | 104 | 170 |
+| **15%** | None, 1 | 97 | 104 | 103 | 109 | 100 | 83 | 56 |
+| 5% | None, 1 | 99 | 119 | 106 | 111 | 40 | 77 | 27 |
+
+We expected the old design to starve large jobs. Here it gave them too much, and users of one core too little. We did not trace why.
+Without churn the new one is slower to reach a share: a reserved host counts as hers while it empties, which takes most of a day for eight cores. The old one got there in a day, with as few as 89% of cores busy. With churn, returning hosts come empty.
+The share of 15% was chosen on seed 1 without churn, and one or two users have jobs of eight cores.
+
+With 4,000 hosts and 300 users, a round that reserved for every user took the leader 0.5 s. It now reserves for eight, in 0.06 s.
+
 ## What it does not do
 Past use is forgotten. Where disk runs out before cores and memory do, one job of each size waits on a campus, in the order of their coming.

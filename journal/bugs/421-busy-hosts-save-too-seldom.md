@@ -1,6 +1,6 @@
 # 421: heavy jobs on busy hosts are saved too seldom
 
-State: open.
+State: open only where no host has the memory for a draft.
 
 **Found by** [the journal](../the-hour.md). The first `hour-twin` collapsed as captures piled up, and on hosts that lend every core a heavy job waits over 15
 minutes for a save.
@@ -16,4 +16,7 @@ minutes for a save.
 
 The memory beyond what was lent, the 1,961 GB a day and the campus of 7,000 hosts were not tried.
 
-**Test.** An expected failure in `tests/site/test_site_open_bugs.py`.
+**Since drafts and the cheaper data path,** the same job of 2 GB, among hosts that lend every core, has a draft every 654 s if one of them has the memory. With none, it is saved every 2,109 s, which is all that 80 GB a day allow.
+With that budget lifted it is 927 s, the interval that loses least. So the CPU no longer decides it. A `checkpoint_every` is kept in either case.
+
+**Tests.** In `tests/site/test_site_planned_stops.py`, and an expected failure in `tests/site/test_site_open_bugs.py`.

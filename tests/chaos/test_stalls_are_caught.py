@@ -2,7 +2,9 @@
 
 import pytest
 
+from drills.chaos.duties import Duties
 from drills.chaos.trial import run_seed
+from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import NORTH, SOUTH, cancel, start_on_north, switch_off
@@ -28,10 +30,24 @@ def test_the_oracle_objects_when_a_new_job_takes_a_far_slot_from_a_restore(monke
         free_far_slots_while_restores_wait()
 
 
+def drain_the_host_of_a_job():
+    pool = Pool()
+    users, job = Users(pool, pool.random), pool.saved_job()
+    users.owners[job], host = "ada", pool.runner(job).node
+    pool.call(lambda core: core.drainer.set(host, True))
+    pool.run_until(Duties(pool, users).check, 200, step=2.0)
+
+
+def test_a_job_that_is_left_on_a_drained_host_is_caught(monkeypatch):
+    drain_the_host_of_a_job()
+    monkeypatch.setattr("tidepool.site.reconcile.running.wanted_move", lambda *_: None)
+    with pytest.raises(Broken, match="could have been moved"):
+        drain_the_host_of_a_job()
+
+
 @pytest.mark.parametrize(
     ("target", "duty"),
     [
-        ("tidepool.site.reconcile.running.wanted_move", "moved"),
         ("tidepool.site.reconcile.saving.Saving.order_next", "saved"),
         ("tidepool.site.reconcile.candidates.Candidates.begin", "started"),
     ],

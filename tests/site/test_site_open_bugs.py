@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
 from tests.chaos.scripted import LONG, Pool
+from tidepool.model.fleet import CampusPlan
 
 
 def open_bug(reason):
@@ -53,3 +54,22 @@ def test_a_clone_that_reaches_a_new_controller_first_costs_its_twin_no_job():
     pool.heal()
     pool.run(60)
     assert [run.machine for run in pool.starts(job)] == [twin]
+
+
+@open_bug("bug 2781: saves wait for the whole copy that a nearer holder needs")
+def test_saves_go_on_while_a_copy_comes_home_across_a_thin_uplink():
+    north = [Desktop(f"north-{lab}1", "north", f"north-{lab}") for lab in "ab"]
+    south = [Desktop(f"south-{lab}1", "south", f"south-{lab}", 0) for lab in "ab"]
+    pool = Pool((*north, *south), (CampusPlan("north", uplink=2 * MIB),))
+    pool.streaming_share = 1.0  # so that a runner holds only its delta
+    *others, near = (pool.machines[each.name] for each in (*south, *north))
+    for machine in (*others, near):
+        machine.kill()
+    for machine in others:
+        machine.start()
+    pool.run(10)
+    job = pool.saved_job(replace(LONG, size=200 * MIB, delta_size=MIB), 900, checkpoint_every=10.0)
+    pool.until_saved(job)
+    near.start()
+    for _ in range(5):
+        pool.until_saved(job, 130)

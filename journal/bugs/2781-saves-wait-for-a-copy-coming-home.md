@@ -1,0 +1,12 @@
+# 2781: saves wait while a whole copy comes home across a thin uplink
+
+State: open. It costs time only if the runner is lost meanwhile.
+
+**Found by** `python -m drills.chaos --seeds 422083 --streams --crowd --snapshots`: a job that asked for a save every 10 s had none for 130 s.
+
+**Cause.** Both holders were on another campus, and a lab at home came free. One holder is then swapped between saves. The runner holds only a delta, so the new holder must get the base across the uplink, and the next save waits for that.
+
+**Tried.** Asking the runner for a whole capture, which would go by the campus's own links. The save still waited, since the base's transfer keeps its place as the one way to that holder.
+And a capture that is due at once is ordered before the swap. A fix needs all three.
+
+**Test.** An expected failure in `tests/site/test_site_open_bugs.py`.
