@@ -46,10 +46,8 @@ class Backlog:
         if save.capture or self._transfers.of(job):
             return False
         runner = state.runner_of(job)
-        if runner and not runner.run and job.run.phase is RunPhase.GRACE and state.detector.is_in_grace():
-            self._jobs[job] = (
-                None  # its runner has yet to find us, and a timer is set for the end of the grace
-            )
+        if runner and not runner.run and record.state is JobState.RUNNING and state.detector.is_in_grace():
+            self._jobs[job] = None  # its runner has yet to find us, and until then there is nothing to do
             return True
         if (instance := self._undisturbed(job)) is None or instance.uploading:
             return False

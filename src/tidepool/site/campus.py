@@ -66,6 +66,7 @@ CHORES_SECONDS = 2.0
 RESYNC_SECONDS = 300.0
 MOST_ROUNDS = 200  # of reconciling, for one batch of events
 LEAST_FROM_BACKLOG = 4  # jobs a turn, however much else there is
+BACKLOG_ROUNDS = 50  # a turn, since every step of a save waits for its end
 
 log = logging.getLogger(__name__)
 
@@ -242,7 +243,9 @@ class CampusCore:
             return False
         if not self._is_settled:  # or no copy would set out for as long as there are jobs to look at
             self.state.links.grant(must_stop)
-        while self._settle(must_stop):
+        for _ in range(BACKLOG_ROUNDS):
+            if not self._settle(must_stop):
+                break
             if not self._backlog or must_stop():
                 return True
             if not self._take_from_backlog(must_stop):
