@@ -25,6 +25,7 @@ EXTREMES = {
     "cores": [1, limits.MAX_CORES],
     "labels": [("x" * 63,)],
     "architecture": ["x" * 63],
+    "campuses": [("campus1",), ("campus1",) * 1_000, ("x" * 63,), ("",)],
     "time_limit": [*TINY, limits.MAX_SECONDS],
     "retries": [limits.MAX_RETRIES],
     "checkpoint_every": [*TINY, limits.MAX_SECONDS],
