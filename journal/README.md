@@ -18,6 +18,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [trusting-the-ledger](trusting-the-ledger.md) | Damaged, copied and restored ledgers, full disks, and usage across a failover |
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [leader-at-scale](leader-at-scale.md) | Paced commits, followers of output, cold files, and 40,000 jobs |
+| | [cost-of-the-servers](cost-of-the-servers.md) | 32,000 jobs with output and 64,000 without: the profile, each cut, and a failover |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
 | | [vault-batches](vault-batches.md) | Four times the saves and ends: batches, one sync, cheap pings and one core |
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |

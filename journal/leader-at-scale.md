@@ -164,10 +164,4 @@ come from 9 s in place of 15, but the last at 39 s in place of 24. And a campus 
 **Encoding the saves file once.** It was turned into lists, and then encoded twice. With 3,653 jobs (1.9 MB) a write's encoding took 20 to 25 ms, and now takes 5.0 to 5.4, for the same bytes.
 Appending would save the rest, and the disk's writes, but needs a new format.
 
-### What is left, in order
-1. Measure the steady state, and a failover in it. Warming up takes several minutes.
-2. In a rush, look for shorter queues when a link eases, and not every 3 s for each job. Keep each band's sum in the link scheduler, where `_victims` sorts a link's flows at every grant.
-   Keep each host's awaited bytes, which `disk_for` adds up at every draw.
-3. The leader's samples are mostly sockets and HTTP. Let followers hold the waits for output, and pass reads on in batches. Then gather the messages to a controller over several commits.
-4. Append to the saves file, and look for cold records only among those that have changed.
-5. Make `Assign` incremental, if the failover shows a need.
+The steady state, a failover in it, and what was done about them are in [the cost of the servers](cost-of-the-servers.md).

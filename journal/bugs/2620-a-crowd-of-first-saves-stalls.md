@@ -11,3 +11,5 @@ State: fixed.
 **Fix.** A controller that is behind puts off first saves that have not begun, and the timers of undisturbed jobs (`site/backlog.py`). See [the figures](../leader-at-scale.md).
 
 **Test.** `test_a_controller_that_is_behind_finishes_some_saves_before_it_begins_all` in `tests/site/test_site_crowds.py`.
+
+**Read again,** and [tried under faults](../cost-of-the-servers.md#the-backlog-read-again). A save for which its runner waits could be put off, and no longer is.
