@@ -207,3 +207,8 @@ def test_drafts_stop_going_by_relay_to_the_runners_own_lab_once_it_is_known_to_b
         for order in (each.order for each in sessions if each.relay):
             within[order.id] = order.source.name[:-1] == order.target.name[:-1]
     assert len(within) > 20 and sum(within.values()) <= 3
+
+
+def test_a_job_that_has_moved_to_another_campus_has_its_old_checkpoint_cross_once():
+    result = run_seed(42001211, streams=True, crowd=True, snapshots=True, networks=True)
+    assert not result.promise, result.how

@@ -154,6 +154,11 @@ class Transfers:
         sources = [each for each in sources if each not in waiting and can_connect(each, target)]
         if not sources:
             return False
+        if feed := self._crossing(job, shipping, sources, target, waiting):
+            self.ship(job, shipping, sources, feed.target)  # which may hasten it
+            if not (feed.rate and feed.may_chain):
+                return True  # its start and its end each bring the job here again
+            sources = [feed.target]
         size, since = max(shipping.size, self._needs.get(job.id, 0)), shipping.since
         if refusal := self._refusals.get(job.id):
             if not state.clock.reached(refusal.retry_at):
@@ -254,6 +259,26 @@ class Transfers:
         else:
             sources = state.sources(job, shipment.checkpoint)
             state.health.transfer_failed(job, leg.source, shipment.target, fault, sources)
+
+    def _crossing(
+        self, job: Job, shipping: Shipping, sources: list[Host], target: Host, waiting: list[Host]
+    ) -> Shipment | None:
+        """One that already brings it to the target's campus, so that it need cross the uplinks only once."""
+        campus = target.lab.campus
+        if shipping.priority is Priority.RESTORE or any(each.lab.campus == campus for each in sources):
+            return None
+        for host, each in self.of(job).items():
+            if (
+                each.checkpoint == shipping.checkpoint
+                and host.lab.campus == campus
+                and host not in waiting
+                and can_connect(host, target)
+                and not (each.in_memory or each.crawl_seconds)
+                and all(leg.most_rate == inf for leg in each.legs)
+                and self._state.health.broke_at(job, host, target) == -inf
+            ):
+                return each
+        return None
 
     def _is_in_vain(self, shipment: Shipment, leg: Leg) -> bool:
         """Its source or relay has gone, it needs no relay, or it crawls where another source would not."""
