@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import force_setattr, replace
 
+from drills.chaos import worker as workers
 from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.errors import Code, TidepoolError
@@ -75,6 +76,31 @@ def test_a_job_whose_host_goes_before_the_save_is_held_and_not_restored(pool, is
     assert save(pool, job, then_hold=True).failed == 1
     assert (pool.status(job).state, pool.oracle.records[job].checkpoint) == ("held", draft)
     assert len(pool.starts(job)) == 1
+
+
+def in_a_slow_move(pool, monkeypatch, prepare_seconds=1e6):
+    job = pool.saved_job(checkpoint_every=None)
+    monkeypatch.setattr(workers, "PREPARE_SECONDS", (prepare_seconds,))
+    pool.call(lambda core: core.drainer.set(pool.runner(job).node, True))
+    pool.run(90)
+    assert pool.status(job).at_risk_seconds > 80
+    return job
+
+
+def test_a_hold_calls_off_a_move_and_keeps_the_work_since_it_began(pool, monkeypatch):
+    job = in_a_slow_move(pool, monkeypatch)
+    assert not save(pool, job, then_hold=True).unsaved
+    assert pool.status(job).state == "held"
+    assert lost_seconds(pool, job) < 5
+
+
+@pytest.mark.parametrize(("prepare_seconds", "arrives"), [(1e6, False), (100.0, True)])
+def test_a_moving_job_is_called_saved_only_if_it_is(pool, monkeypatch, prepare_seconds, arrives):
+    job = in_a_slow_move(pool, monkeypatch, prepare_seconds)
+    printed = len(pool.starts(job)[0].lines)
+    is_called_saved = not save(pool, job).unsaved
+    assert is_called_saved == (len(pool.oracle.output(pool.oracle.records[job])) >= printed)
+    assert len(pool.starts(job)) == 1 + arrives
 
 
 def test_a_release_calls_off_a_hold_that_still_waits_but_cannot_raise_its_limits(pool):

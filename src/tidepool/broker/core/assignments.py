@@ -198,6 +198,13 @@ class Assignments:
                     return controller
         return current if current.address != appointment.address else None
 
+    def hears_save_requests(self, campus: CampusName | None) -> bool:
+        """Whether it has a controller, and not one of 0.4.0, which would never answer."""
+        if campus is None or campus not in self._outbox.routes:
+            return False
+        controller = self.connected.get(self.appointments[campus].controller)
+        return controller is not None and controller.has_relay
+
     def _can_serve(self, controller: Controller, campus: CampusName) -> bool:
         """One of 0.4.0 drops its link at a job that it cannot read, and so would lose its own campus too."""
         if controller.has_relay or controller.home == campus:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import cancellations, transitions
 from tidepool.broker.core.admission import require_offered
+from tidepool.broker.core.assignments import Assignments
 from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.exports import Exports
@@ -42,6 +43,7 @@ class Control:
         storage: Storage,
         exports: Exports,
         dependencies: Dependencies,
+        assignments: Assignments,
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
@@ -50,6 +52,7 @@ class Control:
         self._storage = storage
         self._exports = exports
         self._dependencies = dependencies
+        self._assignments = assignments
 
     def hold(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
         return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD, by_admin=by_admin))
@@ -76,7 +79,7 @@ class Control:
         records = _records(*self._jobs.owned(user, job))
         asked = [each for each in records if each.save_request and each.state not in FINAL_STATES]
         pending = [each for each in asked if each.pending_save]
-        unserved = sum(each.campus not in self._outbox.routes for each in pending)
+        unserved = sum(not self._assignments.hears_save_requests(each.campus) for each in pending)
         return Saving(0, len(pending), unserved, len(asked) - len(pending))
 
     def cancel(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:

@@ -97,7 +97,9 @@ class BrokerCore:
         self.admission = Admission(
             outbox, jobs, queue, accounts, directory, storage, exports, dependencies, clock, settings
         )
-        self.control = Control(outbox, jobs, histories, directory, storage, exports, dependencies)
+        self.control = Control(
+            outbox, jobs, histories, directory, storage, exports, dependencies, assignments
+        )
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         unheard = UnheardHosts(snapshot, outbox, members, self.control)
         self.merged = frozenset(snapshot.raw(Table.MERGED))

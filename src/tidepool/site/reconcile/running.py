@@ -79,12 +79,12 @@ class Running:
         has_ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
         shown = JobState.FINISHING if has_ended else JobState.RUNNING
         is_at_work = bool(instance.epoch) and not has_ended
-        if has_ended or job.save.capture:
+        if has_ended or job.save.capture or job.record.pending_hold:
             job.run.leaves_for = None
         # A move begins with a save, and would keep its slot for as long as there can be none.
         is_unsaved = instance.trouble or job.has_nowhere_to_save
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
-        move = wanted_move(job, runner, state) if may_move else None
+        move = wanted_move(job, runner, state) if may_move and not job.record.pending_hold else None
         move = move_from_cut_off(job, runner, has_ended, state) or move
         if has_ended and not move:
             self._restoring.enter(job, RunPhase.FINISHING)

@@ -1,0 +1,10 @@
+"""A user's request for a save, as the leader counts it."""
+
+from tests.broker_core.harness import Pool
+
+
+def test_nobody_waits_for_a_controller_of_0_4_to_answer():
+    pool = Pool()
+    job = pool.running()
+    saving = pool.core.control.save("ada", job, then_hold=True)
+    assert (saving.pending, saving.unserved) == (1, 1)
