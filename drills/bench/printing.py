@@ -75,12 +75,12 @@ def _brokers_of(pool: Path) -> list[Folder]:
     return [Folder.load(path) for path in pool.glob("nodes/broker*")]
 
 
-async def _patiently(call: Callable[[], Awaitable[T]]) -> T:
+async def _patiently(call: Callable[[], Awaitable[T]], *also: Code) -> T:
     while True:
         try:
             return await call()
         except TidepoolError as error:
-            if error.code not in PASSING_CODES:
+            if error.code not in (*PASSING_CODES, *also):
                 raise
         await asyncio.sleep(RETRY_SECONDS)
 
@@ -164,7 +164,10 @@ class PrintingHost(ImitatedHost):
     async def _prepare(self, effect: effects.MakeCandidate) -> None:
         job, inputs = effect.job, effect.order.spec.inputs
         if inputs and not effect.order.record.saved:
-            download = _patiently(lambda: self._vault.download_inputs(job, inputs, _BlobsInMemory()))
+            # A new leader knows of no invitation, until a controller repeats it or discards the candidate.
+            download = _patiently(
+                lambda: self._vault.download_inputs(job, inputs, _BlobsInMemory()), Code.FORBIDDEN
+            )
             await self._timed("inputs", job, download)
         super()._imitate(effect)
 
