@@ -98,3 +98,8 @@ def test_a_job_that_has_failed_on_every_host_goes_back_to_where_it_failed_least(
 def test_a_restore_that_a_copy_leaves_a_little_short_of_disk_goes_before_a_new_job():
     result = run_seed(5172, crowd=True, restricted=True, streams=True)
     assert not result.promise, result.how
+
+
+def test_a_job_that_resumes_anothers_snapshot_takes_a_freed_slot_before_the_queue():
+    result = run_seed(423068, crowd=True, snapshots=True, streams=True, dear_writes=True)
+    assert not result.promise, result.how

@@ -16,6 +16,7 @@ from tidepool.site.reconcile.moves import Move
 from tidepool.site.state import CampusState
 
 MEMORY_A_CORE = 2 << 30
+RESUMED_RIPE_SECONDS = 2.5  # other campuses look for slots every 2 s, and the queue gets them after 3
 SHORT_QUEUE = 10
 WAITERS_A_SECOND = 10  # of a longer one, that are offered every host afresh
 
@@ -87,6 +88,8 @@ class SlotQueue:
         now, tuning, seen = self._state.clock.now, self._state.tuning, self._waiters[job].had_room
         first, last = seen.get(host, (now, now))
         seen[host] = (first := first if now < last + tuning.ripe_seconds else now), now
+        if job.is_restore:  # it resumes another job's snapshot, and so must ripen before the queue's jobs do
+            return not self._state.clock.reached(first + RESUMED_RIPE_SECONDS)
         return now < first + tuning.ripe_seconds
 
     def leave(self, job: Job) -> None:
