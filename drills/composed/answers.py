@@ -22,7 +22,8 @@ def outside(recipe: Recipe, folder: Path) -> Answer:
     shutil.copy(PROGRAM, work)
     env = {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}", "TMPDIR": str(folder)}
     env |= dict.fromkeys(("OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"), "1")
-    script = f"trap 'jobs -p | xargs -r kill' EXIT\n{recipe.script.replace('exec python3', 'python3')}"
+    tidy = "trap 'jobs -p | xargs -r kill' EXIT\n"  # which also drops the script's own trap, as `exec` would
+    script = tidy + recipe.script.replace("exec python3", f"{tidy}python3")
     with open(folder / "stdout", "ab") as stdout, open(folder / "stderr", "ab") as stderr:
         run = partial(subprocess.run, ["bash", "-c", script], cwd=work, env=env, stdin=subprocess.DEVNULL)
         while (done := run(stdout=stdout, stderr=stderr)).returncode == _RUN_AGAIN:
