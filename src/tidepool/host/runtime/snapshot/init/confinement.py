@@ -24,10 +24,17 @@ class Confinement(Part):
         self._oom_score, self._nice = oom_score, nice
 
     def check(self, job: Job) -> None:
+        # A restore opens files before it makes threads, and has another engine.
+        absent = {str(id) for each in job.processes for id in each.threads if id != each.pid} | {
+            str(job.engine)
+        }
         for process in job.processes:
-            for each in process.descriptors:
-                if _is_private(each.target) or _is_of_a_passing_thread(each.target):
-                    raise passing(f"{process.name} has {each.target} open")
+            for path in (
+                os.readlink(f"/proc/{process.pid}/cwd"),
+                *(each.target for each in process.descriptors),
+            ):
+                if _is_private(path) or _is_of_a_passing_thread(path) or absent & _owners(path):
+                    raise passing(f"{process.name} has {path} open")
 
     def save(self, job: Job) -> "dict[int, int]":
         return {each.pid: resource.prlimit(each.pid, resource.RLIMIT_NOFILE)[0] for each in job.living}
@@ -89,6 +96,12 @@ def _check_files(process: Process, mounts: "set[str]", ours: "set[tuple[int, int
 def _is_private(path: str) -> bool:
     owner = path.split("/")[2] if path.startswith("/proc/") else ""
     return owner.isdigit() and int(owner) < REAPER_PID and path.rpartition("/")[2] not in (*_PUBLIC, owner)
+
+
+def _owners(path: str) -> "set[str]":
+    """The ids in /proc/ID and /proc/ID/task/ID."""
+    parts = path.split("/") if path.startswith("/proc/") else []
+    return set(parts[2:5] if parts[3:4] == ["task"] else parts[2:3])
 
 
 def _is_of_a_passing_thread(path: str) -> bool:

@@ -1,0 +1,42 @@
+"""A file of /proc that a job has open comes back, or declines the snapshot. A restore makes threads last."""
+
+import pytest
+
+from tidepool.host.runtime.interface import Declined
+
+OPENS = """import subprocess, threading
+(thread := threading.Thread(target=threading.Event().wait, daemon=True)).start()
+ended = subprocess.Popen("true"); os.waitid(os.P_PID, ended.pid, os.WEXITED | os.WNOWAIT)
+gone = subprocess.Popen("cat", stdin=-1)
+own, other, zombie = os.getpid(), thread.native_id, ended.pid
+file = os.open(f"/proc/%s", os.O_RDONLY); gone.communicate(); move()
+"""
+PATHS = [
+    *("{own}/task/{own}/stat", "{own}/task/{other}/stat", "{own}/task/{other}", "{own}/task"),
+    *("{other}/task/{other}/stat", "{other}/task/{own}/stat", "{other}/stat", "{other}"),
+    *("{zombie}/stat", "{zombie}/task/{zombie}/stat", "{gone.pid}/stat", "{gone.pid}/task/{gone.pid}/stat"),
+]
+ENGINES = """open("waiting", "w").close()
+while True:
+    for pid in set(filter(str.isdigit, os.listdir("/proc"))) - {"1", str(os.getpid()), str(os.getppid())}:
+        file = os.open(f"/proc/{pid}/stat", os.O_RDONLY)
+        while os.access("waiting", os.F_OK): time.sleep(0.005)
+        raise SystemExit
+"""
+
+
+@pytest.mark.parametrize(
+    "program", [*(OPENS % path for path in PATHS), ENGINES], ids=[*PATHS, "the engine's"]
+)
+async def test_it_is_never_saved_and_then_restored_nowhere(start, program):
+    job = await start(python=program)
+    await job.at_move()
+    try:
+        saved = await job.save()
+    except Declined as reason:
+        assert "/proc/" in str(reason) and "open" in str(reason)
+    else:
+        await job.restore(saved)
+    job.go_on()
+    result = await job.finish()
+    assert result.outcome.is_success, result
