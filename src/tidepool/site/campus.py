@@ -92,6 +92,7 @@ class CampusCore:
         self._records = Records(state, self._membership, self._reconciler, self._pacer, self._admission)
         self._remote_slots: dict[tuple[Host, JobId], float] = {}
         self.overruns = 0
+        self.awaits_hellos = False  # of summoned hosts, which go before the backlog
         self.mishaps = Mishaps(state)
         self._is_settled = True  # or the last turn ran out of time
         self._backlog = Backlog(state, self._transfers)
@@ -243,7 +244,7 @@ class CampusCore:
             return False
         if not self._is_settled:  # or no copy would set out for as long as there are jobs to look at
             self.state.links.grant(must_stop)
-        for _ in range(BACKLOG_ROUNDS):
+        for _ in range(1 if self.awaits_hellos else BACKLOG_ROUNDS):
             if not self._settle(must_stop):
                 break
             if not self._backlog or must_stop():

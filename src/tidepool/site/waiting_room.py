@@ -20,6 +20,10 @@ class WaitingRoom:
         self._queue: deque[Connection] = deque()
         self._unanswered: set[Connection] = set()
 
+    @property
+    def is_summoning(self) -> bool:
+        return bool(self._queue or self._unanswered)
+
     def campuses(self) -> list[CampusName]:
         return list(self._campuses)
 
