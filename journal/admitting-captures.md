@@ -35,3 +35,14 @@ A pool and one job of 30 MiB were confined to two cores, beside two busy process
 The engine is in the session of the sandbox's process 1, which was lowered with the job's. It is now raised for each dump. It does not stay raised, since process 1 also answers the job's trapped calls, and would do that work at the owner's priority.
 
 Linux lets ordinary users change only one session's priority every 0.1 s, so now and then a dump is not raised. An agent that runs as a service has cgroups, in which sessions do not count and all of it gives way to the owner. We did not measure that.
+
+## Losing a full host
+
+`python -m drills.bench.lost_host` loses a host with eight jobs and 15 of others' copies. The whole pool had three cores of a busy machine, and each row is one run. Every restored state was exact.
+
+| | Restores: median; worst, s | Repairs: median; worst, s |
+|---|--:|--:|
+| Killed, with jobs of 40 MiB | 1.8; 2.8 | 4.1; 5.5 |
+| Silent, with jobs of 100 MiB | 5.5; 7.0 | 9.9; 13.5 |
+
+Restores went before repairs, as they should, and nothing was changed. The silent host misses the aim of 5 s, of which 3 are its silence. It was not run with cores to spare.

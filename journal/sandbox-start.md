@@ -31,3 +31,14 @@ At the same load, a minimal bubblewrap around `true` took 21 ms and a Python wit
 From due to running again, a program with 32 MiB and no cost of its own took 0.22 s by exit 85, and 0.07 s when it wrote the same file and offered. With a mapped file it took 0.019 s.
 So the pool adds about 0.17 s to a program that needs 1.3 s to save and 5 s to start. The loss goes with the root of the cost, so that is 0.02 points of its 1.7%, and 0.01 for a program that offers.
 Whatever those programs lose beyond their floor is not lost between due and running again.
+
+## With snapshots
+
+On three cores of a busy machine, in turn with 40bde371, a job took 113, 117 and 125 ms against 127, 124 and 127. Nothing here was changed for it, and the aim is still missed.
+Of the CPU, process 1 takes about 30%, bubblewrap 14%, and the agent and the servers half. Of process 1's 15 ms of imports, 7 are `json`.
+Importing that later was not tried: a container's process 1 no longer sees the host's Python by then, and an upgrade may have replaced it. It would not reach 80 either.
+
+## The idle agent
+
+`python -m drills.bench.idle_agent` gave 0.40, 0.35 and 0.35% of a core with two jobs at 40bde371, and then 0.30, 0.29 and 0.31, side by side on a busy machine. The aim is 0.3.
+Half of its event loop's time was the look, each second, at the priority of a job's sessions, which a host with cgroups does not need. That now reads one file for each session, and shares the clock's waking. The two changes were not timed apart.

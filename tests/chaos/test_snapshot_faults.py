@@ -100,6 +100,7 @@ def test_a_restore_that_a_copy_leaves_a_little_short_of_disk_goes_before_a_new_j
     assert not result.promise, result.how
 
 
-def test_a_job_that_resumes_anothers_snapshot_takes_a_freed_slot_before_the_queue():
-    result = run_seed(423068, crowd=True, snapshots=True, streams=True, dear_writes=True)
+@pytest.mark.parametrize("seed", [423068, 426073], ids=["the queue", "another campus's like it"])
+def test_a_job_that_resumes_anothers_snapshot_takes_a_freed_slot_before(seed):
+    result = run_seed(seed, crowd=True, snapshots=True, streams=True, dear_writes=True)
     assert not result.promise, result.how

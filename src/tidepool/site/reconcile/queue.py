@@ -80,7 +80,7 @@ class SlotQueue:
 
     def is_unripe(self, job: Job, host: Host) -> bool:
         """Of a host that has room for it. As the broker does for the jobs in its own queue (rule 13)."""
-        is_kept_afar = job.is_restore and not host.local
+        is_kept_afar = job.id in host.ready_for
         if is_kept_afar or not (job.is_new and self.has(job) and self._state.fleet.other_labs):
             return False
         if not host.room_for(job.id).fits(job.room_on(host)):
