@@ -249,6 +249,16 @@ def test_a_save_forgives_earlier_kills(pool, job):
     assert pool.record(job).state is JobState.RESTORING
 
 
+def test_it_does_so_even_if_it_comes_too_soon_to_forgive_an_exit(pool, job):
+    pool.end(job, Cause.KILLED, None)
+    pool.claim(job, "north-a2")
+    exited = Ending(Outcome(Cause.EXITED, 1))
+    assert not pool.change(job, site.End(pool.record(job).epoch, exited, 1000.0, doubted=True))
+    assert not pool.claim(job, "north-a2") and not pool.save(job)
+    pool.end(job, Cause.KILLED, None)
+    assert pool.record(job).state is JobState.RESTORING
+
+
 def test_a_job_past_its_limit_is_held_and_released_with_more(pool, job):
     pool.save(job)
     pool.end(job, Cause.MEMORY_LIMIT)

@@ -73,3 +73,22 @@ def test_saves_go_on_while_a_copy_comes_home_across_a_thin_uplink():
     near.start()
     for _ in range(5):
         pool.until_saved(job, 130)
+
+
+@open_bug("bug 2756: a copy is taken to be as large as all the versions that its holders keep")
+def test_a_drained_job_moves_to_a_host_that_just_fits_it():
+    pool = Pool((*grid("north", 3, 1), Desktop("tight", "north", "north-d", spare_disk=80 * MIB)))
+    pool.streaming_share = 1.0
+    for machine in pool.machines.values():
+        machine.kill()
+        machine.start()
+    pool.run(30)
+    pool.machines["tight"].lend(False)
+    program = replace(LONG, size=96 * MIB, delta_size=MIB // 2, step_seconds=1.5)
+    job = pool.saved_job(program, disk=128 * MIB, checkpoint_every=3.0)
+    for _ in range(2):  # so that its holders have no slot
+        pool.submit(replace(LONG, safe_every=0))
+    pool.run(10)
+    pool.machines["tight"].lend(True)
+    pool.call(lambda core: core.drainer.set(pool.status(job).host, True))
+    pool.until(lambda: pool.status(job).host == "tight", 130)

@@ -46,11 +46,13 @@ class Histories:
         )
 
     def killed_on(self, record: JobRecord) -> list[HostName]:
-        """Those of the record's faults that were kills."""
+        """The record's faults that were kills, with no save since. An exit may have kept older ones."""
         if not record.faults:
             return []
         faults = [each for each in self.of(record.id) if each.cause in OWN_FAILURES]
-        return [each.host for each in faults[-len(record.faults) :] if each.cause is Cause.KILLED]
+        saved = record.saved.checkpoint.number if record.saved else 0
+        kills = (each for each in faults[-len(record.faults) :] if each.cause is Cause.KILLED)
+        return [each.host for each in kills if each.saved_checkpoint >= saved]
 
     def follow(
         self, old: JobRecord, new: JobRecord, why: str, outcome: Outcome | None = None, ran: float = 0.0
