@@ -82,3 +82,21 @@ def test_a_snapshot_that_does_not_end_is_reported_until_it_does():
     assert "under way" in host.instance.trouble
     host.captured(FIRST)
     assert not host.instance.trouble
+
+
+@pytest.mark.parametrize("is_killed_too", [False, True])
+def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlived_its_pause(is_killed_too):
+    host = Script(spec=SPEC).run()
+    host.wait(30)
+    assert host.step(events.SafePoint) == "Capture"
+    assert host.tell(events.Leaving()) == ""
+    host.wait(3)
+    host.captured(FIRST)
+    assert host.instance.proposal is None
+    if is_killed_too:
+        host.step(events.Stopped, Outcome(Cause.EXITED, 0))
+    host.wait(1)
+    if is_killed_too:
+        assert (host.instance.proposal, host.instance.ending.outcome.cause) == (None, Cause.LOST)
+    else:
+        assert host.instance.proposal.must_be_saved and not host.instance.ending

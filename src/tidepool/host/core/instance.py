@@ -92,6 +92,7 @@ class Instance:
         self._steady_bytes = 0  # of its state, which its next capture is unlikely to hold
         self._move: Outcome | None = None  # how it is to end, once its next checkpoint is saved
         self._parting: Outcome | None = None  # how it ends, whatever it does, once the agent is stopping
+        self._doubted_until: float | None = None  # of a capture that was under way then
         self._is_saved_to_move = False  # by the news in hand
         self._freshness = Freshness()
         self._has_tried_to_move = self._lost_its_end = False
@@ -162,6 +163,10 @@ class Instance:
         return max(self.memory_room - self.needs.memory, 0) if self.has_directory else 0
 
     @property
+    def offered(self) -> Proposal | None:
+        return self.proposal if self._doubted_until is None else None
+
+    @property
     def _peers_draft(self) -> Checkpoint | None:
         named = self._due.builds_on if self._due else None
         return named if self.draft and self.draft.checkpoint == named else None
@@ -180,7 +185,7 @@ class Instance:
             self.origin,
             self.epoch,
             self._ran(now),
-            self.proposal,
+            self.offered,
             ending,
             self.trouble,
             draft=self.draft,
@@ -257,18 +262,19 @@ class Instance:
     def leave(self, outcome: Outcome, now: float) -> None:
         """After one more save, if that is worth a wait.
 
-        Whatever stops the agent may be signalling the job too. So only a capture counts that begins once the
-        job has outlived that moment, and no end is the job's own.
+        Whatever stops the agent may be signalling the job too. So a capture counts only once the job has
+        outlived that moment, and no end is the job's own.
         """
         if self._parting:
             return
-        is_savable = self.is_runner and self.phase is Phase.RUNNING and not self._capturing
+        is_savable = self.is_runner and self.phase is Phase.RUNNING
         is_savable = is_savable and (self.spec.snapshots or self._has_safe_point)
         if not is_savable or self._ran(now) - self._saved_at < RECENT_SECONDS:
             self.abandon(outcome, now)
             return
         self._move = self._parting = outcome
         self._has_tried_to_move = False
+        self._doubted_until = inf if self._capturing else None
         self._capture_after, self._thinned_until = now + FAILURE_DOUBT_SECONDS, -inf
         self._last_call_at = inf
 
@@ -293,6 +299,8 @@ class Instance:
         self.trouble, self._is_declined = failure.reason, failure.is_declined
         self._retry_seconds = self._next_gap(failure.pause)
         self._capture_after = now + self._retry_seconds
+        if self._doubted_until is not None:
+            self._capture_after, self._doubted_until = self._capture_after + FAILURE_DOUBT_SECONDS, None
 
     def _next_gap(self, pause: float) -> float:
         if not self.spec.snapshots:
@@ -353,6 +361,10 @@ class Instance:
 
     def _run(self, record: JobRecord, now: float) -> None:
         assert self._started_at is not None
+        if self._doubted_until is not None and not self._capturing:  # no signal takes effect in a pause
+            self._doubted_until = min(self._doubted_until, now + FAILURE_DOUBT_SECONDS)
+            if self._has_come(self._doubted_until, now):
+                self._doubted_until = None
         limit = None if self._parting else record.time_limit
         if limit is not None:
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)

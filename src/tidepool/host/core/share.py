@@ -99,7 +99,7 @@ class Share:
             assert self.record is not None
             self._free_draft(instance, self.record)
             instance.advance(self.record, now)
-            state = (instance.ticket, instance.phase, instance.epoch, instance.proposal, instance.trouble)
+            state = (instance.ticket, instance.phase, instance.epoch, instance.offered, instance.trouble)
         if state != self._reported_instance:
             self._reported_instance = state
             self.must_report = True
