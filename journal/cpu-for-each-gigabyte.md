@@ -45,6 +45,8 @@ The idle agent's wakeups halved, since it no longer wakes a thread each second t
 
 ## What was not built
 
+All three were tried later: see [hashing changed pages](hashing-changed-pages.md) and [ciphertext on holders](ciphertext-on-holders.md).
+
 | Idea | What it might gain | Why not |
 |---|---|---|
 | Hash only changed pages | With 150 of 2,000 MiB changed evenly, reading and hashing whole blocks was 28 to 38% of a holder's samples, and 31% of the runner's. | A block's name is in every stored manifest. BLAKE3 is a tree, so the names could stay if each page's inner hash were kept, but its Python library does not give those. A peer does not hash a draft at all. |

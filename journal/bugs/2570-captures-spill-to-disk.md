@@ -15,4 +15,8 @@ State: open.
 | Decline the snapshot | Such a job would never be saved. |
 | Compress held pages | Only a third of the room for most programs, and no help for some. It would be done in the pause. |
 
+We looked again at the first, which is the only one that ends it. The job would stand still until a holder had the pages, which is for as long as the link's queue lasts, or the servers are away (against rule 11).
+So it needs a deadline. At the deadline the pages go to the disk after all, or the snapshot is given up, and behind a long queue the job is then never saved.
+The fix is to book the link before the pause. That changes the order of a save in the controller, and was not built.
+
 **Test.** `test_memory_keeps_off_the_disk_of_a_runner_that_has_none_to_spare` in `tests/acceptance/test_memory_in_snapshots.py`.

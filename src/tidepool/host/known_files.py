@@ -1,7 +1,7 @@
 """Fingerprints of large files that were found right. Checking those takes a fraction of the CPU of a hash.
 
 A disk's damage reaches a job only through a page that is read from it. So what has stayed in the page cache
-since it was checked is not read again. See journal/hashing-changed-pages.md.
+since it was checked is not read again. See journal/cached-data.md.
 """
 
 from __future__ import annotations

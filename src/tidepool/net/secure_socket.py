@@ -1,8 +1,8 @@
 """A secret, authenticated line over any connected socket. The loop and a thread can each use one direction.
 
 TLS proves who the ends are, and carries a new key for each direction. All later bytes are records of
-AES-256-GCM, numbered from 0: a length, and that many bytes with their tag. Python's TLS costs three times the
-CPU, as it copies each byte thrice and 16 KiB at a time. See journal/hashing-changed-pages.md.
+AES-256-GCM, numbered from 0: a length, and that many bytes with their tag. Python's TLS costs more
+CPU, as it copies each byte three times, 16 KiB at a time. See journal/long-records.md.
 """
 
 import asyncio
