@@ -19,7 +19,7 @@ Each cell is CPU seconds on three hosts; MB on one hop; MB that one holder write
 | z3 | 14; 13 | 0.35; 4.6; 12.3 | 0.06; 4.8; 4.8 | 0.11; 5.1; 5.1 |
 | java | 1289; 1270 | 7.27; 588.5; 1271.1 | 5.43; 594.9; 594.9 | 9.70; 666.2; 666.2 |
 
-**Ciphertext won on CPU and on writes, and tied on the wire.** Without Java, its floor by blocks took 39% of the product's CPU, sent 3% more and wrote 30% as much. By pages it took 73%, sent 14% more and wrote 33%.
+**Ciphertext won on CPU and on writes, and tied on the wire.** Without Java, its floor by blocks took 39% of the product's CPU, sent 3% more and wrote 30% as much. By pages it took 73%, sent 14% more and wrote 33%. For Java, where fixed costs matter least, those shares of the CPU were 75% and 133%.
 
 **We kept the product's path all the same,** for these reasons.
 
