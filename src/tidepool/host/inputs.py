@@ -167,17 +167,24 @@ class Inputs:
             container = folders[spec.root].folder if spec.root else None
             yield Mounts(software, data, excess, tuple(folders.items()), container)
 
-    async def require_intact(self, job: JobId, mounts: Mounts) -> None:
-        """Call after a capture or the job's end, and before believing either."""
+    async def require_intact(self, job: JobId, mounts: Mounts, *, on_disk: bool) -> None:
+        """Call after a capture or the job's end, and before believing either.
+
+        `on_disk` is for a job that has read from a disk, and so perhaps past the page cache.
+        """
         asked_at = time.monotonic()
         for bundle, files in mounts.folders:
             async with self._cached[bundle.digest].unpacking:
-                if not await self._is_intact(job, files, asked_at, is_in_use=True):
+                if not await self._is_intact(job, files, asked_at, is_in_use=True, on_disk=on_disk):
                     raise OSError(errno.EIO, "Its software or data was damaged on this host")
 
-    async def _is_intact(self, job: JobId, files: Unpacked, asked_at: float, is_in_use: bool = False) -> bool:
+    async def _is_intact(
+        self, job: JobId, files: Unpacked, asked_at: float, is_in_use: bool = False, on_disk: bool = False
+    ) -> bool:
         if not files.is_damaged:
             await in_thread(files.check, asked_at, is_in_use)
+            if on_disk:
+                await in_thread(files.compare_with_disk, asked_at)
             if files.is_damaged:
                 self._on_damage(f"the unpacked software or data of job {job}")
         return not files.is_damaged

@@ -13,8 +13,9 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.files import tree
 from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
-from tidepool.files.cursor import READ_AND_SEARCH, Cursor
+from tidepool.files.cursor import READ_AND_SEARCH, Cursor, Place
 from tidepool.files.unpack import survey, unpack
+from tidepool.host.direct_reads import is_cached_as_on_disk
 from tidepool.host.known_files import KnownFiles
 from tidepool.host.opened_files import OpenedFiles
 from tidepool.host.runtime.bubblewrap import give_to_jobs
@@ -34,7 +35,7 @@ class Unpacked:
         self.folder = folder
         self.is_damaged = False
         self._bundle, self._source = bundle, source
-        self._read_at = time.monotonic()
+        self._read_at = self._compared_at = time.monotonic()
         remove_tree(folder)  # whatever a broken attempt left
         unpack(bundle, source, folder)
         give_to_jobs(folder)
@@ -60,11 +61,28 @@ class Unpacked:
         else:
             self.is_damaged = True
 
+    def compare_with_disk(self, moment: float) -> None:
+        """After `check`, which reads the page cache. A job that uses `O_DIRECT` sees the disk's bytes."""
+        if self.is_damaged or moment <= self._compared_at or not self.can_be_read:
+            return
+        began, opened = time.monotonic(), self._opened
+        try:
+            entries = self._opened_among(read_index(self._bundle, self._source))
+            with Cursor() as cursor:
+                for entry in (each for each in entries if each.kind is Kind.FILE):
+                    with cursor.file(Place(self.folder, entry.path)) as file:
+                        self.is_damaged |= not is_cached_as_on_disk(file, entry.extents)
+        except (TidepoolError, OSError):
+            self.is_damaged = True
+        if opened:
+            opened.catch_up()
+        self._compared_at = began
+
     def unmap(self) -> None:
         """From any thread, when a job has done with it."""
         self._known.unmap()
 
-    def _has_right_content(self, entries: list[Entry]) -> bool:
+    def _opened_among(self, entries: list[Entry]) -> list[Entry]:
         if opened := self._opened:
             opened.catch_up()
             linked = {each.target for each in entries if each.kind is Kind.HARD_LINK and each.path in opened}
@@ -73,9 +91,12 @@ class Unpacked:
                 for each in entries
                 if each.kind not in (Kind.FILE, Kind.HARD_LINK) or each.path in opened or each.path in linked
             ]
-        entries = self._known.unknown(entries)
+        return entries
+
+    def _has_right_content(self, entries: list[Entry]) -> bool:
+        entries = self._known.unknown(self._opened_among(entries))
         in_place = survey(entries, self.folder, overwrite=True)
-        if opened:
+        if opened := self._opened:
             opened.catch_up()  # so that our own reading leaves the kernel's queue to the jobs
         if is_right := all(entry.path in in_place for entry in entries):
             self._known.confirm()

@@ -41,6 +41,7 @@ class Use:
     directory: int = 0
     mapped: int = 0  # of the directory's files, for writing
     written: int = 0  # to the disk, by the processes that run now
+    ended_reads: int = 0  # from disks, by the command's runs that are over
     peak_memory: int = 0
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # of the whole sandbox
