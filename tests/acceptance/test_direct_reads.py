@@ -20,15 +20,31 @@ with mmap.mmap(-1, 2**20) as table:
 """
 
 
-@pytest.mark.parametrize("then", ["", "time.sleep(600)"], ids=["at its end", "at a save"])
-def test_rot_that_only_the_disk_has_gives_no_wrong_answer(up, mount, tmp_path, then):
+UNCOLLECTED = """
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+if os.fork():
+    with contextlib.suppress(ChildProcessError):
+        os.wait()
+    os._exit(0)
+"""
+UNCOUNTED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2902: its reads are not counted"
+)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [BODY, BODY + "time.sleep(600)", pytest.param(UNCOLLECTED + BODY, marks=UNCOUNTED)],
+    ids=["at its end", "at a save", "in a child that nobody collects"],
+)
+def test_rot_that_only_the_disk_has_gives_no_wrong_answer(up, mount, tmp_path, body):
     world, image = up(labs=['labels = ["rotting"]', "", ""]), tmp_path / "image"
     subprocess.run(f"truncate -s 20G {image} && mkfs.ext4 -qJ size=4 {image}", shell=True, check=True)
     world.pool.kill("lab1-host1")
     work = mount(world.pool.path / "nodes/lab1-host1/data/work", "-o", "loop,noinit_itable", image)
     world.pool.start("lab1-host1")
     (tmp_path / "table").write_bytes(table := os.urandom(2**20))
-    program = f"import hashlib, os, time\n{BODY}{then}"
+    program = f"import contextlib, hashlib, os, signal, time\n{body}"
     job = world.submit("--label=rotting", "--data", tmp_path / "table", "--", "python3", "-c", program)
     world.status(job, lambda view: view.host)
 

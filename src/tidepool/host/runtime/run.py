@@ -154,6 +154,8 @@ class Run(ABC):
     async def _let_leftovers_finish(self) -> str:
         self.is_lingering = True
         self._leftovers = await asyncio.to_thread(Leftovers.after_grace, self.pids, self._killed)
+        use = self._launch.use  # nobody will collect these processes, or their counts
+        use.ended_reads = await asyncio.to_thread(usage.read_from_disks, use)
         self._signal_init(signal.SIGUSR1)
         return await self._next_report()
 
