@@ -38,6 +38,8 @@ The agent waits 20 s at most, which is too little for eight large jobs on one li
 
 ## `checkpoint_every`
 
+One case is still open: [2782](bugs/2782-the-write-budget-delays-saves-that-a-link-slows.md).
+
 The budget never lengthened that interval directly. But a short interval raises the hazard that the planner assumes, and so the price of every write. Drafts then won, and saves came 4.5 times later than the links allowed, which `status` blamed on the links.
 That is what stalled `drills.bench.saves`. A write is now priced no higher than the asked interval implies.
 

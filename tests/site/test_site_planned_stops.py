@@ -161,6 +161,24 @@ def test_the_budget_for_writes_does_not_put_off_saves_that_the_owner_asked_for(a
     assert saves(100 * MIB) >= 0.9 * saves(2**50) > 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2782: drafts stand in for late saves")
+def test_the_budget_for_writes_does_not_add_to_the_delay_of_saves_that_a_link_slows():
+    def saves(daily_writes):
+        hosts = tuple(Desktop(f"h{n}", "north", f"lab{n}", 32, spare_disk=40_000 * MIB) for n in range(4))
+        pool = Pool(hosts, (CampusPlan("north", daily_writes=daily_writes),))
+        pool.streaming_share = 1.0
+        for machine in pool.machines.values():
+            machine.kill()
+            machine.start()
+        pool.run(20)
+        job = pool.saved_job(replace(LONG, size=500 * MIB, delta_size=500 * MIB), checkpoint_every=2.0)
+        seen = set()
+        pool.run_until(lambda: seen.add(pool.status(job).saved_checkpoint), 150, step=1.0)
+        return len(seen)
+
+    assert saves(100 * MIB) >= 0.9 * saves(2**50) > 10
+
+
 @pytest.mark.parametrize(("slots", "asked"), [(24, None), (2, 600.0)], ids=["memory for drafts", "asked"])
 def test_a_heavy_job_among_hosts_that_lend_every_core_has_under_a_quarter_of_an_hour_to_redo(slots, asked):
     pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n}", slots, spare_disk=40_000 * MIB) for n in range(3)))

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.agent import Agent
-from drills.chaos.layout import SLOT, Desktop, grid
+from drills.chaos.layout import SLOT, Desktop
 from drills.chaos.program import Program, digest_of
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
@@ -216,6 +216,7 @@ def test_the_jobs_of_a_host_share_the_disk_that_is_set_aside_for_snapshots():
 def test_a_copy_goes_only_to_hosts_with_room_for_it_uncompressed(monkeypatch):
     monkeypatch.setattr("drills.chaos.worker.Proposal", lambda *a, **k: Proposal(*a, **k, stored=100 * MIB))
     small = [Desktop(f"small{n}", "north", f"lab{n}", 0, spare_disk=50 * MIB) for n in range(12)]
-    pool = Pool((*grid("north", 3, 1), *small))
+    large = [Desktop(f"large{n}", "north", f"store{n}", 0) for n in range(2)]
+    pool = Pool((Desktop("runner", "north", "north-a", 3), *small, *large))
     jobs = [pool.saved_job() for _ in range(3)]
-    assert all(holder.desktop.slots for job in jobs for holder in pool.holders(job))
+    assert {holder.desktop for job in jobs for holder in pool.holders(job)} == set(large)
