@@ -12,3 +12,5 @@ Two earlier runs had passed, with 1.6 and 2.4 s lost.
 **Cost.** Such a stop now takes up to 20 s, as others do.
 
 **Test.** `test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlived_its_pause` in `tests/host/test_snapshot_core.py`.
+
+The next runs lost 13 and 15 s, against the drill's limit of 10: a job that had been saved in the last 20 s was not saved again. For a stop that is now 5 s.

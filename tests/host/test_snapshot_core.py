@@ -1,11 +1,12 @@
 """What a host's core does differently for a job that is saved by snapshots."""
 
 import pytest
+from msgspec.structs import replace
 
-from tests.host.test_host_core import FIRST, Script
+from tests.host.test_host_core import FIRST, Script, saved
 from tidepool.host.core import events
 from tidepool.model.host_messages import Due
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import Cause, Outcome, Output, Proposal
 from tidepool.model.spec import SNAPSHOT, JobSpec
 
 SPEC = JobSpec(("true",), checkpoint=SNAPSHOT)
@@ -100,3 +101,14 @@ def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlive
         assert (host.instance.proposal, host.instance.ending.outcome.cause) == (None, Cause.LOST)
     else:
         assert host.instance.proposal.must_be_saved and not host.instance.ending
+
+
+def test_a_job_that_was_saved_ten_seconds_ago_is_saved_again_as_the_agent_stops():
+    host = Script(spec=SPEC).run()
+    host.wait(30)
+    assert host.step(events.SafePoint) == "Capture"
+    proposal = Proposal(FIRST, Output(), (), 1, 1, 0.0, 0.0)
+    host.step(events.Captured, replace(proposal, ran_seconds=30.0), events.Copy(FIRST, 1, 1))
+    host.news(saved=saved(FIRST))
+    host.wait(10)
+    assert (host.tell(events.Leaving()), host.wait(1)) == ("", "SetDue")

@@ -61,6 +61,7 @@ SLOW_SNAPSHOT_SECONDS = 60.0
 SLOW_SNAPSHOT = "A snapshot has been under way for over a minute. The host may be too busy."
 
 LEAVING_SECONDS = 20.0  # that a stopping agent waits for last saves. Its service is killed after 30.
+WORTH_A_LAST_SAVE_SECONDS = 5.0  # of work. A stop comes once, so it may be keener than a move.
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
 
@@ -269,7 +270,7 @@ class Instance:
             return
         is_savable = self.is_runner and self.phase is Phase.RUNNING
         is_savable = is_savable and (self.spec.snapshots or self._has_safe_point)
-        if not is_savable or self._ran(now) - self._saved_at < RECENT_SECONDS:
+        if not is_savable or self._ran(now) - self._saved_at < WORTH_A_LAST_SAVE_SECONDS:
             self.abandon(outcome, now)
             return
         self._move = self._parting = outcome
