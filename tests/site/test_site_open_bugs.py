@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
+from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan
 
@@ -92,3 +93,10 @@ def test_a_drained_job_moves_to_a_host_that_just_fits_it():
     pool.machines["tight"].lend(True)
     pool.call(lambda core: core.drainer.set(pool.status(job).host, True))
     pool.until(lambda: pool.status(job).host == "tight", 130)
+
+
+@open_bug("bug 2757: a job waits for minutes beside a host that fits it, or is blamed for a failed start")
+@pytest.mark.parametrize(("seed", "mix"), [(43004546, "dear_writes"), (43007508, "damage")])
+def test_the_promises_hold_on_every_seed(seed, mix):
+    result = run_seed(seed, streams=True, networks=True, snapshots=True, **{mix: True})
+    assert not result.promise, result.how
