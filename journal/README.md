@@ -44,7 +44,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [host-disk](host-disk.md), [staying-awake](staying-awake.md) | Disks that are full, XFS and btrfs; desktops that suspend |
 | | [damage-on-hosts](damage-on-hosts.md) | Checking whatever a host reads back from its own disk |
 | | [directories-in-memory](directories-in-memory.md), [interval](interval.md), [pacing](pacing.md) | Where a job's files live, and how often it is saved |
-| | [target-pool](target-pool.md), [memory-changes](memory-changes.md), [write-budget](write-budget.md), [simulated-0.4.0](simulated-0.4.0.md) | Simulating hosts that lend every core, and how real programs change their memory |
+| | [target-pool](target-pool.md), [memory-changes](memory-changes.md), [write-budget](write-budget.md), [full-pool](full-pool.md), [simulated-0.4.0](simulated-0.4.0.md) | Simulating hosts that lend every core, and how real programs change their memory |
 | | [save-roofline](save-roofline.md), [one-pass](one-pass.md) | The least that a save can cost, and a capture with no copy on the runner |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
 | | [page-log](page-log.md) | A holder that writes each page once, relays, and keeps no standby |
