@@ -14,3 +14,34 @@ A job took 56 MB, of which 35 were in its agent, and 1.5% of a core in the storm
    One machine cannot say, as it has only loopback. It takes four hosts of two cores and a server, three times over for three runs: 27 cores.
 2. **Do the promises hold with 20,000 real jobs?** They need 1.1 TB, and imitated hosts have no copies for the checker to read. `twenty-thousand` takes 60 machines of eight cores, and ten for its servers and client.
    A twentieth of it comes first, to size those machines.
+
+## The first answer: the network is a fifth of it
+
+Three pools ran side by side on VMs, first at f3796da0 and then at e6ae0a1, each for 5 minutes of warming up and 15 of measuring. Each had four hosts of two cores and 8 GB, capped at 1 Gbit/s and 200 MiB/s of disk.
+They lent the default 5 GB of memory, so two jobs of 2,000 MiB left no room for a capture or a draft. The budget for writes was 330 GB. The new jobs were unchanged, and the old ones kept their state in a mapped file.
+
+| Means of eight jobs | Unchanged, at f3796da0 | Saving themselves, at e6ae0a1 |
+|---|---|---|
+| **Expected lost time, %** (target 3) | **7.1, 5.0,** and one void | 41, 35, and one that never began |
+| Without steal | 6.3, 4.4, 4.3 | 40, 35 |
+| The agent, in points of a job's core | 2.2, 1.8, 1.6 | 4.1, 2.1 |
+| The machines' tunnel; their interrupts | 1.1, 0.8, 0.6; 0.4, 0.3, 0.2 | 1.4, 1.0; 0.7, 0.4 |
+| Age of the checkpoint, s | 407, 417, 439 | 178, 357 |
+| GB that an agent wrote a day | 349, 235, 206 | 478, 337 |
+
+- **The guess was wrong.** The tunnel took 4.8 to 5.5 CPU seconds a GB for both ends, and not 25. With interrupts, networking is about a fifth of the loss. The agent is a third, at 10 to 14 s for each GB sent, and work at risk 0.85 points. Steal was 1 to 1.3 points, against 0.3 in the runs outside.
+- **One run is void,** as a neighbour took 13% of one VM during its run outside. One of the old runs was submitted before its fourth host had joined, by a slip.
+- **The old figures are not the published 13%.** Seven of eight medium and heavy jobs lost 51 to 99%, while light ones lost 2 to 7. That looks like states left on the disk for want of memory, which we did not confirm.
+- **The window is too short.** Only four of the 24 new jobs had a whole cycle in it, so it still holds second saves. Those were priced at 26 to 105 s, from the first, and the next came ten minutes later. The price then fell to 1 to 2.5 s for two light jobs. A first save should not price the next.
+- **Pauses were far over table A's.** On two hosts the first took 7 to 17 s ([2570](bugs/2570-captures-spill-to-disk.md)), the second 2.4 to 7 s, and later ones 0.5 to 1.8.
+- **Only nine of the 24 restores were checked,** and were exact. `hold` now saves first, and the holds used up the drill's time for the rest. That is mended.
+
+## The twentieth
+
+151 agents and 1,102 jobs on five VMs, at f3796da0 with seed 160664. Every answer was right, and P1 to P4 held. **Progress broke,** by a fault of the layout: 50 agents each lent 8 GB of one disk that had 23 free.
+It filled, and 484 instances were lost and restored. A job with 1 MB of its own has a copy of 22 MB. It also found two faults that one machine had hidden.
+
+- A routed pool relayed everything between its campuses, because its servers were named by DNS ([2752](bugs/2752-dns-name-taken-for-a-nat.md)).
+- A lab of one host got 295 copies, against a mean of 15, as holders were drawn by lab.
+
+A rehearsal on one machine, with 2 GB lent to eight jobs, had failed the checker's P1. A host had given up a surplus copy to make room, which rule 5 allows once the ledger names two others. The checker now knows that case.
