@@ -8,7 +8,7 @@ The simulator no longer compiled, and its first class change [all but stopped a 
 So nothing was made faster. A slice may now be of one campus, with the others' hosts off, and a long warm-up takes a quarter of the captures. The largest campus still needs 8 minutes to warm up, and 4 or 5 for each hour.
 
 Running campuses alone costs the server 0.19 points: 2.05% against 1.86 on the same day. One run of all six together, before the last tuning and with the old costs, lost 2.9% from 9:00 to 10:30, in which class changes hit 3,031 jobs.
-Its age was 428 s, as in the runs by campus, and the broker gave each campus within 8% of the jobs that we assume.
+Its age was 428 s, as in the runs by campus, and the broker gave each campus within a tenth of the jobs that we assume.
 
 ## Each change
 
@@ -47,12 +47,12 @@ An agent with two sleeping jobs of 1,000 MiB took 0.24% of a core in one run. So
 It was of 7035a488, on seed 9101, from 6:00 for a day, in 45 slices with five hours of warm-up. Bells were a second late, so that each fell inside a slice. Slices were stopped after 14 minutes, and two had not begun to count.
 So 21 of the pool's 24 hours were run, and lost **1.40%**: redone work 0.88, pauses and CPU 0.21, slots 0.12, restores 0.07 and the rest 0.12.
 **That figure flatters.** The missing hours are the dear ones: 10:30 to 18:00 on the campus of 1,000, and about three such hours on that of 750. They hold two fifths of the restores after class changes.
-Charging those what the others cost gives 1.7%, and twice that 1.9. The policy of 0.4.0 (e6b815bf, at these costs) did not get through a warm-up of the reference pool in that time, so it was run only on small pools.
+Charging those what the others cost gives 1.7%, and twice that 1.9. The policy of 0.4.0 (e6b815bf, at these costs) did not get through a warm-up of the reference pool in that time, so it was run only on small pools. Its three days of the twin were cut to 67 hours in all, and wrote 215 GB a day.
 
 ## Missed, and open
 
 - **The lab of 300 that stays open is unstable.** Its campus's age went from 440 to 1,350 s between slices. The broker shares jobs out by slots, and should count that lab for less.
-- **Writes are 88 to 96 thousand million bytes,** and the twin's worst host 172. First copies, repairs and restores take 53, saves that the six hours force and others 22, and saved drafts 11. Restoring from memory would spare 10.
+- **Writes are 88 to 96 thousand million bytes,** and the twin's worst host 172. First copies, repairs and restores take 49, saves that the six hours force and others 22, and saved drafts 11. Restoring from memory would spare 10.
 - **A save was 7 hours old.** A draft is now saved ahead of others at 5.25 hours, which did not end that. We have not found why.
 - **A class change costs a job 400 s of waiting and 720 of work.** In 6% of cases it takes the draft's peer too, and the save is two hours old.
 - **A lab of 300 that loses power** has its jobs back in a median of 324 s, against a target of 20. Drafts are saved first, and the campus had no room for a tenth.
