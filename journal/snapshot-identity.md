@@ -94,7 +94,8 @@ answers obey that too. Each program of a pipeline was thus woken on the listener
 | And never on one core | +34% | +39% |
 | **And on one core unless the caller queued** | +21% | +28% |
 
-Five more pairs of the last three gave +69, +52 and +20% for the pipelines.
+Five more pairs of the last three gave +69, +52 and +20% for the pipelines. On eight idle cores of a busy machine, three alternate runs of `slowdown --pairs 3` gave +69, +58 and +84% at 40bde371,
+and +37, +39 and +38% at 13289b3c. The idle VM, on which the old code lost most, did not run the last change. There the `stat` loop lost 4, 13 and 20%, against 16 to 17% before: it has not changed.
 
 **The floor.** A profile of `sort /dev/null` in a loop is now flat: 9% in process 1, 6% in the shim with its page faults, and 3% in the filter. Each new program must get page tables for the shim,
 and its own copy of each page that is rewritten. Showing the job a loader and a C library that were rewritten beforehand would leave perhaps 5%. That still misses 3%, and `cp` or `sha256sum` of those files would give

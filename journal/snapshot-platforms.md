@@ -71,7 +71,7 @@ One CPU was Haswell without FMA. OpenBLAS died on that before any snapshot, so i
 | Kernels, `clocks` and `signals` | Each right through 50 moves. 3 and 14 snapshots were declined for a thread in the vDSO. |
 | Kernels, `mixed` | Right through 50 moves, with 1 such decline. An early run was wrong at its first move, from the shim's fault above, and another saved nothing, as the drill had not built the capture's library. |
 
-All of these ran before the shim was [tuned](snapshot-identity.md#tuning).
+All were run again at 010dcfb6, after the last change to the shim and the engine, and all 28 were right. Again 3 and 14 snapshots were declined.
 
 No second real CPU was tried, and QEMU does not emulate AVX-512.
 

@@ -70,3 +70,44 @@ All were saved every 0.5 s. Those with over ten restores lost their host after e
 Half now never save by themselves, and any may use what the manual once forbade: `>log`, buffered and counting filters, `sort`, `gzip`, `$(...)`, `/tmp`, lock and pid files, `make -O`, `xargs` and `mpirun`. The run outside obeys exit 85 too, so no part is withheld from such jobs.
 
 Seeds 1000 to 1299 had 612 kills and pauses, and 323 restores. 297 passed. Seed 1278 is above. Seeds 1151 and 1269 succeeded, but were saved only once, which fails them before their answers are compared. So did a job of `test_composed.py`, once. The likely cause is that a failed snapshot is tried again only after five times its pause, and a host that was paused in mid-dump counted that time too. One of nine rounds of pauses in a probe left a job unsaved for 25 s. A dump now outlasts a pause, and in nine more rounds the longest wait was 1.3 s. Those two seeds were not run again.
+
+## Again, on the last engine
+
+The engine and the shim last changed in 010dcfb6, and 13289b3c added one guard. Each case had ten losses, and three in `habits/`. Cores were short, so jobs were often starved.
+
+| Drill | Commit | Identical | The others |
+|---|---|---|---|
+| 36 programs | 010dcfb6 | 35 | **Dask was held**, with [a snapshot that restored nowhere](bugs/2630-threads-file-of-proc-strands-a-job.md). |
+| Dask again, on one core | 13289b3c | 0 | Its sums were right, but it warned that its workers took over 4 s to end. |
+| The 12 suites | 13289b3c | 10 | Two of Perl's `alarm.t`, as above. One of CPython's `test_logging`, which gives another thread 0.1 s: a pause or starvation is the likely cause, but was not isolated. |
+| 11 of the 18 habits; the rest were not run | 13289b3c | 10 | `monitor.sh` had the right answer, but ended after two restores. |
+| Composed seeds 2000 to 2099 and 2200 to 2299 | 010dcfb6 | 199 | In 2060 the run *outside* was wrong. The drill leaves out `exec`, and so ran a trap that `exec` drops. With that mended it passed. |
+| Seeds 2100 to 2199 | 13289b3c | 99 | **2124 was still running** 240 s after the last other job had ended, with no reason in `status`. It has spawned workers behind `sed`. Its pool was not kept, and the cause is not known. |
+
+A first run of seeds 2100 to 2199 ended with no verdict, as `local pause` could not stop a host within 30 s. Tests at a raised priority had its cores just then, which is the likely cause.
+At 8c2a07a3, IQ-TREE and MrBayes ended after nine restores, and IQ-TREE named another count of cores. Their runs outside had been made on other, busier cores, and were made again.
+
+Six of CPython's suites had also run at 40bde371, with 39 to 87 restores each. The two timeouts of `test_socket` did not recur in either run, nor the repeated event of `epoll`.
+That event could be drained after a restore, but a timer or a packet may raise a real one meanwhile, and a lost edge is worse. So it stays in the guarantees.
+
+Two failures were traced to the programs' own races, by making them happen with no pool:
+
+| Seen | Outside |
+|---|---|
+| asyncio's `test_stdin_broken_pipe`, at 40bde371 | It fails whenever the child ends between the parent's timer and its write. |
+| Open MPI's "exited without calling finalize", in a test on a full machine | A rank waits only 2 s for its launcher. Holding the launcher for 3 s gave that in 6 runs of 15. Holding the rank too, as a snapshot does, gave it in none of 15. |
+
+PyTorch's first saves after its losses came 12 to 37 s after its last, on two cores. [The time](snapshots-under-faults.md#three-sightings-on-real-pools) goes to its software, which no host of this drill lives long enough to fetch ahead.
+
+## The cases of other systems
+
+Each of these has defeated another system's snapshots. The tests are in `tests/snapshot/`.
+
+| Case | Shown by |
+|---|---|
+| Real programs; MPI and sockets; the JVM, with a restore that is killed half way | This drill, and `test_snapshot_programs.py` |
+| Older and newer CPUs; another vDSO; rseq | `drills.platforms`, and `test_platforms.py` |
+| Changed libraries | `test_host_files.py` |
+| Clocks; inode numbers | `test_snapshot_contract.py`, `test_identity.py` |
+| Locks; shared memory; huge sparse mappings | `test_kernel_state.py`, `test_memory.py` |
+| An upgrade of the sandbox | `test_released_snapshots.py`, and [a run between two commits](snapshot-platforms.md#later-releases) |
