@@ -52,3 +52,17 @@ The AppArmor profile is for Tidepool's own command, and passes to its children. 
 
 `idle_command` exits with 0 or 1. Anything else, or 5 s of silence, is treated as logind's silence is: the host is not lent if that is so from the start, and is taken back once it has lasted 10 s.
 It adds to the other signs, and never overrides them. A command that cannot be killed, as on a dead mount, is not started again beside itself.
+
+## Runs of `drills.package`
+
+Each desktop had one emulated core, and apt took 2 to 4 minutes. The drill's first form allowed an upgrade to lose 20 s. It now allows 10, and upgrades as soon as 20 s are unsaved.
+
+| Code | Debian 12 | Debian 13 | |
+|---|---|---|---|
+| First form | 1.6 s lost; passed whole | 2.4 s; failed only at its end | The purge left AppArmor's cached profile, which it now deletes |
+| Stricter | 36 s | 35 s | [2870](bugs/2870-stop-during-a-capture-saves-nothing.md) |
+| That fixed | 13 s | 15 s | A save of 12 s ago counted as recent enough |
+| That fixed | 16 s | 11.1 s | On 12 the job was saved, but its capture paused it for 17 s, probably since apt has twenty times the agent's weight on the one core |
+
+**So the present drill has not passed whole,** and its steps for `host leave` have never run. Next to try: raising the unit's `CPUWeight` for the stop, in `prerm`.
+The package's libraries also saved and restored a job under Python 3.12.1, and it installs in a chroot without a running systemd. No Ubuntu was tried.
