@@ -62,7 +62,7 @@ Each desktop had one emulated core, and apt took 2 to 4 minutes. The drill's fir
 | First form | 1.6 s lost; passed whole | 2.4 s; failed only at its end | The purge left AppArmor's cached profile, which it now deletes |
 | Stricter | 36 s | 35 s | [2870](bugs/2870-stop-during-a-capture-saves-nothing.md) |
 | That fixed | 13 s | 15 s | A save of 12 s ago counted as recent enough |
-| That fixed | 16 s | 11.1 s | On 12 the job was saved, but its capture paused it for 17 s, probably since apt has twenty times the agent's weight on the one core |
+| That fixed | 16 s | 11.1 s | On 12 the job was saved, but its capture paused it for 17 s, probably since apt has twenty times the agent's weight on the one core. On 13 there was no second capture: probably the first was saved only during the stop, and `Freshness` accepts one of up to 20 s |
 
 **So the present drill has not passed whole,** and its steps for `host leave` have never run. Next to try: raising the unit's `CPUWeight` for the stop, in `prerm`.
 The package's libraries also saved and restored a job under Python 3.12.1, and it installs in a chroot without a running systemd. No Ubuntu was tried.
