@@ -45,3 +45,19 @@ It filled, and 484 instances were lost and restored. A job with 1 MB of its own 
 - A lab of one host got 295 copies, against a mean of 15, as holders were drawn by lab.
 
 A rehearsal on one machine, with 2 GB lent to eight jobs, had failed the checker's P1. A host had given up a surplus copy to make room, which rule 5 allows once the ledger names two others. The checker now knows that case.
+
+## The second answer: every job was right, and two checks failed
+
+One run of `twenty-thousand` at 59c8ae9d, with seed 720282, on 118 VMs with 464 cores. Each campus's hosts were dealt out 28 to a machine of four cores, so that no disk filled. [The manual](../docs/performance.md#20000-jobs-on-3000-hosts) has the figures.
+The hosts' machines were only 17% busy, but memory and disk were 70% full. Waiting for the last 70 jobs took a fifth of the run.
+
+| Finding | Cause |
+|---|---|
+| **P1's check failed twice** in 138,790 claims | The checker's, by the record. Jobs 105.70 and 149.1 each saved checkpoint 5 shortly before the stampede killed one of its holders. A repair named a host that had an older copy, and no status was sampled between. The checker took that host for a holder from the time of the save, and had read its disk at 776 and 777 s. Both killed holders' disks, read before they started again, had checkpoint 5. The checker is not changed yet: it must date a holder from the status that first names it, if a fault may have caused a repair. |
+| **Progress failed:** after the leader's loss in the storm, the slowest sentinel saved in 7.1 s, and not 5 | Controllers reached the new leader about 4 s after the fault, and the first save came at 4.7 s. The rest is not traced. |
+| The drill's own submission took 35 s then, and the witness's 4 | Not traced. The drill's client keeps its connections to a silent broker, and waits longer after each silence. |
+| After the stampede, restores took up to 246 s | The lab of 300 had just come back empty, and had nearly all the free slots. All 673 restores in one sample were bound for it, behind its one link. They stayed there as jobs ended elsewhere. A queued restore should move to a nearer slot. |
+| After the power-off, a median of 52 s | The campus was full, and uplinks were at 80 to 100% of their budgets. We did not separate the two waits. |
+| Two restores had no fault on their runners | The checker blamed no interruption. We did not look further. |
+| The leader grew to 1.6 GB | Not traced. The witness had also cancelled 16 million jobs. |
+| The campus of one lab ran nothing until the others were full | It can save only across its uplink. |

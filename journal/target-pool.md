@@ -36,7 +36,7 @@ We then played both real runs again, as eight jobs of the reference mix on four 
 | With 25 | 12.6 | 212 | 13.6, with the tunnel | 187 |
 
 So it is within a tenth on one machine. On separate ones, a tunnel that takes a whole core at 340 Mbit/s would explain the gap, and agrees with [a trace](computing-jobs.md) in which it took as much as the agent.
-That figure was not measured, so this is a sufficient cause and no proof. What a real network card costs a full host is still unknown.
+That figure was not measured, so this is a sufficient cause and no proof. [Measured later](real-full-hosts.md#the-first-answer-the-network-is-a-fifth-of-it), the tunnel cost a fifth of that.
 
 ## What a snapshot costs
 
