@@ -4,7 +4,7 @@
 a machine's death. Without output they should hold 64,000 on 8,000 hosts. [Only the first rush](leader-at-scale.md#32000-jobs-with-output-not-shown) had been measured.
 
 All figures are emulated, unless they are of the simulator. "Quiet" is a 32-core EPYC VM that ran two benchmarks side by side. "Busy" is 3 or 11 cores of a machine at a load of 25 to 100, where the same work varies by a half.
-[The manual](../docs/performance.md#large-pools) has the result.
+[The manual](../docs/performance.md#job-turnover) has the result. **The 70% is met in one run of three, the failover is missed, and 64,000 is not shown.**
 
 ## The first steady state
 One quiet run of bf4ae8b4, 200 s after the jobs were submitted, beside a run of 64,000:
@@ -71,7 +71,22 @@ The first that was followed, busy, had 12,000 jobs at the full rates. The leader
 
 One busy run of 5,000 jobs on three cores, before the last four, stalled even before its fault: uploads took 13 s at the median, and no save came for 25 s after. It kept no logs, and the same command did not do so again.
 
+A hello is about a fifth of a deputy's work in its first seconds, so the backlog now waits while hosts are summoned. None of these was timed alone.
+
+## What is missed
+The last runs were of 46b7c6ce and e6ae0a1, side by side and not in turn, for want of time. So the old version's full controllers shared the machine with the new.
+
+- **70%.** The leader took 63, 71 and 68%, and the busiest vault 72, 75 and 66. In the run with 71 and 75, the leader was also the broker that users dial first.
+  The floors are 42 and 25%. Readers are the difference, and the next step is followers that serve them.
+- **The failover.** On the dead controller's campus, 1,110 of 1,146, 651 of 1,183 and 877 of 1,290 captures were saved after more than 5 s. Elsewhere 7 to 13% were.
+  The runs kept no logs, so why the first took 22 s at the median is not known. At half the size, busy, the steps were 0.3 s to notice, 1.6 s to read the ledger, 0.8 s to wait for the last controller,
+  0.6 s to take over and 2 s for hellos. Most of those grow with the pool, so this design's floor is about 5 s. To do better, followers must keep the core warm, and deputies the campus's records.
+  Uploads also took up to 8.7 s, as two vaults did the work of three beside their new hosts' handshakes.
+- **64,000.** There were two runs, and both were cut off at 335 s, before the steady window and the final check. All jobs started in 196 and 123 s, and 63,993 and 64,000 had saved by 325 s.
+  0.4.0 never started them all, and had saved 43,407 and 39,169. Twice the 40% of 32,000 jobs would put the biggest controller near 80%.
+- The first run's users probably never finished because an imitator had crashed. A later one did, when a new leader refused it a job's inputs. It now asks again.
+
 ## The backlog, read again
 The fault simulation never cuts a turn short, so [the backlog](bugs/2620-a-crowd-of-first-saves-stalls.md) had met no fault. With each turn cut after 1 to 12 steps, at random, and a rest of 0.1 s whenever it was behind,
-60 seeds passed as it was, and 160 as it is now. Reading found two gaps, both closed: a first save for which its runner waits could be put off, and a job that was put off did not note that its runner had been heard.
+60 seeds passed as it was, and 220 since. Reading found two gaps, both closed: a first save for which its runner waits could be put off, and a job that was put off did not note that its runner had been heard.
 A campus that is behind still sends almost no `Load`, so the vaults go by an old figure for its uplink.
