@@ -8,6 +8,9 @@ Jobs ran again a median of 7 s after the power-off, and 20 s after the stampede.
 
 A job took 56 MB, of which 35 were in its agent, and 1.5% of a core in the storm. So 128 GB hold under 2,000.
 
+**The whole scenario has not been judged.** At 6fd2cee2, with seed 17743, its 1,099 jobs filled the machine's 70 GB of free disk in about three minutes, and we stopped it. We had sized it by memory alone.
+There were 3,519 copies of 23 MB, or 3.2 a job. The lab of one host had about 140, against a median of 16, so [2692](bugs/2692-a-lab-of-one-host-hoards-copies.md) is not cured behind NAT.
+
 ## Two questions for more machines
 
 1. **What does real networking cost a full host?** With 0.4.0, eight large jobs lost 2.2 to 2.4% on one machine, and 13% on separate ones. [We guessed](target-pool.md) that the machines' tunnel was the gap, and never measured it.
