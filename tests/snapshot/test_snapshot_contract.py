@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -221,7 +222,10 @@ async def test_a_kill_for_the_hosts_memory_is_a_loss(start, monkeypatch):
     job = await start(MOVE)
     await job.at_move()
     await job.restore(await job.save())
-    scores = {pid: int(Path(f"/proc/{pid}/oom_score_adj").read_text()) for pid in job.launch.use.pids()}
+    scores = {}
+    for pid in job.launch.use.pids():
+        with suppress(FileNotFoundError, ProcessLookupError):  # a `sleep` that has ended since
+            scores[pid] = int(Path(f"/proc/{pid}/oom_score_adj").read_text())
     monkeypatch.setattr(host_memory, "kernel_kills", lambda: 1 << 60)
     os.kill(max(scores, key=scores.get), signal.SIGKILL)
     assert (await job.finish()).outcome == Outcome(Cause.LOST, detail="the host ran out of memory")
