@@ -21,7 +21,7 @@ earliest time not yet reached, so a branch cannot wait without setting its deadl
 ## Replicas
 
 An earlier experiment made one of the two holders remote, and lost, because every save then waited for an uplink. A *third* copy that follows the commit delays no save.
-Its price is the moment after each commit in which it is stale, and 135 MB of uplink for each job hour, against 5.
+Its price is the moment after each commit in which it is stale, and 135 MB of uplink for each job hour, against 5. A save is put off for up to 20 minutes while the first copy crosses.
 
 | Real, capped links, seeds 8201 to 8203, on one busy machine | 0.3.0 | Now |
 |---|--:|--:|

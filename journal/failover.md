@@ -68,6 +68,11 @@ Simulated: 248 hosts three quarters full, with the hour's jobs and links, and ab
 **None reaches it,** so none was kept. Noticing takes up to 3.2 s, and a host's link needs 1.3 s for a copy. The free slots are in the few large labs, whose links cannot carry a copy of every job.
 A host that goes while the servers are paused, or its campus is cut off, waits for that to end, since nothing starts without the ledger. No design gives 12 s there.
 
+## When a server gives way
+
+- A busy leader falls silent only if one piece of work blocks it for 3 s, so load alone causes no failover.
+- If a controller hears none of a campus's hosts while they call on another for 20 s, the other gets that campus for an hour.
+
 ## Options not taken
 
 | Option | Why not |

@@ -9,7 +9,11 @@ broker that rejoined took an uplink to 171% of its budget.
 
 ## The design
 
-[The manual](../docs/scheduling.md#links) has the three rules. They are Smith's rule (weight over size), in bands so that equals do not
+Transfers are sorted into bands by their size over their weight. Each takes all that it can use from those behind it, but every band keeps a tenth of the link.
+One whose bytes should have arrived, while its holder reads the copy back, goes last. Whatever a user waits for weighs as a restore. A replica, and the last save before a move or a stop, weigh as a first save.
+Drafts and output weigh as saves.
+
+That is Smith's rule (weight over size), in bands so that equals do not
 pre-empt each other, with a guaranteed rate for each band as in HTB.
 
 | Option | Verdict |

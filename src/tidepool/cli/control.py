@@ -90,6 +90,7 @@ def rerun(job: str, as_json: bool, **options: Any) -> None:
     """Run an array's failed jobs again, and print the new id.
 
     They start from their inputs and keep their TIDEPOOL_TASK and row. JOB may also be a single job.
+    If none has failed, it takes the cancelled ones.
 
     --resume takes cancelled jobs too, and if there are neither, those that are held or still running.
     """

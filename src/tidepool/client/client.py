@@ -105,6 +105,7 @@ class Client:
 
         `inputs` may map names to paths or to bytes. `each` is a CSV or TSV file, or the rows themselves.
         A VM sees `guest_software` at /software. The same key from the same user gives the same job.
+        Without a key it makes one up, so that its own retries create no second job.
         """
         if guest_software is not None and spec.runtime != VM:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
@@ -150,7 +151,11 @@ class Client:
         return [refusal or next(answers) for refusal in refusals]
 
     def upload(self, inputs: Sequence[Path | str], *, progress: Progress = ignore) -> Bundle:
-        """Each path lands under its base name. `.` or a trailing slash means a folder's contents."""
+        """Each path lands under its base name. `.` or a trailing slash means a folder's contents.
+
+        Many specs may have the bundle as their `inputs`. It is kept for an hour, or until the last job that
+        names it is removed.
+        """
         from tidepool.client.vault import upload_inputs
 
         return upload_inputs(self._transport, input_sources(inputs), progress)
@@ -171,7 +176,10 @@ class Client:
     def upload_container(
         self, image: Path | str, architecture: str = HOST_ARCHITECTURE, *, progress: Progress = ignore
     ) -> Bundle:
-        """Anything that `JobSpec.container` may name."""
+        """Anything that `JobSpec.container` may name.
+
+        The bundle has the folder `root`, and the file `variables` with each NAME=VALUE and a zero byte.
+        """
         from tidepool.client.vault import upload_container
 
         return upload_container(self._transport, image, architecture, progress)

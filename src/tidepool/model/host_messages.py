@@ -96,7 +96,11 @@ class Vitals(Message, frozen=True):
 
 
 class Hello(Message, frozen=True):
-    """A host's first message. It lists everything that the host has."""
+    """A host's first message. It lists everything that the host has.
+
+    The controller aborts its own jobs' `transfers`, since no link is booked for them, and orders again any
+    that it still wants. The host reports on every connection that has had a hello.
+    """
 
     run: RunId
     port: int  # where peers reach it, at the address that it connects from

@@ -268,7 +268,10 @@ class Placement(Struct, frozen=True, array_like=True):
 
 
 class WantedExport(Struct, frozen=True):
-    """The saved checkpoint, this one or a later one, is to be brought to the vault."""
+    """The saved checkpoint, this one or a later one, is to be brought to the vault.
+
+    It is given up when every copy is known to be gone, when its week is up, and before a removal.
+    """
 
     number: int
     asked: int = 0  # how often its owner has asked. Otherwise it is only being kept, and nobody waits.

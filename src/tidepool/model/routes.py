@@ -95,7 +95,9 @@ class JobsQuery(Request, frozen=True):
 
 
 class TasksQuery(JobsQuery, frozen=True):
-    started: bool | None = None  # if true, only those that have had an instance
+    """With `started`, only the jobs that have had an instance."""
+
+    started: bool | None = None
 
 
 class ExportRequest(Request, frozen=True):
@@ -125,10 +127,15 @@ class OutputQuery(Request, frozen=True):
 
 
 class OutputPart(Struct, frozen=True, omit_defaults=True):
+    """You have all the output once `final` is true and your offset reaches `length`.
+
+    If `era` changes, the ledger went back in time, so read again from the start.
+    """
+
     data: bytes  # from the offset asked for; ask again for more
     length: int  # of all that is committed
     final: bool  # the job is over, so `length` will not grow
-    era: int = 0  # if this changes, the ledger went back in time, and earlier parts may no longer hold
+    era: int = 0
 
 
 class TailQuery(Request, frozen=True):
@@ -185,6 +192,8 @@ class ContainerRequest(Request, frozen=True):
 
 
 class UploadsRequest(Request, frozen=True):
+    """A refused submission abandons its own uploads."""
+
     bundles: Annotated[tuple[Bundle, ...], Meta(max_length=MAX_BATCH)] = ()
 
 

@@ -36,7 +36,10 @@ class Draft(Message, frozen=True):
 
 
 class Claim(Message, frozen=True):
-    """Grant a candidate the next epoch, or promote the trial that has this ticket."""
+    """Grant a candidate the next epoch, or promote the trial that has this ticket.
+
+    A trial is a speculative instance. One that ends without having started never displaces the runner.
+    """
 
     host: HostName
     ticket: Ticket
@@ -142,7 +145,11 @@ class Tell(Message, frozen=True):
 
 
 class Invite(Message, frozen=True):
-    """That host is making a candidate, and may read the job's inputs. Repeated after each `Assign`."""
+    """That host is making a candidate, and may read the job's inputs. Repeated after each `Assign`.
+
+    It needs no write to the ledger. An uninvited host is refused with `conflict` and asks again, since its
+    request may have overtaken this.
+    """
 
     host: HostName
     job: JobId

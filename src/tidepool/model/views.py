@@ -21,13 +21,22 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SubmitRequest(Request, frozen=True, omit_defaults=True):
+    """In a spec, `--data job:17` is `"job_data": ["17"]`, and `-i job:17/x` is
+    `"excerpts": [{"job": "17", "path": "x"}]`.
+    """
+
     spec: JobSpec
     key: str | None = None  # the same key from the same user gives the same job
     contents: Contents | None = None
 
 
 class RerunRequest(Request, frozen=True, omit_defaults=True):
-    """Any limit that is given replaces the jobs'. With `resume`, they start from their checkpoints."""
+    """Any limit that is given replaces the jobs'. With `resume`, they start from their checkpoints.
+
+    The answer is then `conflict` until those are in the vault. For a job that still runs, they are the ones
+    that were its latest when you first sent that `key`, or later ones. Without a key, ask for them with
+    `to_resume`, and send this within 10 s of their arrival.
+    """
 
     key: str | None = None
     resume: bool = False

@@ -1,4 +1,4 @@
-"""What the end of an instance means for its job (rule 12, and the table in docs/protocol.md)."""
+"""What the end of an instance means for its job (rule 12, and "Ends and limits" in docs/jobs.md)."""
 
 from collections.abc import Sequence
 from enum import Enum, auto
