@@ -25,6 +25,23 @@ The commands were run against a local pool of three brokers, and against a pool 
 Two labels of `status` were too long for their column. Job, fleet, node and client files were tried in about 25 spellings each (line ends, byte-order
 marks, other scripts, pasted fences). None was misread, and each rejection named its cause.
 
+## An hour's reading
+
+Before 0.5.0 the README and the pages had 36,400 words, by `cat README.md docs/*.md | wc -w`, and the aim was 25,000. The four pages of figures are not counted below.
+
+| Change | Pages | Words before | After |
+|---|---|--:|--:|
+| Leave to `--help`, OpenAPI, docstrings and the metrics' `HELP` lines what they already say | commands, api, local, monitoring, configuration | 6,360 | 3,470 |
+| Give principles, and leave messages and weights to their types and `Tuning` | protocol, scheduling | 3,930 | 2,210 |
+| Keep the drills' tables beside the drills. This moves about 950 words, and does not save them. | drills | 1,540 | 320 |
+| Say each thing once, and write procedures as steps, not as cells of tables | The rest | 18,220 | 16,400 |
+
+The copies had drifted: the table of reasons lacked two codes, and the table of endings one cause. Four pages still spoke as if jobs saved only files, and `--help` described two flags that do nothing.
+The guarantees and the rules were left whole. Shortening sentences was not tried again.
+
+A script listed each old sentence that shared under 56% of its words with any two adjacent lines of the new pages. Reading those 215 found about ten facts that stood nowhere else, and they were put back.
+It cannot see a changed meaning, or a lost clause.
+
 ## Names
 
 `Stamp.mac` and the receipts' `mac` are still `seal` on the wire, `ControllerAssignment` is still tagged `Posting`, and etcd's barrier still writes the key `seal`.

@@ -16,6 +16,7 @@ Loss shows the same way, since TCP turns it into slowness.
 
 **A crawl has several suspects:** either host, and the way between their labs or campuses. A later quick transfer clears those that it touches. Two crawls with no
 host in common blame the way. A slow holder is replaced in the middle of a save, but only if it adds over a quarter of the interval and 2 s. It is still better than none.
+A suspect counts as slow for 30 minutes at most. A host that falls silent three times in 30 minutes is replaced as a holder too.
 
 **A rescue that crawls is given up,** and the job resumes from its last save.
 

@@ -70,9 +70,12 @@ client is refused. That client still loses no job, and any controller or host st
 **Accepting a copy** at first only skipped ids. A host that called three seconds later then halted the pool again, and meanwhile epochs could be
 reused. It is now a whole recovery. It does not wait for controllers, which give back a lost withdrawal whenever they come.
 
+A controller that has the pool's certificate, and is not in the ledger, also proves a lost write and halts the pool. After a recovery it is enrolled again, as is each such host.
+
 ## Restores
 Controllers keep the last 4,000 cancellations and revocations, sealed and numbered, and a recovered ledger repeats them before it serves
 anyone. Holding every job instead is the fallback, for when no controller has them all.
+A controller vouches for its list only up to the last stamp that came with it, and not for one that a host showed it. A client's stamp ends with the number of the last entry, so an administrator's tells a restored pool if it lacks that one.
 
 Running jobs used to be held, since the checkpoints that a backup names are long deleted. Hosts had later ones, but three things were missing: proof that such a
 copy was ever committed, whether it is of the job's end (resuming that would run the program on its own results), and the output that it covers.

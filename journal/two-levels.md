@@ -44,6 +44,8 @@ free, the relay's second hop adds no delay, and the extra disk is not counted.
 
 ## In the product: drafts
 
+Today the peer is a holder, a host of any other lab, or a neighbour in the runner's own, whichever is expected to lose least. A draft crosses lab links once at most.
+
 The first full-size run of *Thin* lost 2.0%, against 1.0% for a checkpoint server, so we built it. The figures below are simulated
 with the product's cores: nine hours of `small.toml` with 1 Gbit/s labs, seed 2, from an empty pool. *Age* is the mean age of the saved
 checkpoint, sampled from the fourth hour on. It is far less noisy than lost time.
