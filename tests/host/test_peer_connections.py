@@ -308,3 +308,17 @@ async def test_whoever_carries_the_bytes_can_neither_read_nor_change_them(hosts,
     sending.cancel()
     await asyncio.gather(sending, return_exceptions=True)
     near.reset(), far.reset()
+
+
+async def test_reading_on_after_a_dropped_record_fails_again(hosts):
+    (a, b, _), place = hosts, rendezvous()
+    near, far = await asyncio.gather(
+        a.meetings.meet(Peer("b", b.address), place, leads=True),
+        b.meetings.meet(Peer("a", None), place, leads=False),
+    )
+    near.encrypt(b"dropped")
+    await near.send(b"the next")
+    for _ in range(3):
+        with pytest.raises(ConnectionError, match="a record"):
+            await far.receive(8)
+    near.reset(), far.reset()

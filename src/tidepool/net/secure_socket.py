@@ -12,7 +12,6 @@ import ssl
 import struct
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import count
 from typing import TypeVar
 
 from cryptography.exceptions import InvalidTag
@@ -33,7 +32,11 @@ _NO_LINGER = struct.pack("ii", 1, 0)
 class _Direction:
     def __init__(self, key: bytes) -> None:
         self.cipher = AESGCM(key)
-        self.nonces = (number.to_bytes(_NONCE_BYTES) for number in count())
+        self.records = 0
+
+    @property
+    def nonce(self) -> bytes:
+        return self.records.to_bytes(_NONCE_BYTES)
 
 
 class SecureSocket:
@@ -99,7 +102,8 @@ class SecureSocket:
         for record in records:
             _LENGTH.pack_into(self._sealed, at, len(record))
             start, at = at + _LENGTH.size, at + _WRAPPING_BYTES + len(record)
-            self._out.cipher.encrypt_into(next(self._out.nonces), record, None, self._sealed[start:at])
+            self._out.cipher.encrypt_into(self._out.nonce, record, None, self._sealed[start:at])
+            self._out.records += 1
         return self._sealed[:at]
 
     def decrypt_into(self, buffer: memoryview) -> int:
@@ -153,9 +157,10 @@ class SecureSocket:
     def _open(self, record: memoryview, to: memoryview) -> None:
         """A record that fails stays first in line, so nothing after it is ever believed."""
         try:
-            self._in.cipher.decrypt_into(next(self._in.nonces), record, None, to)
+            self._in.cipher.decrypt_into(self._in.nonce, record, None, to)
         except InvalidTag:
             raise ConnectionError("a record was changed on its way") from None
+        self._in.records += 1
         self._start += _LENGTH.size + len(record)
 
     async def _take_soon(self, seconds: float | None) -> None:
