@@ -18,7 +18,7 @@ from tests.server.test_ledger_contract import free_address, one_member
 from tidepool.broker.ledger import spare
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.etcd import barrier
-from tidepool.broker.ledger.gateway import FEWEST_PAIRS, delete, put
+from tidepool.broker.ledger.gateway import FEWEST_PAIRS, OUT_OF_RANGE, Range, delete, put
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.sqlite import SqliteLedger, create, files_of, renew_index
 from tidepool.broker.replication.cluster import Cluster
@@ -51,6 +51,27 @@ async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_pat
         gateway.ask = compact_after_the_first_page
         assert await gateway.snapshot(b"r/") == expected
         assert asked
+
+
+async def test_a_read_is_not_finished_at_an_earlier_revision_than_it_began(tmp_path):
+    async with one_member(tmp_path) as cluster:
+        gateway, ask, pages = cluster.gateway, cluster.gateway.ask, []
+        await gateway.transact([], [put(b"r/%04d" % number, b"old") for number in range(FEWEST_PAIRS + 20)])
+        earlier = await ask("kv/range", {"key": b"r/"}, Range)
+        await gateway.transact([], [put(b"r/0001", b"new"), put(b"r/0110", b"new")])
+
+        async def go_back_after_the_first_page(path, body, *arguments, **options):
+            if pages and "limit" not in body:
+                return earlier
+            if pages and body["revision"] > earlier.header.revision:
+                raise Unanswered("that revision is yet to come", OUT_OF_RANGE)
+            if "limit" in body:
+                pages.append(body)
+            return await ask(path, body, *arguments, **options)
+
+        gateway.ask = go_back_after_the_first_page
+        with pytest.raises(Unanswered):
+            await gateway.snapshot(b"r/")
 
 
 def test_a_ledger_that_is_reopened_beside_a_scrub_keeps_its_index_and_its_locks(tmp_path, monkeypatch):

@@ -140,6 +140,8 @@ class Gateway:
             revision = (
                 await self.ask("kv/range", {"key": prefix, "serializable": True}, Range)
             ).header.revision
+            if revision <= read_at:  # so it was not compacted
+                raise Unanswered(f"etcd has gone back to revision {revision}")
             try:
                 if start:
                     found = await self._brought_up(found, read_at, prefix, revision, start)
@@ -149,7 +151,7 @@ class Gateway:
                     start = page[-1].key.removeprefix(prefix) + b"\0" if page else start
                 return found
             except Unanswered as error:
-                if "has been compacted" not in str(error) or read_at != revision:
+                if error.code != OUT_OF_RANGE or read_at != revision:
                     raise
 
     async def _brought_up(
