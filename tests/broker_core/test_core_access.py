@@ -3,7 +3,7 @@
 import pytest
 
 from tests.broker_core.harness import SIGNER, Pool, commit, refused
-from tests.broker_core.test_core_trust import Witnessed
+from tests.broker_core.test_core_trust import Witnessed, hello_of
 from tidepool.broker.backup.restore import _recovered, _with_new_token
 from tidepool.broker.core import recover
 from tidepool.broker.core.sites import VACANT_SECONDS
@@ -95,7 +95,7 @@ def revoke_unheard_and_restore(*, was_away):
     given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_withdrawal), dict(_recovered(backup, [], 0))
     pool.restart()
     for campus in ("north", "south"):
-        hello = SiteHello(f"{campus}:1", stamp, withdrawals=(), was_away=was_away)
+        hello = hello_of(campus, stamp, (), was_away=was_away)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
     pool.wait(5)
     return pool, given
@@ -132,7 +132,7 @@ def test_a_review_hears_old_administrators_after_the_controllers_and_serves_only
     for campus in ("north", "south"):
         pool.wait(1)
         assert is_admin(pool, accounts.rescue_token) and not accounts.may_report_withdrawals("bob-token")
-        hello = SiteHello(f"{campus}:1", stamp, withdrawals=tuple(pool.kept[campus]), was_away=True)
+        hello = hello_of(campus, stamp, pool.kept[campus], was_away=True)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
     assert accounts.may_report_withdrawals("bob-token") and not accounts.may_report_withdrawals("ada-token")
     for token in ("admin-token", "bob-token"):
@@ -169,7 +169,7 @@ def test_after_a_halt_old_administrators_go_on_only_if_a_running_controller_vouc
         commit(pool.ledger, writes)
     pool.restart()
     for campus in ("north", "south"):
-        hello = SiteHello(f"{campus}:1", stamp, withdrawals=(), was_away=was_away)
+        hello = hello_of(campus, stamp, (), was_away=was_away)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
     pool.core.trust.accept()
     assert is_admin(pool, "bob-token") != was_away

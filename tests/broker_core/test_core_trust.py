@@ -17,6 +17,11 @@ from tidepool.model.reasons import Reason
 from tidepool.model.views import JoinGrant, Role, UserRequest
 
 
+def hello_of(campus, stamp, kept, **more):
+    own = stamp.sequence if stamp else 0
+    return site.SiteHello(f"{campus}:1", stamp, withdrawals=tuple(kept), own_sequence=own, **more)
+
+
 class Witnessed(Pool):
     """Its controllers keep what they are sent."""
 
@@ -31,7 +36,7 @@ class Witnessed(Pool):
 
     def connect(self, *campuses, stamp=None):
         for campus in campuses:
-            hello = site.SiteHello(f"{campus}:1", stamp, withdrawals=tuple(self.kept[campus]))
+            hello = hello_of(campus, stamp, self.kept[campus])
             self.links[campus] = self.core.sites.connect(f"{campus}-site", hello)
         self.flush()
 

@@ -390,7 +390,7 @@ class LedgerTrust:
 
 def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, hello: SiteHello) -> Review:
     """A stamp that a host showed it says nothing of the withdrawals that a controller has."""
-    own = inf if hello.own_sequence is None else hello.own_sequence  # older releases do not say
+    own = hello.own_sequence
     was_there = review.sequence is not None and stamp and min(stamp.sequence, own) >= review.sequence
     if has_all and was_there:
         wants_admin = hello.was_away and (review.wants_admin or not review.is_covered)
