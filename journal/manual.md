@@ -33,10 +33,10 @@ Before 0.5.0 the README and the pages had 36,400 words, by `cat README.md docs/*
 |---|---|--:|--:|
 | Leave to `--help`, OpenAPI, docstrings and the metrics' `HELP` lines what they already say | commands, api, local, monitoring, configuration | 6,360 | 3,470 |
 | Give principles, and leave messages and weights to their types and `Tuning` | protocol, scheduling | 3,930 | 2,210 |
-| Keep the drills' tables beside the drills. This moves about 950 words, and does not save them. | drills | 1,540 | 320 |
+| Keep the drills' tables beside the drills. This moves about 1,100 words, and does not save them. | drills | 1,540 | 320 |
 | Say each thing once, and write procedures as steps, not as cells of tables | The rest | 18,220 | 16,400 |
 
-The copies had drifted: the table of reasons lacked two codes, and the table of endings one cause. Four pages still spoke as if jobs saved only files, and `--help` described two flags that do nothing.
+The copies had drifted: the table of reasons lacked two codes, and the table of endings one cause. Five pages still spoke as if jobs saved only files, and `--help` described two flags that do nothing.
 The guarantees and the rules were left whole. Shortening sentences was not tried again.
 
 A script listed each old sentence that shared under 56% of its words with any two adjacent lines of the new pages. Reading those 215 found about ten facts that stood nowhere else, and they were put back.
