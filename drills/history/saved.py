@@ -6,6 +6,7 @@ The others are for what the record cannot show, as it has only some statuses:
 - A disk is not held to a save once a later one is decided without it. `_had_an_unseen_save` counts one that
   only a reader of output met.
 - Nor once a status has shown it replaced by holders in two labs, as when its disk is wanted for a job.
+- A holder answers from the time of the save, unless `_came_by_repair` finds the one that it replaced.
 - A disk may have, in place of its save, any later one up to the next status.
 - `_took_over`: a save that is first seen after a restore no longer names the holder that now runs the job.
 - Clocks may differ a little, and a safe point may be dated late by a failover. A guest's is not dated at all.
@@ -62,19 +63,44 @@ def _took_over(run: Evidence, first: Status) -> bool:
 
 def holders_have_their_copies(run: Evidence) -> Iterator[str]:
     """The checkpoint that they were named for, or one that was saved by the time of the next status."""
-    for survey, claim, after in claims(run):
-        job, number = claim.job, claim.view["saved_checkpoint"]
-        copies = [copy for copy in survey.copies if copy.job == job]
-        if not any(
-            not copy.problem
-            and number <= copy.number <= after.view["saved_checkpoint"]
-            and (copy.number > number or copy.heads == heads_of(claim.view))
-            for copy in copies
-        ):
+    unmet = [(look, claim) for look, claim, after in claims(run) if not _has(look, claim, _number(after))]
+    for survey, claim in unmet:
+        job, number = claim.job, _number(claim)
+        lacking = {look.host for look, each in unmet if (each.job, _number(each)) == (job, number)}
+        if not _came_by_repair(run, survey, run.saves[job][number], lacking):
+            copies = [(copy.number, copy.problem) for copy in survey.copies if copy.job == job]
             yield (
                 f"{survey.host} was named as a holder of checkpoint {number} of job {job}, but at "
-                f"{run.when(survey.at)} its disk had {[(copy.number, copy.problem) for copy in copies]}"
+                f"{run.when(survey.at)} its disk had {copies}"
             )
+
+
+def _has(survey: Survey, save: Status, latest: int) -> bool:
+    """A sound copy of that save, or of a later one up to that number."""
+    return any(
+        _number(save) <= copy.number <= latest
+        and (copy.number > _number(save) or copy.heads == heads_of(save.view))
+        for copy in survey.copies
+        if copy.job == save.job and not copy.problem
+    )
+
+
+def _came_by_repair(run: Evidence, survey: Survey, first: Status, lacking: set[str]) -> bool:
+    """Whether the look came before any status of that save, and two labs had the save without this host.
+
+    One of them must have failed before that status, and its disk must show the save while it is still down.
+    """
+    saved_at, named = first.view["saved_at"], holders_of(first)
+    replaced = {
+        look.host
+        for look in run.every(Survey)
+        if look.host not in named and _has(look, first, _number(first))
+        for fault in run.outages_of(look.host)
+        if saved_at < fault.begins < first.at and run.last_changed(look) <= fault.ends
+    }
+    others = (named | replaced) - lacking - {run.saver(first.job, _number(first))[0]}
+    was_unnamed = min(survey.sent, run.last_changed(survey)) < first.at
+    return was_unnamed and len(lacking) <= len(replaced & others) and _span_two_labs(run, others)
 
 
 def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
@@ -110,7 +136,8 @@ def claims(run: Evidence) -> Iterator[tuple[Survey, Status, Status]]:
 def _made_way(run: Evidence, survey: Survey, claim: Status, named: Status) -> bool:
     """Whether a status since its last naming, and before the look, showed that save in two other labs."""
     return any(
-        named.at < each.sent < survey.at
+        named.at < each.sent
+        and each.at < min(survey.sent, run.last_changed(survey))
         and _number(each) == _number(claim)
         and survey.host not in holders_of(each)
         and _span_two_labs(run, holders_of(each) - {each.view["host"]})

@@ -312,3 +312,47 @@ def test_a_copy_may_go_once_a_status_has_shown_two_others_in_its_place(at, holde
     replaced = status(at, 2, saved_at=5.5, holders=[{"host": host} for host in holders])
     run = evidence({"replaced": replaced, "survey": Survey(10, "b1", "1", [], at=10.1)})
     assert is_sound != any(saved.holders_have_their_copies(run))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"survey": Survey(7.5, "b1", "1", [], at=7.95)},
+        {"survey": Survey(10, "b1", None, [], unchanged_since=7, at=11)},
+        {"survey": Survey(10, "b1", None, [], at=11), "cut": fault(7, Action.POWER_OFF, "b1")},
+    ],
+    ids=["during the request", "unchanged since before", "cut before"],
+)
+def test_a_copy_may_not_be_gone_before_the_status_that_shows_it_replaced(changes):
+    replaced = status(8, 2, saved_at=5.5, holders=[{"host": "c1"}, {"host": "d1"}])
+    assert any(saved.holders_have_their_copies(evidence({"replaced": replaced} | changes)))
+
+
+# Checkpoint 2 is saved on c1 and d1. Then d1 dies, and b1 has replaced it when a status is next read.
+REPAIR = on_disk(copy(1), at=6) | {
+    "second save": status(12, 2, saved_at=5.5),
+    "death": fault(7, Action.KILL, "d1"),
+    "return": fault(15, Action.KILL, "d1", begins=False),
+    "its disk": Survey(15, "d1", None, [copy(2)], at=15.1),
+}
+NO_REPAIR = {
+    "nobody failed": {"death": None, "return": None},
+    "it failed after the status": {"death": fault(13, Action.KILL, "d1")},
+    "it lacked the save": {"its disk": Survey(15, "d1", None, [copy(1)], at=15.1)},
+    "it got the save after its return": {"its disk": Survey(18, "d1", "1", [copy(2)], at=18.1)},
+    "it was the runner": {
+        "death": fault(7, Action.KILL, "a1"),
+        "its disk": Survey(15, "a1", None, [copy(2)], at=15.1),
+    },
+    "both holders lacked it": {"other disk": Survey(6, "c1", "1", [], at=6.1)},
+    "the look came after the status": on_disk(copy(1), at=13),
+}
+
+
+def test_a_holder_that_came_by_a_repair_does_not_answer_for_the_time_before():
+    assert not any(saved.holders_have_their_copies(evidence(REPAIR)))
+
+
+@pytest.mark.parametrize("changes", NO_REPAIR.values(), ids=NO_REPAIR)
+def test_a_repair_is_believed_only_with_the_disk_of_the_holder_that_it_replaced(changes):
+    assert any("b1 was named" in each for each in saved.holders_have_their_copies(evidence(REPAIR | changes)))
