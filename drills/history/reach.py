@@ -1,5 +1,6 @@
 """A scenario that never meets the feature that it is for would pass on nothing."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
@@ -46,6 +47,8 @@ _WANTED = {
     "promises-power-off-snapshots": _SNAPSHOTS,
     "promises-stampede-snapshots": _SNAPSHOTS,
     "promises-full-hosts": _SNAPSHOTS,
+    "promises-full-hosts-small": _SNAPSHOTS,
+    "promises-false-deaths": [*_SNAPSHOTS, "runners that woke to find themselves replaced"],
     "twenty-thousand": _SNAPSHOTS,
     "promises-holds": ["holds"],
     "promises-resume": ["cancelled jobs resumed"],
@@ -81,6 +84,7 @@ def reached(run: Evidence) -> dict[str, int]:
             copy.job in snapshots and bool(copy.chain) for each in run.every(Survey) for copy in each.copies
         ),
         _SNAPSHOTS[1]: sum(_restores(run, snapshots)),
+        "runners that woke to find themselves replaced": sum(_false_deaths(run)),
         "cancelled jobs resumed": len(run.every(Resumed)),
         "mended sweeps gathered": len(run.every(Gathered)),
         **borders.met(run),
@@ -169,6 +173,15 @@ def _taken_after_a_long_cut(run: Evidence) -> Iterator[bool]:
         for lost in instances[:-1]:
             cuts = (each for each in run.outages_of(lost["host"]) if each.action is Action.CUT_OFF)
             yield any(each.begins + KEPT_SECONDS <= lost["ended_at"] < each.ends for each in cuts)
+
+
+def _false_deaths(run: Evidence) -> Iterator[bool]:
+    """Only if the job was still running then, so that there was something to commit to."""
+    for instances in run.instances.values():
+        for lost in instances[:-1]:
+            pauses = (each for each in run.outages_of(lost["host"]) if each.action is Action.PAUSE)
+            over_at = instances[-1]["ended_at"] or math.inf
+            yield any(each.begins < lost["ended_at"] < each.ends < over_at for each in pauses)
 
 
 def _rescues(run: Evidence) -> Iterator[bool]:
