@@ -8,6 +8,7 @@ from drills.history import (
     links,
     output,
     reach,
+    requests,
     resume,
     saved,
     unchanged,
@@ -57,6 +58,11 @@ PROMISES: dict[str, list[Check]] = {
         dependencies.a_child_reads_its_parents_committed_results,
     ],
     "Campuses": [borders.restricted_bytes_stay_on_their_campuses, borders.marked_jobs_get_the_right_answer],
+    "Requests": [
+        requests.an_asked_save_has_all_earlier_work,
+        requests.a_token_works_until_it_is_revoked,
+        requests.the_audit_log_has_each_act_once,
+    ],
     "Progress": [
         admission.every_job_finishes,
         admission.the_pool_answers_in_the_end,

@@ -9,6 +9,7 @@ from drills.history import borders
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
 from drills.history.evidence import DEATHS, Evidence, heads_of, holders_of
 from drills.history.testimony import (
+    AskedSave,
     Backup,
     Certificates,
     Drain,
@@ -16,6 +17,7 @@ from drills.history.testimony import (
     Hold,
     ReadBack,
     Resumed,
+    Revoked,
     Rot,
     Shelved,
     Signalled,
@@ -24,6 +26,7 @@ from drills.history.testimony import (
     Survey,
 )
 from drills.history.upkeep import restarted
+from drills.record import Withdraw
 from drills.scenario import Action
 
 _SAVERS = ("exit", "background", "exit-snapshots", "restart-files-snapshots", "background-snapshots", "vm")
@@ -51,6 +54,8 @@ _WANTED = {
     "promises-false-deaths": [*_SNAPSHOTS, "runners that woke to find themselves replaced"],
     "twenty-thousand": _SNAPSHOTS,
     "promises-holds": ["holds"],
+    "promises-requests": ["saves of new work on request", "holds", "tokens revoked"],
+    "promises-backlog": [*_SNAPSHOTS, "jobs left in the queue"],
     "promises-resume": ["cancelled jobs resumed"],
     "promises-workflows": ["mended sweeps gathered"],
     "promises-restricted": [
@@ -88,6 +93,9 @@ def reached(run: Evidence) -> dict[str, int]:
         "cancelled jobs resumed": len(run.every(Resumed)),
         "mended sweeps gathered": len(run.every(Gathered)),
         **borders.met(run),
+        "saves of new work on request": sum(bool(each.live) for each in run.every(AskedSave)),
+        "tokens revoked": len(run.every(Revoked)),
+        "jobs left in the queue": len(run.every(Withdraw)),
         "holds": len(run.every(Hold)),
         "restores of a job with a damaged copy": sum(_restores_past_damage(run)),
         "jobs taken from a campus after its five minutes": sum(_taken_after_a_long_cut(run)),

@@ -204,6 +204,27 @@ class Hold(Entry, frozen=True):
     acknowledged: float
 
 
+class AskedSave(Entry, frozen=True):
+    """`save` succeeded. Just before, that epoch had shown `live` at that offset of its stdout."""
+
+    sent: float
+    job: str
+    epoch: int
+    offset: int
+    live: bytes
+    number: int  # of the checkpoint that `status` then showed
+    committed: int  # and the length of stdout
+
+
+class Revoked(Entry, frozen=True):
+    """A new user was given a token, which was then revoked."""
+
+    user: str
+    worked: bool
+    works: bool  # at once, or at the end of the run
+    acts: list[str]  # that the audit log has for that user
+
+
 class Decay(Entry, frozen=True):
     """Written just before bits are flipped in what a host keeps of a job."""
 
@@ -216,7 +237,7 @@ _OfErrands: TypeAlias = (
     Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Gathered | Unanswered
 )
 _OfReads: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output
-Testimony: TypeAlias = _OfReads | Fault | Marked | Sighting | _OfErrands | _OfVaults
+Testimony: TypeAlias = _OfReads | Fault | Marked | Sighting | _OfErrands | _OfVaults | AskedSave | Revoked
 
 
 def read_testimony(folder: Path) -> list[Testimony]:

@@ -10,6 +10,7 @@ from drills.history import (
     links,
     output,
     reach,
+    requests,
     resume,
     saved,
     upkeep,
@@ -17,12 +18,14 @@ from drills.history import (
     vault,
 )
 from drills.history.testimony import (
+    AskedSave,
     Attempt,
     Gathered,
     Marked,
     ReadBack,
     Refusal,
     Resumed,
+    Revoked,
     Sighting,
     Signalled,
     Story,
@@ -92,6 +95,9 @@ from tests.history.sound_run import (
 )
 
 GATHERED = Gathered("9", "", "held", False, 5, 6, ["a", "b"], [["a", "b"]] * 2, at=9)
+
+ASKED = AskedSave(5, "1", 1, 0, STDOUT[:20], 2, 20, at=6)
+REVOKED = Revoked("eve", True, False, ["user.add", "token.issue", "token.revoke"], at=9)
 
 MARKED = Marked(["8", "9"], ["south"], ["mark"], "", at=9)
 
@@ -181,6 +187,15 @@ FORGERIES = {
     dependencies.a_child_reads_its_parents_committed_results: [
         {"gathered": structs.replace(GATHERED, **change)}
         for change in [{"parent_was_removed": True}, {"read": []}, {"read": [["a", "b"], ["a", "c"]]}]
+    ],
+    requests.an_asked_save_has_all_earlier_work: [
+        {"asked": structs.replace(ASKED, **change)} for change in [{"committed": 19}, {"live": b"lost"}]
+    ],
+    requests.a_token_works_until_it_is_revoked: [
+        {"revoked": structs.replace(REVOKED, **change)} for change in [{"worked": False}, {"works": True}]
+    ],
+    requests.the_audit_log_has_each_act_once: [
+        {"revoked": structs.replace(REVOKED, acts=acts)} for acts in [REVOKED.acts[:2], REVOKED.acts * 2]
     ],
     output.output_is_one_unbroken_chain: [
         {"stdout": b"".join(LINES[:2] + LINES[1:])},

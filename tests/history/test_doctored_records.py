@@ -27,7 +27,7 @@ from drills.record import (
     Submit,
 )
 from drills.scenario import Action
-from tests.history.forgeries import FORGERIES, GATHERED
+from tests.history.forgeries import ASKED, FORGERIES, GATHERED, REVOKED
 from tests.history.sound_run import (
     DAMAGED,
     HELD,
@@ -99,6 +99,7 @@ INNOCENT = {
     "a slow look that began before the next save": {"survey": Survey(3, "b1", "1", [copy(1)], at=5.7)},
     "a cancelled job that is resumed": {"resumed": Resumed("7", b"ab", b"ab", b"c", b"abc", "", at=9)},
     "a job that gathers a mended sweep": {"gathered": GATHERED},
+    "a save on request, and a revoked token": {"asked": ASKED, "revoked": REVOKED},
     "a machine with a broker and a controller": ONE_MACHINE,
     "a runner that was given up while it was paused": runner_had(Action.PAUSE, at=15, lasts=5.5),
     "damage since the save before": SECOND_SAVE_ROTTEN | decayed("b1", at=1.6),

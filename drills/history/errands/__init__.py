@@ -11,8 +11,10 @@ from drills.history.errands.holding import hold_jobs
 from drills.history.errands.hosts import age_certificates, drain_labs, limit_hosts
 from drills.history.errands.keeping import keep_files
 from drills.history.errands.resuming import resume_jobs
+from drills.history.errands.saving import ask_for_saves
 from drills.history.errands.scene import Scene
 from drills.history.errands.signals import signal_jobs
+from drills.history.errands.tokens import revoke_tokens
 from drills.history.errands.vaults import read_back, rot_shelves, take_stock
 from drills.history.errands.workflows import run_workflows
 
@@ -27,6 +29,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-wipes": [take_stock, read_back, keep_files],
     "promises-rot": [take_stock, read_back, keep_files, rot_shelves],
     "promises-holds": [hold_jobs],
+    "promises-requests": [ask_for_saves, revoke_tokens],
     "promises-resume": [resume_jobs],
     "promises-workflows": [run_workflows],
     "promises-restricted": [run_restricted_jobs],
