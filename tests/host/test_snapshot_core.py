@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.host.test_host_core import FIRST, Script, saved
+from tests.host.test_host_core import FIRST, SECOND, Script, saved
 from tidepool.host.core import events
 from tidepool.model.host_messages import Due
 from tidepool.model.job import Cause, Outcome, Output, Proposal
@@ -112,3 +112,20 @@ def test_a_job_that_was_saved_ten_seconds_ago_is_saved_again_as_the_agent_stops(
     host.news(saved=saved(FIRST))
     host.wait(10)
     assert (host.tell(events.Leaving()), host.wait(1)) == ("", "SetDue")
+
+
+@pytest.mark.parametrize(("age", "is_captured_again"), [(2, False), (11, True)])
+def test_a_save_in_flight_as_the_agent_stops_is_the_last_only_if_it_is_seconds_old(age, is_captured_again):
+    host = Script(spec=SPEC).run()
+    host.wait(30)
+    assert host.step(events.SafePoint) == "Capture"
+    host.captured(FIRST)
+    host.wait(age - 1)
+    assert (host.tell(events.Leaving()), host.wait(1)) == ("", "")
+    assert ("SetDue" in host.news(saved=saved(FIRST))) == is_captured_again
+    if is_captured_again:
+        assert host.step(events.SafePoint) == "Capture"
+        host.captured(SECOND)
+        host.wait(age)  # a third would be no faster
+        host.news(saved=saved(SECOND))
+    assert host.instance.ending.outcome.cause is Cause.LOST

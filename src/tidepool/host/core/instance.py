@@ -398,8 +398,9 @@ class Instance:
         """A save may have waited out an outage, or for a link. Then the job is captured again."""
         if not self._is_saved_to_move:
             return self.is_runner and self._ran(now) < RECENT_SECONDS
+        age, is_older_than_stop = now - self._captured_at, self._parting and not self._has_tried_to_move
         self._is_saved_to_move = self._has_tried_to_move = False
-        return self._freshness.accepts(now - self._captured_at)
+        return age < WORTH_A_LAST_SAVE_SECONDS if is_older_than_stop else self._freshness.accepts(age)
 
     def _lead(self, limit: float) -> float:
         """Only the safe point need come before the limit. The end is recorded once that has been saved."""
