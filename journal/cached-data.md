@@ -1,21 +1,35 @@
-# Data that has stayed in the page cache is not read again
+# Software and data are checked wherever a job can have read them
 
-**The problem.** Every file of `data` or `software` that a job had opened was read at each capture, to find rot before the checkpoint counted. For 10 GB that took up to 3 s, and drafts make captures frequent.
+**The problem.** A job sees its `software` and `data` in the page cache or, with `O_DIRECT`, on the disk. Either can rot alone. Both must be right before a save or an end counts, and drafts make captures frequent.
 
-| Option | CPU s a GB | Why not |
+## The page cache
+
+| Option | CPU s a GB | Outcome |
 |---|--:|---|
-| As it was, with files in the cache of ext4 | 0.09 to 0.13 | |
+| **Read every opened file at each capture** | 0.09 to 0.13 | Chosen. The job runs meanwhile, and jobs that ask together share a reading. |
 | Read through a mapping | 0.09 to 0.16 | No gain. Memory's speed is the limit, and not the copy. |
 | Skip files that the frozen job has closed | Not built | It does nothing for a database that stays open. Our own reads also count as opens, and a descriptor may be on its way through a socket. |
 | fs-verity | Not built | The file system must have been made for it, and a job could swallow the error. |
-| **Read only what may have come from the disk** | 0.002 | Chosen. |
+| Read only what has left the cache, as a mapping and `PAGEMAP_SCAN` tell | 0.002 | Built in 5241a85f, and taken out. It never saw a bit that flipped in a cached page, which 0.4.0 saw within minutes. |
+| That, and everything once a minute | Not built | A save or an end in between would count with the flipped bit. |
 
-The agent maps each file of 16 MiB or more, and touches that mapping only to check it. The kernel unmaps a page before it drops it, and nobody else's read maps it there again.
-So a page that is still mapped is the very one that was checked. `PAGEMAP_SCAN` lists those, and any 2 MiB with a gap is read again.
+A host's memory bounds this cost: 1.5 to 2 s for 16 GB. An opened file that has left the cache is read from the disk at each capture.
 
-**What it costs.**
+## The disk
 
-- A bit that flips in memory, in a cached page of such a file, is no longer found. It never was in the job's own memory. Damage on the disk is found as before, once it could reach a job.
-- Page tables take 0.2% of the data, and `top` counts the files as the agent's, while a job uses them.
+The disk is compared with the cache, unless a fact shows that the job cannot have read it ([2902](bugs/2902-direct-reads-meet-unseen-rot.md)).
 
-**What is left.** Before Linux 6.7 everything is read, as before. A file that has been closed and has left the cache is still read from the disk at each capture.
+| Fact | Who is spared |
+|---|---|
+| The machine's count of sectors read has risen only by the agent's own | Any job on a quiet host, so a sweep of short ones too |
+| Between two snapshots no process or thread began, no process ended, and none read from a disk | A steady computation on any host |
+| QEMU reads through the cache | VMs |
+
+| Rejected | Why |
+|---|---|
+| Always compare | Each capture would read all opened data from the owner's disk. |
+| Compare once the job's `read_bytes` has risen | Built first. The kernel drops the count of a child that nobody collects, and hides an undumpable process's. |
+| Hand `O_DIRECT` to process 1 by seccomp | On paper. A signal or a snapshot can call a handed-over call off, and nothing tells that from [an exit with 85](hidden-exits.md). A loop of `dd oflag=direct` would fail for nothing. A filter also cannot read the flags of `openat2` or io_uring. |
+| Refuse or drop the flag | A filter cannot change an argument, or tell `/data` from `/work`. |
+
+**The price.** Where anything else reads a disk, a job pays one reading of its opened files at its first snapshot and its end. One that starts processes, or saves as `files`, pays at each capture.

@@ -1,18 +1,13 @@
 # 2902: a job that read its data with `O_DIRECT` met rot that no check saw
 
-State: open only for reads that the kernel charges to nobody.
+State: fixed.
 
 **Seen** on a host whose folder was on a loop device. Six bytes of a cached 50 MB file were changed in the image. `dd iflag=direct | sha256sum` printed a wrong hash, and the job succeeded.
 
-**Cause.** Software and data were checked through the page cache, which was sound. [Checking only what has left the cache](../../src/tidepool/host/known_files.py) did not bring this in: the whole reading before it was cached too.
+**Cause.** Software and data were checked only through the page cache, which was sound.
 
-| Option | Outcome |
-|---|---|
-| Always read past the cache | By argument: every capture would read all opened data from the disk. |
-| Catch `O_DIRECT` with seccomp | Exact, and so the way to close the rest. Not tried: a restored job's `open` already goes to the shim, and the engine reopens files. |
-| Refuse `O_DIRECT` | A filter cannot tell `/data` from `/work`, where it works today. |
-| **Compare disk and cache once the job's `read_bytes` has changed** | A job that reads only from the cache pays nothing: its count stayed 0 over nine saves and a restore. One that reads any disk has its opened software and data read again at its next capture. That cost is not measured. |
+**A first fix** compared the disk with the cache once the job's `read_bytes` had risen. It took a count that had not risen for proof, but the kernel drops that of a child whose parent ignores SIGCHLD.
 
-**Left.** The kernel drops the count of a child whose parent ignores SIGCHLD, as in [509](509-owners-limits-passed.md). An undumpable process's count shows only once it is collected.
+**Fix.** The disk is compared unless [a fact](../cached-data.md#the-disk) rules a read out. That now comes before the cache's check: a rotten page that was evicted between the two had passed both.
 
-**Test.** `tests/acceptance/test_direct_reads.py`.
+**Tests.** `tests/acceptance/test_direct_reads.py`, whose two uncounted cases failed on the first fix, `tests/host/test_unpacked.py` and `tests/snapshot/test_disk_reads.py`.

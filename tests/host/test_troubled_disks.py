@@ -1,7 +1,6 @@
 """A host keeps and serves its copies whatever else its disk or its neighbours do."""
 
 import asyncio
-import ctypes
 import errno
 import os
 import subprocess
@@ -13,7 +12,6 @@ import pytest
 from tests.checkpoint.copy_helpers import JOB, lend, new_store, push
 from tests.files.test_bundles import contents_of, write
 from tests.host.test_host_agent import pool, saved_on  # noqa: F401
-from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.disk import job_store
 from tidepool.host import memory_folders, store_adapter, unpacked
 from tidepool.host.lending.leaving import leave
@@ -193,33 +191,6 @@ def test_a_large_file_is_hashed_once_and_any_later_rot_in_it_is_still_seen(tmp_p
         os.pwrite(file.fileno(), b"y", offset)
     files.check(time.monotonic(), is_in_use=True)
     assert files.is_damaged
-
-
-@pytest.mark.parametrize("offset", [0, 9 * 2**20 + 1, 16 * 2**20 - 1])
-def test_of_a_very_large_file_only_what_has_left_the_page_cache_is_read_again(tmp_path, monkeypatch, offset):
-    monkeypatch.setattr(unpacked.Unpacked, "_stamps_now", lambda _: b"")
-    packed = contents_of(write(tmp_path / "source", {"table": b"x" * (16 * 2**20 + 5)}))
-    files, read = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files"), []
-    files.check(time.monotonic(), is_in_use=True)
-    if not files._known._cached:
-        pytest.skip("this kernel cannot tell")
-    usual = native.Key.fingerprints_in
-    monkeypatch.setattr(
-        native.Key, "fingerprints_in", lambda *given: read.append(len(given[2])) or usual(*given)
-    )
-    files.check(time.monotonic(), is_in_use=True)
-    assert not files.is_damaged and sum(read) < 4096  # unless memory is so short that all has gone
-    with (files.folder / "table").open("r+b", buffering=0) as file:
-        # The page leaves the cache, and the job reads a rotten one into it.
-        assert not ctypes.CDLL(None).fallocate(
-            file.fileno(), 3, ctypes.c_long(offset & -4096), ctypes.c_long(4096)
-        )
-        os.pwrite(file.fileno(), b"x" * 4095 + b"y", offset & -4096)
-        assert b"y" in file.read()
-    files.check(time.monotonic(), is_in_use=True)
-    assert files.is_damaged
-    files.unmap()
-    assert str(files.folder) not in Path("/proc/self/maps").read_text()
 
 
 async def test_leaving_frees_what_a_killed_agent_had_in_memory(pool, tmp_path, monkeypatch):

@@ -1,9 +1,15 @@
 """Software that jobs share is checked again and again."""
 
 import os
+import subprocess
 import time
 
+import pytest
+
+from tidepool.checkpoint.file_systems import promises_direct_reads
 from tidepool.files.pack import pack_inputs
+from tidepool.host import unpacked
+from tidepool.host.direct_reads import others_reads
 from tidepool.host.known_files import LEAST_BYTES
 from tidepool.host.unpacked import Unpacked
 
@@ -22,3 +28,42 @@ def test_a_large_file_with_two_names_passes_every_check_until_it_rots(tmp_path, 
         file.write(b"rotten bytes")
     files.check(time.monotonic())
     assert files.is_damaged
+
+
+def unpack_table(folder, size):
+    (folder / "table").write_bytes(b"x" * size)
+    packed = pack_inputs([("table", folder / "table")])
+    return Unpacked(packed.bundle, packed.blob, folder / "files")
+
+
+def test_a_bit_that_flips_in_the_page_cache_of_a_very_large_file_is_seen(tmp_path, monkeypatch):
+    monkeypatch.setattr(Unpacked, "_stamps_now", lambda _: b"")
+    files = unpack_table(tmp_path, 16 * 2**20)
+    files.check(time.monotonic(), is_in_use=True)
+    assert not files.is_damaged
+    with (files.folder / "table").open("r+b") as file:
+        os.pwrite(file.fileno(), b"y", 9 * 2**20)
+    files.check(time.monotonic(), is_in_use=True)
+    assert files.is_damaged
+
+
+@pytest.mark.parametrize(("counts", "readings"), [("aaa", 0), ("abb", 1), ("abc", 2), ([None] * 3, 2)])
+def test_the_disk_is_read_unless_nobody_else_has_read_one(tmp_path, monkeypatch, counts, readings):
+    counts, read = iter(counts), []
+    monkeypatch.setattr(unpacked, "others_reads", lambda _: next(counts))
+    monkeypatch.setattr(unpacked, "is_cached_as_on_disk", lambda *given: not read.append(given))
+    files = unpack_table(tmp_path, 1)
+    for _ in range(2):
+        files.compare_with_disk(time.monotonic())
+    assert len(read) == readings
+
+
+def test_one_sector_that_another_process_reads_is_noticed(tmp_path):
+    (tmp_path / "table").write_bytes(os.urandom(4096))
+    for _ in range(2):  # from an even count and an odd one
+        before = others_reads(tmp_path)
+        dd = subprocess.run(["dd", "if=table", "of=/dev/null", "iflag=direct", "count=1"], cwd=tmp_path)
+        with (tmp_path / "table").open() as file:
+            if dd.returncode or not (before and promises_direct_reads(file.fileno())):
+                pytest.skip("this folder has no such reads, or is always compared")
+        assert others_reads(tmp_path) != before

@@ -21,6 +21,11 @@ def copies_on_write(path: Path) -> bool:
     return _kind_of(path) in (_BTRFS, _ZFS, _BCACHEFS)
 
 
+def is_local(path: Path) -> bool:
+    """Whether it is known to lie on this machine's block devices."""
+    return bool(os.major(path.stat().st_dev)) or copies_on_write(path)
+
+
 def preallocates(path: Path) -> bool:
     """Then a file that grows is given blocks past its end, unasked, which count as its own."""
     return _kind_of(path) == _XFS

@@ -1,11 +1,29 @@
-"""Compares what a file's disk holds with what the page cache gives for it."""
+"""Whether a job can have read past the page cache, and seen other bytes. See journal/cached-data.md."""
 
 import errno
 import mmap
 import os
+import resource
 from collections.abc import Iterable
+from pathlib import Path
+
+from tidepool.checkpoint.file_systems import is_local
 
 _PIECE_BYTES = 2**20
+
+
+def others_reads(folder: Path) -> tuple[int, list[str]] | None:
+    """It changes whenever another process reads from a disk. None if that folder's reads may go uncounted.
+
+    A process's own count can die with it, or be hidden. The machine's cannot, but it drops an odd sector.
+    """
+    try:
+        disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
+        counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+        sectors = 2 * int(counts["pgpgin"]) - resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+        return (sectors, [disk[2] for disk in disks if int(disk[5]) % 2]) if is_local(folder) else None
+    except (OSError, LookupError, ValueError):
+        return None
 
 
 def is_cached_as_on_disk(file: int, extents: Iterable[tuple[int, int]]) -> bool:

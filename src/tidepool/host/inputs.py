@@ -159,7 +159,6 @@ class Inputs:
             for bundle in spec.mounted:
                 cached = await lent.enter_async_context(self._using(order.job, bundle))
                 folders[bundle] = await self._unpacked(order, bundle, cached, excess)
-                lent.push_async_callback(in_thread, folders[bundle].unmap)
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
@@ -170,7 +169,7 @@ class Inputs:
     async def require_intact(self, job: JobId, mounts: Mounts, *, on_disk: bool) -> None:
         """Call after a capture or the job's end, and before believing either.
 
-        `on_disk` is for a job that has read from a disk, and so perhaps past the page cache.
+        `on_disk` is for a job that may have read from a disk, and so past the page cache.
         """
         asked_at = time.monotonic()
         for bundle, files in mounts.folders:
@@ -182,9 +181,9 @@ class Inputs:
         self, job: JobId, files: Unpacked, asked_at: float, is_in_use: bool = False, on_disk: bool = False
     ) -> bool:
         if not files.is_damaged:
-            await in_thread(files.check, asked_at, is_in_use)
-            if on_disk:
+            if on_disk:  # first, since a rotten page that has just left the cache would compare equal
                 await in_thread(files.compare_with_disk, asked_at)
+            await in_thread(files.check, asked_at, is_in_use)
             if files.is_damaged:
                 self._on_damage(f"the unpacked software or data of job {job}")
         return not files.is_damaged

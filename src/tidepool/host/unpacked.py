@@ -15,7 +15,7 @@ from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor, Place
 from tidepool.files.unpack import survey, unpack
-from tidepool.host.direct_reads import is_cached_as_on_disk
+from tidepool.host.direct_reads import is_cached_as_on_disk, others_reads
 from tidepool.host.known_files import KnownFiles
 from tidepool.host.opened_files import OpenedFiles
 from tidepool.host.runtime.bubblewrap import give_to_jobs
@@ -44,6 +44,7 @@ class Unpacked:
         self._stamps, self._known = self._stamps_now(), KnownFiles(folder)
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
         self._opened = OpenedFiles(folder, folders) if bundle.size > LARGE_BYTES else None
+        self._others_reads = others_reads(folder)
 
     def is_trusted(self, moment: float) -> bool:
         """Whether a job may start on it unread. Nothing that the job does is believed without a reading."""
@@ -62,10 +63,12 @@ class Unpacked:
             self.is_damaged = True
 
     def compare_with_disk(self, moment: float) -> None:
-        """After `check`, which reads the page cache. A job that uses `O_DIRECT` sees the disk's bytes."""
+        """`check` reads the page cache. A job that uses `O_DIRECT` sees the disk's bytes."""
         if self.is_damaged or moment <= self._compared_at or not self.can_be_read:
             return
-        began, opened = time.monotonic(), self._opened
+        began, opened, reads = time.monotonic(), self._opened, others_reads(self.folder)
+        if reads and reads == self._others_reads:
+            return
         try:
             entries = self._opened_among(read_index(self._bundle, self._source))
             with Cursor() as cursor:
@@ -76,11 +79,7 @@ class Unpacked:
             self.is_damaged = True
         if opened:
             opened.catch_up()
-        self._compared_at = began
-
-    def unmap(self) -> None:
-        """From any thread, when a job has done with it."""
-        self._known.unmap()
+        self._compared_at, self._others_reads = began, reads
 
     def _opened_among(self, entries: list[Entry]) -> list[Entry]:
         if opened := self._opened:

@@ -164,7 +164,8 @@ class SaveAttempt(ExitStack):
         place = self._place
         if self._taken and self._uploaded:
             if not self._order.end:  # which was checked as it was heard of
-                await place.require_sound_mounts()
+                taken = self._taken[1]
+                await place.require_sound_mounts(taken.reads if isinstance(taken, Frozen) else "")
             try:
                 # Whatever the store comes to list, the core must hear of, or nobody would delete it.
                 return await uninterrupted(self._seal(self._taken[0], *self._uploaded, cost))

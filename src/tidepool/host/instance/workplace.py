@@ -13,7 +13,6 @@ from tidepool.host.inputs import Inputs, Mounts
 from tidepool.host.instance.output import Spool
 from tidepool.host.instance.uploads import Uploads
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch, Runtime, Use
 from tidepool.host.runtime.looks import LookFolder
 from tidepool.host.runtime.space import Space
@@ -64,7 +63,7 @@ class Workplace:
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()
         self.mounts = Mounts(None, {})
-        self._checked_reads = 0
+        self._checked_reads = ""
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
         self.carried: Carried | None = None
         self.restoring = AsyncExitStack()  # keeps that readable
@@ -86,11 +85,14 @@ class Workplace:
         if self._in_memory:
             self._in_memory.require_intact()
 
-    async def require_sound_mounts(self) -> None:
-        """Damage stays, so what is sound now was sound for all that the job has done. It may take long."""
-        read = await in_thread(usage.read_from_disks, self.use) if self.mounts.folders else 0
-        await self.services.inputs.require_intact(self.job, self.mounts, on_disk=read != self._checked_reads)
-        self._checked_reads = read
+    async def require_sound_mounts(self, reads: str = "") -> None:
+        """Damage stays, so what is sound now was sound for all that the job has done. It may take long.
+
+        `reads` is as in `Frozen`. QEMU reads only through the page cache.
+        """
+        on_disk = self.order.spec.runtime != VM and (not reads or reads != self._checked_reads)
+        await self.services.inputs.require_intact(self.job, self.mounts, on_disk=on_disk)
+        self._checked_reads = reads
 
     def used(self) -> ResourceUse:
         """A VM's memory and drive are files here, which say nothing of what its guest uses."""

@@ -41,7 +41,6 @@ class Use:
     directory: int = 0
     mapped: int = 0  # of the directory's files, for writing
     written: int = 0  # to the disk, by the processes that run now
-    ended_reads: int = 0  # from disks, by the command's runs that are over
     peak_memory: int = 0
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # of the whole sandbox
@@ -94,6 +93,7 @@ class Frozen(OutputPositions):
 
     platform: Platform
     carried: Mapping[str, Extract] = field(default_factory=dict)  # by name: `memory/NAME` or `host/HASH`
+    reads: str = ""  # if known. Between two snapshots that have the same, the job read from no disk.
 
 
 class Declined(Exception):

@@ -71,7 +71,17 @@ def new_name() -> str:
 
 
 def random_pid() -> int:
-    return secrets.choice(range(_RESERVED_PIDS, int(Path("/proc/sys/kernel/pid_max").read_text()) - 1))
+    return secrets.choice(range(_RESERVED_PIDS, _pid_limit() - 1))
+
+
+def pid_era() -> int:
+    """It changes before any sandbox's pids can have come round."""
+    forks = Path("/proc/stat").read_text().partition("\nprocesses ")[2].split()[0]
+    return 2 * int(forks) // _pid_limit()
+
+
+def _pid_limit() -> int:
+    return int(Path("/proc/sys/kernel/pid_max").read_text())
 
 
 def choose_first_pid(init: int) -> None:

@@ -154,8 +154,6 @@ class Run(ABC):
     async def _let_leftovers_finish(self) -> str:
         self.is_lingering = True
         self._leftovers = await asyncio.to_thread(Leftovers.after_grace, self.pids, self._killed)
-        use = self._launch.use  # nobody will collect these processes, or their counts
-        use.ended_reads = await asyncio.to_thread(usage.read_from_disks, use)
         self._signal_init(signal.SIGUSR1)
         return await self._next_report()
 
@@ -187,7 +185,6 @@ class Run(ABC):
         # Nobody collects processes that die with their sandbox, so only the last look has their time.
         use.cpu_seconds = max(use.cpu_seconds, use.ended_cpu_seconds + spent.ru_utime + spent.ru_stime)
         use.ended_cpu_seconds = use.cpu_seconds
-        use.ended_reads += spent.ru_inblock * 512
         assert self._process.stderr is not None
         with self._process.stderr as errors:
             os.set_blocking(errors.fileno(), False)

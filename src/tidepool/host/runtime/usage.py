@@ -28,6 +28,7 @@ _AS_READER_OF_ALL = (
     *("--new-session", "--die-with-parent", "--chdir", "/"),
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
+_WRITTEN = re.compile(rb"\nwrite_bytes: (\d+)")
 _WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
 _DELETED_MAPPING = re.compile(
     rf"^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +({WORK}|{TMP}|{VAR_TMP}|{SHARED_MEMORY})/.* \(deleted\)$".encode(),
@@ -100,19 +101,10 @@ def mapped_for_writing(pids: list[int]) -> int:
 
 def written(pids: list[int]) -> int:
     """The kernel counts each page as it is made dirty, and adds a collected child's count to its parent's."""
-    return _io_total(pids, "write_bytes")
-
-
-def read_from_disks(use: Use) -> int:
-    """By all of an instance's runs. What the page cache gave them does not count."""
-    return _io_total(use.pids(), "read_bytes") + use.ended_reads
-
-
-def _io_total(pids: list[int], name: str) -> int:
     total = 0
     for pid in pids:
-        found = re.search(rb"\n%s: (\d+)" % name.encode(), inside.read(pid, inside.IO))
-        total += int(found[1]) if found else _totals([pid], "io", (name,))[0]
+        found = _WRITTEN.search(inside.read(pid, inside.IO))
+        total += int(found[1]) if found else _totals([pid], "io", ("write_bytes",))[0]
     return total
 
 

@@ -126,7 +126,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
             )
         carried = self._host_files.extracts | self._memory.extracts
-        return Frozen(output.stdout, output.stderr, self._platform, carried)
+        return Frozen(
+            output.stdout, output.stderr, self._platform, carried, text and f"{text} {machine.pid_era()}"
+        )
 
     async def _hold(self) -> tuple[str, str]:
         await self._with_calls(Calls.before_dump)

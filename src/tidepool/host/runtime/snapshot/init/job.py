@@ -65,7 +65,6 @@ class Job:
         self.image = image  # a path to that folder, for process 1 and CRIU alone
         self.scratch = scratch  # likewise, to CRIU's working folder
         self.engine = engine  # CRIU's pid
-        self.for_agent: dict[str, object] = {}  # what `Part.save` tells the agent, as JSON can hold it
 
     @cached_property
     def everyone(self) -> "list[Process]":

@@ -4,7 +4,6 @@ The agent follows each request with a signal. Process 1 has CRIU's capabilities,
 """
 
 import _socket
-import json
 import os
 import select
 import sys
@@ -16,6 +15,7 @@ from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.snapshot.identity import traps
 from tidepool.host.runtime.snapshot.identity.part import Identity
 from tidepool.host.runtime.snapshot.init import confinement, criu, privileges, refusals
+from tidepool.host.runtime.snapshot.init.disk_reads import DiskReads
 from tidepool.host.runtime.snapshot.init.job import Job, write
 from tidepool.host.runtime.snapshot.init.part import Decline
 from tidepool.host.runtime.snapshot.init.parts import all_parts
@@ -53,14 +53,14 @@ def start(command: "list[str]", environment: "dict[str, str]", pid: int, oom_sco
     os.kill(pid, 0)  # it is there, if only as a zombie, unless the reaper failed
 
 
-def serve(snapshots: Snapshots, exits: Exits) -> None:
+def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
     """Answers "dump" with "held" or "declined". While the job is held, "still" is echoed until "resume"."""
 
     def hold(job: Job) -> None:
         if objection := exits.objection():  # which a restore would forget
             raise Decline(f"{objection}.")
         init.end_if_signalled()
-        os.write(0, b"held " + json.dumps(job.for_agent).encode())
+        init.report(f"held {reads.of(job)}")
         while os.read(0, 64) == b"still":
             init.end_if_signalled()
             if os.waitid(os.P_PID, job.engine, os.WEXITED | os.WNOHANG | os.WNOWAIT):
@@ -123,8 +123,8 @@ def main(
     except Exception as error:
         init.end(f"{failure} {_describe(error)}")
     init.report("started")
-    exits.command = str(snapshots.command)
-    init.end(init.watch(snapshots.command, exits, is_witnessed, lambda: serve(snapshots, exits)))
+    exits.command, reads = str(snapshots.command), DiskReads()
+    init.end(init.watch(snapshots.command, exits, is_witnessed, lambda: serve(snapshots, exits, reads)))
 
 
 def _has_ended(command: int) -> bool:

@@ -3,21 +3,27 @@
 from __future__ import annotations
 
 import errno
+import fcntl
 import os
 import re
+import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
+from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS
-from tidepool.host.pagemap import IS_PRESENT, IS_SWAPPED, IS_ZERO_PAGE, scan
 from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot.memory.index import HUGE_PAGES, Spans, pages_of, union
 from tidepool.host.runtime.snapshot.memory.wire import Flag
 
 # The top byte of an entry of /proc/PID/pagemap:
 _PRESENT, _SWAPPED, _OF_FILE, _EXCLUSIVE = 0x80, 0x40, 0x20, 0x01
+_PAGEMAP_SCAN = 0xC0606610  # from Linux 6.7
+_SCAN = struct.Struct("12Q")
+_IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE = 8, 16, 32
+_REGIONS_AT_ONCE = 16384
 _LONG_PAGES = 2**14  # a longer mapping is first searched for the parts that are in use
 _READ_PAGES = 2**19
 _MOST_PAGES = MAX_BLOCKS * BLOCK_PAGES
@@ -105,14 +111,21 @@ class Space:
         """The pages that a mapping has in memory or in swap. None before Linux 6.7."""
         is_of_file = self.flags[np.searchsorted(self.mappings[:, 0], start)] & Flag.OF_FILE
         try:
-            return union(self._scan(start * PAGE, stop * PAGE, 0 if is_of_file else IS_ZERO_PAGE))
+            return union(self._scan(start * PAGE, stop * PAGE, 0 if is_of_file else _IS_ZERO_PAGE))
         except OSError as error:
             if error.errno != errno.ENOTTY:
                 raise
             return None
 
     def _scan(self, start: int, stop: int, unwanted: int) -> Iterator[Spans]:
-        return scan(self.pagemap, start, stop, IS_PRESENT | IS_SWAPPED, unwanted)
+        regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
+        count = len(regions)
+        while count == len(regions) and start < stop:
+            wanted = unwanted, unwanted, _IS_PRESENT | _IS_SWAPPED, 0
+            question = _SCAN.pack(_SCAN.size, 0, start, stop, 0, address(regions), len(regions), 0, *wanted)
+            count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
+            yield regions[:count, :2] // PAGE
+            start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low
 
 
 def _require_few(pages: int) -> None:
