@@ -9,16 +9,29 @@ from tests.acceptance.unchanged import agent_of, finish, saved_with_output, subm
 from tidepool.local.launcher import LOG_FILE
 from tidepool.process_tree import read_fields
 
+# On a link that other jobs really fill, chance decides whether a save leaves time for drafts before the next.
+AS_IF_THE_LINK_WERE_SHARED = """
+from tidepool.policy import tuning
+class Tuning(tuning.Tuning, frozen=True):
+    link_fill: float = 0.05
+tuning.Tuning = Tuning
+"""
 
-def drafting(up, tmp_path, first=""):
-    labs = '{name = "near", hosts = 5, link = "80Mbit", labels = ["near"]}, '
-    labs += '{name = "b", hosts = 1}, {name = "c", hosts = 1}'
-    (tmp_path / "near.toml").write_text(f'[[campus]]\nname = "campus1"\nlab = [{labs}]')
-    world = up("--fleet", tmp_path / "near.toml")
-    rewrites = "x = bytearray(6 << 20); until('finish', lambda: open('/dev/urandom', 'rb').readinto(x))"
-    job, *_ = [submit(world, "--label=near", body=each + rewrites) for each in (first, "", "", "")]
-    world.saved(job)  # the four fill the link
-    return world, job
+
+@pytest.fixture
+def drafting(up, tmp_path, monkeypatch):
+    def start(first=""):
+        labs = '{name = "near", hosts = 3, link = "80Mbit", labels = ["near"]}, '
+        labs += '{name = "b", hosts = 1}, {name = "c", hosts = 1}'
+        (tmp_path / "near.toml").write_text(f'[[campus]]\nname = "campus1"\nlab = [{labs}]')
+        (tmp_path / "sitecustomize.py").write_text(AS_IF_THE_LINK_WERE_SHARED)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+        world = up("--fleet", tmp_path / "near.toml")
+        rewrites = "x = bytearray(6 << 20); until('finish', lambda: open('/dev/urandom', 'rb').readinto(x))"
+        world.saved(job := submit(world, "--label=near", body=first + rewrites))
+        return world, job
+
+    return start
 
 
 def kill_runner_and_finish_from_draft(world, job):
@@ -29,12 +42,12 @@ def kill_runner_and_finish_from_draft(world, job):
     assert finish(world, job)[1].resumed_from > before.saved_checkpoint
 
 
-def test_a_draft_in_a_neighbours_memory_is_saved_and_resumed_from(up, tmp_path):
-    kill_runner_and_finish_from_draft(*drafting(up, tmp_path))
+def test_a_draft_in_a_neighbours_memory_is_saved_and_resumed_from(drafting):
+    kill_runner_and_finish_from_draft(*drafting())
 
 
-def test_a_draft_that_only_its_peer_had_is_made_again_on_another_and_resumed_from(up, tmp_path):
-    world, job = drafting(up, tmp_path, "ballast = b''.join(b'%4096d' % n for n in range(20_000)); ")
+def test_a_draft_that_only_its_peer_had_is_made_again_on_another_and_resumed_from(drafting):
+    world, job = drafting("ballast = b''.join(b'%4096d' % n for n in range(20_000)); ")
     runner = world.client.status(job).host
 
     def await_capture_after_a_draft():
@@ -55,7 +68,6 @@ def test_a_draft_that_only_its_peer_had_is_made_again_on_another_and_resumed_fro
     world.local("kill", peer := peer_of_newest_draft())
     await_capture_after_a_draft()
     assert peer_of_newest_draft() not in (peer, runner)
-    world.local("start", peer)  # or the four jobs would be left three slots
     kill_runner_and_finish_from_draft(world, job)
 
 

@@ -54,6 +54,24 @@ def test_a_draft_is_not_shown_as_saved_and_only_the_latest_is_kept(pool, job):
     pool.until_clean()
 
 
+def test_a_neighbour_keeps_a_saved_draft_as_the_base_of_the_next(pool):
+    pool.streaming_share = 1.0
+    for machine in pool.machines.values():
+        machine.kill()
+        machine.start()
+    job = pool.saved_job(HEAVY)
+    pool.until(lambda: drafts_ahead(pool, job) == 6, 600)
+
+    def saved_is_with_neighbour():
+        return record(pool, job).checkpoint in neighbour(pool, job).agent.core._shares[job].copies.kept
+
+    pool.until_saved(job, 600)
+    pool.run(0.5)
+    assert record(pool, job).draft is None and saved_is_with_neighbour()
+    pool.until(lambda: drafts_ahead(pool, job) == 2)
+    assert not saved_is_with_neighbour()
+
+
 def test_a_lost_runners_draft_is_saved_in_two_other_labs_and_resumed_from(pool, job):
     draft, lost = record(pool, job).draft, pool.runner(job)
     lost.kill()

@@ -310,7 +310,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     former_holders: tuple[HostName, ...] = ()  # replaced holders and runners that may still have `saved`
     # The runner's latest checkpoint that went only to its own lab. It is not saved, but still can be.
     draft: Checkpoint | None = None
-    drafted_at: float | None = None  # the draft's safe point, if a peer has it. Wall clock, for people only.
+    drafted_at: float | None = None  # the draft's safe point, if a peer has it. Wall clock.
     footprint: int = 0  # the memory that it needs with its directory, once it is known to rewrite much
     reason_code: str = ""  # see reasons.py
     failed_starts: tuple[HostName, ...] = ()  # which of `faults` were; it means nothing without them

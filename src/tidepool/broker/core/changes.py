@@ -163,6 +163,7 @@ class Changes:
             lost_at=None,
             trial=None,
             draft=None,
+            drafted_at=None,
             saved=Saved(
                 proposal.checkpoint,
                 proposal.size,

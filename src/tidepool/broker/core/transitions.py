@@ -59,6 +59,7 @@ def closed(
         runner=None,
         trial=None,
         draft=None,
+        drafted_at=None,
         save_request=unmet(record.save_request) if state is not JobState.SUCCEEDED else None,
         ran_seconds=total_seconds(record, ran_seconds),
         former_holders=former_holders(record, [record.runner.host] if record.runner else []),
