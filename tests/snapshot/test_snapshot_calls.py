@@ -1,6 +1,8 @@
 """No system call ends otherwise than it would have, whether the job is frozen, dumped or restored."""
 
 import asyncio
+import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -66,12 +68,30 @@ async def test_so_they_do_when_every_snapshot_is_declined(start, program):
     assert job.declines and not job.saves
 
 
-@pytest.mark.parametrize("kind", ["sends", "receives", "devices", "copies"])
-def test_so_they_do_under_the_freezes_of_checkpoints_of_files(program, kind, tmp_path):
-    with subprocess.Popen([program, *CASES[kind].split()], stdout=subprocess.PIPE, cwd=tmp_path) as job:
-        frozen = 0
+def run_under_constant_freezes(program, cases, folder):
+    """Gives its complaints, its exit status, and whether the freezer ended it."""
+    with subprocess.Popen([program, *cases], stdout=subprocess.PIPE, cwd=folder, process_group=0) as job:
+        frozen, cuts = 0, []
+
+        def end():  # as the death of a sandbox's process 1 does
+            cuts.append(True)
+            os.killpg(job.pid, signal.SIGKILL)
+
         while job.poll() is None:
-            frozen += (freezer := Freezer(job.pid)).freeze(0.2)
+            frozen += (freezer := Freezer(job.pid, end)).freeze(0.2)
             freezer.thaw()
             time.sleep(0.005)
-        assert (job.stdout.read(), frozen > 0) == (b"", True)
+        assert frozen or cuts
+        return job.stdout.read(), job.returncode, bool(cuts)
+
+
+@pytest.mark.parametrize("kind", ["sends", "receives", "devices", "copies"])
+def test_so_they_do_under_the_freezes_of_checkpoints_of_files(program, kind, tmp_path):
+    cases = [each for each in CASES[kind].split() if each != "recvmsg_with_descriptor"]
+    assert run_under_constant_freezes(program, cases, tmp_path) == (b"", 0, False)
+
+
+def test_a_freeze_leaves_a_descriptor_to_arrive_or_ends_the_job_before_it_can_miss_it(program, tmp_path):
+    """If the thread is held while it runs, the kernel has written over the size of its buffer for those."""
+    ending = run_under_constant_freezes(program, ["recvmsg_with_descriptor"], tmp_path)
+    assert ending in ((b"", 0, False), (b"", -signal.SIGKILL, True))
