@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -47,7 +48,15 @@ def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
         assert flip_wherever(world.node(host) / "data/copies", MARK)
         world.local("resume", host)
     flipped = time.monotonic()
-    world.until(lambda: all(world.host(host).damaged for host in holders))
+
+    def is_named(host):
+        # The whole copy that repairs the other holder may pass this one, and replace the bad page unread.
+        if "The disk has damaged" not in world.log(host):
+            with suppress(FileNotFoundError):
+                flip_wherever(world.node(host) / "data/copies", MARK)
+        return world.host(host).damaged
+
+    world.until(lambda: all(map(is_named, holders)))
     assert time.monotonic() - flipped < 60
     assert world.run("hosts").stdout.count("its disk has damaged checkpoint") == 2
     assert all("The disk has damaged checkpoint" in world.log(host) for host in holders)
