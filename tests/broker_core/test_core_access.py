@@ -114,6 +114,28 @@ def test_the_administrators_client_witnesses_a_revocation_that_no_controller_hea
     assert not pool.core.trust.explain()
 
 
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_an_administrator_who_calls_before_the_controllers_is_heard_after_them_unless_revoked(is_retired):
+    pool = Witnessed()
+    backup = list(pool.ledger.items())
+    if is_retired:
+        pool.core.accounts.revoke("bob")
+    pool.flush()
+    stamp = pool.core.stamp()
+    for campus in ("north", "south"):
+        pool.disconnect(campus)
+    pool.core.accounts.revoke("ada")
+    pool.flush()
+    given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_withdrawal), dict(_recovered(backup, [], 0))
+    pool.restart()
+    pool.wait(1)
+    pool.core.trust.hear_client("bob-token", *given)
+    for campus in ("north", "south"):
+        hello = hello_of(campus, stamp, pool.kept[campus])
+        pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
+    assert ("No controller knows of them all" in pool.core.trust.explain()) != is_retired
+
+
 def test_a_client_that_knows_no_more_than_the_controllers_ends_the_review():
     pool, (stamp, last) = revoke_unheard_and_restore(was_away=True)
     pool.core.trust.hear_administrator(stamp, last - 1)

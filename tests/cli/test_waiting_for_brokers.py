@@ -1,4 +1,4 @@
-"""`tidepool brokers --wait`, against brokers whose answers the test chooses."""
+"""`tidepool brokers`, against brokers whose answers the test chooses."""
 
 from types import SimpleNamespace
 
@@ -10,9 +10,10 @@ from tidepool.model.upkeep import BrokerHealth
 WELL = BrokerHealth("b1", leader=True, ready=True, state="leading", lagging_vaults=())
 LAGGING = BrokerHealth("b1", leader=True, ready=True, state="leading", lagging_vaults=("b2",))
 IN_DOUBT = BrokerHealth("b1", leader=True, ready=False, state="Run `recover`.", lagging_vaults=())
+STARTING = BrokerHealth("b1", leader=False, ready=False, state="looking for a leader", lagging_vaults=())
 
 
-def wait(monkeypatch, *answers):
+def wait(monkeypatch, *answers, flags=("--wait",)):
     """Each answer takes a second. Returns the ages that were asked about, and what was printed."""
     ages, left = [], list(answers)
 
@@ -23,7 +24,7 @@ def wait(monkeypatch, *answers):
     admin = SimpleNamespace(broker_health=broker_health)
     monkeypatch.setattr(upkeep, "connect", lambda: SimpleNamespace(admin=admin))
     monkeypatch.setattr(upkeep, "time", SimpleNamespace(monotonic=lambda: len(ages), sleep=lambda _: None))
-    done = CliRunner().invoke(upkeep.brokers, ["--wait"], catch_exceptions=False)
+    done = CliRunner().invoke(upkeep.brokers, flags, catch_exceptions=False)
     assert (done.exit_code, left) == (0, [])
     return ages, done.output
 
@@ -39,3 +40,15 @@ def test_it_begins_again_when_a_broker_is_silent_or_has_left(monkeypatch):
 
 def test_it_says_what_a_broker_waits_for(monkeypatch):
     assert "Run `recover`" in wait(monkeypatch, {"a": IN_DOUBT}, {"a": WELL})[1]
+
+
+def test_without_wait_a_broker_that_is_starting_is_asked_again_once_it_leads(monkeypatch):
+    """Until then it does not hear the client's stamp, which a restore needs."""
+    answers = {"a": None}, {"a": STARTING}, {"a": IN_DOUBT}, {"a": IN_DOUBT}
+    assert "No broker leads" not in wait(monkeypatch, *answers, flags=())[1]
+
+
+def test_without_wait_it_gives_up_on_a_leader_and_says_so(monkeypatch):
+    printed = wait(monkeypatch, *[{"a": STARTING}] * (1 + int(upkeep.LEADER_SECONDS)), flags=())[1]
+    assert "No broker leads" in printed
+    assert STARTING.state in printed

@@ -18,6 +18,7 @@ from tidepool.model.units import counted
 from tidepool.model.upkeep import BrokerHealth, DrainView, no_such_place
 
 POLL_SECONDS = 0.5
+LEADER_SECONDS = 10.0  # for a broker that has just been started to lead
 
 _timeout = click.option("--timeout", type=DURATION, help="Give up waiting after this long, and exit 1.")
 
@@ -93,10 +94,21 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
             return _unsettled(found) or ["the brokers have just changed"]
         return _unsettled(found)
 
+    def is_led() -> bool:
+        return any(each and each.leader for each in found.values())
+
     if wait or timeout is not None:
         _wait_for(look, timeout)
-    else:
-        look()
+    elif look():
+        # Only a leader hears the client file's stamp, which may be all that knows of a lost revocation.
+        deadline = time.monotonic() + LEADER_SECONDS
+        while not is_led() and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
+            look()
+        if is_led():
+            look()  # the last may have sent the stamp just before that broker led
+        if not is_led():
+            note("No broker leads. After a restore, run this again once one does, with the same client file.")
     if as_json:
         print_json(found)
         return

@@ -100,7 +100,6 @@ class Call:
             core.trust.refuse_other_recovery(self.stamp)
             core.sites.witness(self.stamp)
             core.require_running()
-        if core.trust.has_recovered and core.accounts.may_report_withdrawals(self.token):
-            may_end = core.accounts.may_end_review(self.token)
-            core.trust.hear_administrator(self.stamp, self.last_withdrawal, may_end=may_end)
+        if core.trust.has_recovered:
+            core.trust.hear_client(self.token, self.stamp, self.last_withdrawal)
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

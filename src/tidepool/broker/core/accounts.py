@@ -74,10 +74,15 @@ class Accounts:
 
     def may_report_withdrawals(self, token: str) -> bool:
         """An administrator's client is heard, but in a review not before the controllers' revocations."""
-        user, doubt = self._bearers.get(digest := hash_token(token)), self._outbox.doubt
-        if user is None or doubt.copied or not self._accounts[user].admin or self._issued.has_expired(digest):
+        doubt = self._outbox.doubt
+        if doubt.copied or not self.belongs_to_an_administrator(token):
             return False
         return not (doubt.review and doubt.review.awaited) or self.may_end_review(token)
+
+    def belongs_to_an_administrator(self, token: str) -> bool:
+        """Even if a recovery has taken its rights."""
+        user = self._bearers.get(digest := hash_token(token))
+        return user is not None and self._accounts[user].admin and not self._issued.has_expired(digest)
 
     def may_end_review(self, token: str) -> bool:
         """Only one that is newer than the lost writes, and so cannot have been revoked in them."""

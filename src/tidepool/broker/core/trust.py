@@ -140,6 +140,7 @@ class LedgerTrust:
         self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
         self._hosts = _RollCall(OTHER_HOSTS_SECONDS)
         self._callers: set[str] = set()  # controllers, with a stamp or without
+        self._shown_early: dict[str, int] = {}  # the last withdrawal, by administrator's token
         self._hosts_heard: Counter[CampusName] = Counter()
 
     @property
@@ -247,13 +248,29 @@ class LedgerTrust:
                 self._accounts.revoke(user)
             self._members.revoke_join_tokens()
 
+    def hear_client(self, token: str, stamp: Stamp | None, last_withdrawal: int) -> None:
+        """An administrator's word is kept until the controllers have said whether that token was revoked."""
+        if self._accounts.may_report_withdrawals(token):
+            self.hear_administrator(stamp, last_withdrawal, may_end=self._accounts.may_end_review(token))
+        elif self._accounts.belongs_to_an_administrator(token) and self._is_from_before_recovery(stamp):
+            self._shown_early[token] = max(last_withdrawal, self._shown_early.get(token, 0))
+
+    def _is_from_before_recovery(self, stamp: Stamp | None) -> bool:
+        return bool(
+            stamp and stamp.sequence < self._outbox.floors.sequence and self._signer.made_stamp(stamp)
+        )
+
+    def _with_what_was_shown_early(self, review: Review) -> Review:
+        while self._shown_early:
+            token, number = self._shown_early.popitem()
+            if self._accounts.belongs_to_an_administrator(token) and self._outbox.lacks_withdrawal(number):
+                review = replace(review, shown_by_admin=max(number, review.shown_by_admin or 0))
+        return review
+
     def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int, *, may_end: bool = True) -> None:
         """A client is the one witness of what it withdrew while no controller listened."""
         doubt = self._outbox.doubt
-        is_earlier = (
-            stamp and stamp.sequence < self._outbox.floors.sequence and self._signer.made_stamp(stamp)
-        )
-        number, review = last_withdrawal if is_earlier else 0, doubt.review
+        number, review = last_withdrawal if self._is_from_before_recovery(stamp) else 0, doubt.review
         if not review and self._outbox.lacks_withdrawal(number):
             heard = tuple(sorted(self._enrolled(Role.SITE)))
             is_restored = self._outbox.floors.skip > 0  # and so has not reinstated any older token
@@ -313,6 +330,8 @@ class LedgerTrust:
             doubt = self._call_roll(doubt, controllers)
         if review := doubt.review:
             awaited = tuple(sorted(controllers.difference(review.heard)))
+            if not awaited:
+                review = self._with_what_was_shown_early(review)
             if not awaited and self._outbox.lacks_withdrawal(review.shown_by_admin or 0):
                 review = replace(review, is_covered=False)
             if set(review.awaited).difference(controllers, review.heard):  # revoked before it was heard
