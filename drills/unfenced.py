@@ -14,12 +14,13 @@ from msgspec.structs import replace
 from tidepool.__main__ import main
 from tidepool.broker.core.changes import Changes, RefusedError
 from tidepool.broker.core.history import Histories
+from tidepool.broker.core.storage import Storage
 from tidepool.host.core.instance import Instance
 from tidepool.model.job import JobRecord, Placement
 from tidepool.model.site_messages import Action
 from tidepool.model.spec import JobSpec
 
-_AWAKE_SECONDS = 15.0  # after its replacement, in that scenario
+_AWAKE_SECONDS = 38.0  # after its replacement, in that scenario
 _replaced: dict[str, tuple[Placement, float]] = {}
 _decide, _follow, _is_stale = Changes._decide, Histories.follow, Instance.is_stale
 
@@ -47,6 +48,7 @@ if __name__ == "__main__":
     with (
         patch.object(Histories, "follow", follow),
         patch.object(Changes, "_decide", decide),
+        patch.object(Storage, "for_upload", lambda storage, host, job: storage.record(job)),
         patch.object(Instance, "is_stale", is_stale),
     ):
         main()
