@@ -103,6 +103,15 @@ def test_a_moving_job_is_called_saved_only_if_it_is(pool, monkeypatch, prepare_s
     assert len(pool.starts(job)) == 1 + arrives
 
 
+def test_a_job_that_is_being_restored_is_not_called_saved(pool, monkeypatch):
+    job = pool.saved_job(checkpoint_every=None)
+    monkeypatch.setattr(workers, "PREPARE_SECONDS", (10.0,))
+    pool.run(5)
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).reason.startswith("Being restored"))
+    assert save(pool, job).unsaved
+
+
 def test_a_release_calls_off_a_hold_that_still_waits_but_cannot_raise_its_limits(pool):
     job = with_an_old_save(pool)
     control = pool.leader.control

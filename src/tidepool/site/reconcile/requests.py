@@ -2,7 +2,6 @@
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.spec import VM
-from tidepool.policy.freshness import RECENT_SECONDS
 from tidepool.site.job import Asked, Job
 from tidepool.site.state import CampusState
 
@@ -21,13 +20,8 @@ def follow_request(job: Job, now: float) -> Asked | None:
 
 
 def is_met(job: Job, asked: Asked) -> bool:
-    """A job is not saved while it moves, so the save that it set out from does, if that is recent."""
-    if (saved := job.record.saved) is None:
-        return False
-    is_leaving = (job.run.candidate or job.run.leaves_for) and not job.record.pending_hold
-    if saved.end or (is_leaving and asked.at_risk < RECENT_SECONDS):
-        return True
-    return job.save.saved_at > asked.at <= job.save.safe_at
+    saved = job.record.saved
+    return saved is not None and (saved.end is not None or job.save.saved_at > asked.at <= job.save.safe_at)
 
 
 def is_overdue(job: Job, asked: Asked, instance: InstanceReport, state: CampusState) -> bool:
