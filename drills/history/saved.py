@@ -16,13 +16,14 @@ import math
 from collections.abc import Iterator
 
 from drills.history.disruption import STALL_SECONDS
-from drills.history.evidence import Evidence, grouped, has_a_save, heads_of, holders_of, regressions
+from drills.history.evidence import DEATHS, Evidence, grouped, has_a_save, heads_of, holders_of, regressions
 from drills.history.testimony import Survey
 from drills.record import Status
 from drills.scenario import Action
 
 _CLOCKS_DIFFER_SECONDS = 0.5
 _MACHINES_DIFFER_SECONDS = 0.05  # the most that a drill on many machines allows
+_STOPS = (*DEATHS, Action.PAUSE, Action.CUT_OFF)  # under which a host receives nothing
 
 
 def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
@@ -91,12 +92,17 @@ def _came_by_repair(run: Evidence, survey: Survey, first: Status, lacking: set[s
     One of them must have failed before that status, and its disk must show the save while it is still down.
     """
     saved_at, named = first.view["saved_at"], holders_of(first)
+    looks = [each for each in run.every(Survey) if each.host not in named and each.job in (None, first.job)]
     replaced = {
         look.host
-        for look in run.every(Survey)
-        if look.host not in named and _has(look, first, _number(first))
+        for look in looks
         for fault in run.outages_of(look.host)
-        if saved_at < fault.begins < first.at and run.last_changed(look) <= fault.ends
+        if fault.action in _STOPS and saved_at < fault.begins < first.at
+        if run.last_changed(look) <= fault.ends and _has(look, first, _number(first))
+    } - {
+        look.host
+        for look in looks
+        if saved_at < run.last_changed(look) < first.at and not _has(look, first, _number(first))
     }
     others = (named | replaced) - lacking - {run.saver(first.job, _number(first))[0]}
     was_unnamed = min(survey.sent, run.last_changed(survey)) < first.at

@@ -339,6 +339,8 @@ REPAIR = on_disk(copy(1), at=6) | {
 NO_REPAIR = {
     "nobody failed": {"death": None, "return": None},
     "it failed after the status": {"death": fault(13, Action.KILL, "d1")},
+    "it was only slow": {"death": fault(7, Action.SLOW, "d1")},
+    "it lacked the save at first": {"early": Survey(6, "d1", "1", [], at=6.1)},
     "it lacked the save": {"its disk": Survey(15, "d1", None, [copy(1)], at=15.1)},
     "it got the save after its return": {"its disk": Survey(18, "d1", "1", [copy(2)], at=18.1)},
     "it was the runner": {
