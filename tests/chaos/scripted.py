@@ -12,8 +12,11 @@ LONG = Program(steps=10, lingers=True)  # it runs until `finish` is called
 
 
 class Pool(World):
-    def __init__(self, desktops=None, plans=(), brokers=1, **tuning):
-        super().__init__(Layout(desktops or grid("north", 4, 1), plans, brokers, tuning=Tuning(**tuning)))
+    def __init__(self, desktops=None, plans=(), brokers=1, imitates_snapshots=False, **tuning):
+        desktops = desktops or grid("north", 4, 1)
+        super().__init__(
+            Layout(desktops, plans, brokers, Tuning(**tuning), imitates_snapshots=imitates_snapshots)
+        )
         self.run(60)  # until its controllers no longer doubt themselves
 
     def call(self, use):

@@ -76,6 +76,11 @@ class Holding(Message, frozen=True):
     in_memory: tuple[Checkpoint, ...] = ()
     lost_save: CommittedSave | None = None  # of one of `copies`, if a recovered ledger has only earlier ones
     disk: int = 0  # that `copies` take
+    largest: int = 0  # the disk that one of them would take alone. A host of 0.4.0 does not say.
+
+    @property
+    def disk_for_one(self) -> int:
+        return self.largest or self.disk
 
 
 class Vitals(Message, frozen=True):

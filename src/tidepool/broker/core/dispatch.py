@@ -17,7 +17,7 @@ from tidepool.broker.core.reservations import Claimant, Reservations
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.transitions import waiting_state
 from tidepool.model.campuses import allows
-from tidepool.model.fleet import HostState, Room
+from tidepool.model.fleet import HostState, Room, bound_platform
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import JobState
 from tidepool.model.site_messages import MOST_MISFITS, Load
@@ -140,7 +140,7 @@ class Dispatcher:
         room -= sum(intake.load.slots_wanted for intake in self.intakes.values())
         if room <= 0 or not self._queue.users_waiting:
             return
-        self._sent_for = {job: place for job, place in self._sent_for.items() if self._lacks_slot(job)}
+        self._sent_for = {job: place for job, place in self._sent_for.items() if self._awaits(job, place)}
         self.reservations.review(self.intakes)
         unripe = set() if self._ripens_at is None else self._unripe | self._directory.freed
         unseen = (
@@ -262,9 +262,13 @@ class Dispatcher:
     def _can_take_one(self, campus: CampusName) -> bool:
         return campus in self.intakes and len(self.intakes[campus].unseen) < MOST_UNSEEN
 
-    def _lacks_slot(self, job: JobId) -> bool:
-        found = self._jobs.find(job)
-        return found is not None and found[1].state is JobState.RESTORING and found[1].runner is None
+    def _awaits(self, job: JobId, place: Place) -> bool:
+        """The queue knows no platforms, so a job may have been sent for a host that cannot resume it."""
+        if (found := self._jobs.find(job)) is None:
+            return False
+        (family, record), offer = found, self._directory.lines[place.host].offer
+        suits = offer is not None and not offer.lacks(bound_platform(record, family.submission.spec))
+        return suits and record.state is JobState.RESTORING and record.runner is None
 
     def _pressure(self, campus: CampusName, intake: Intake) -> float:
         """The share of the campus's slots that would be spoken for, plus the strain on its links."""

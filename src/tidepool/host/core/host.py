@@ -526,7 +526,10 @@ class HostCore:
             report = replace(report, paused_seconds=self.paused_seconds)
         on_disk, in_memory = (share.copies.listed(in_memory=each) for each in (False, True))
         disk = share.copies.disk().kept
-        return Holding(share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save, disk)
+        largest = min(disk, max((share.copies.kept[each].size for each in on_disk), default=0))
+        return Holding(
+            share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save, disk, largest
+        )
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:

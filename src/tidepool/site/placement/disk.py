@@ -72,8 +72,9 @@ def disk_shared_with_copy(job: Job, host: Host, holders: Sequence[Host]) -> int:
 
 def _copy_bytes(job: Job, host: Host, holders: Sequence[Host]) -> int:
     """`job.size` is compressed, and a copy is not."""
-    told = (each.holdings[job.id].disk for each in ([host] if host in holders else holders))
-    return (min(told) or job.size) if holders else 0
+    if host in holders:
+        return host.holdings[job.id].disk or job.size
+    return (min(each.holdings[job.id].disk_for_one for each in holders) or job.size) if holders else 0
 
 
 def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:

@@ -88,8 +88,10 @@ class Holders:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
         state, placement = self._state, self._placement
         needs_lender = state.lacks_exporter(job) and not any(map(job.may_export, kept))
+        if needs_lender and self._swap_for_exporter(job, runner, kept):
+            return
         for index, host in enumerate(kept):
-            place = Place.NOWHERE if host.drained or needs_lender else place_of(state, host.lab, runner)
+            place = Place.NOWHERE if host.drained else place_of(state, host.lab, runner)
             must_leave = state.clock.reached(leave_at(job, host, state)) or place is Place.NOWHERE
             if host.is_in_the_way(job.id):
                 place, must_leave = max(place, Place.CLOSING), True
@@ -98,8 +100,7 @@ class Holders:
             if must_leave:
                 state.clock.again_in(state.tuning.recheck_seconds)
             others = kept[:index] + kept[index + 1 :]
-            better = placement.exporter(job, runner, others) if needs_lender else None
-            if better := better or placement.holder(job, runner, others, better_than=place):
+            if better := placement.holder(job, runner, others, better_than=place):
                 kept[index] = better
                 return
         is_steady = job.record.runner is not None and not (
@@ -108,6 +109,14 @@ class Holders:
         has_time = job.size / kept[0].links[0].inward.budget < job.pace.interval / 2
         if is_steady and has_time and not writes_are_dear(state) and self._lacks_free_slot(job, kept):
             kept[-1] = placement.holder_with_slot(job, runner, kept[:-1]) or kept[-1]
+
+    def _swap_for_exporter(self, job: Job, runner: Host | None, kept: list[Host]) -> bool:
+        self._state.clock.again_in(self._state.tuning.recheck_seconds)
+        for index in range(len(kept)):
+            if exporter := self._placement.exporter(job, runner, kept[:index] + kept[index + 1 :]):
+                kept[index] = exporter
+                return True
+        return False
 
     def _shorten_queue(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Until a first copy sets out, any holder will do as well as the one chosen."""

@@ -52,7 +52,13 @@ class Admission:
                 unknown += 1
             elif self._weighed.get(job) is not (job.size > 0) and (job.size or job.record.runner):
                 self._weigh(job)
-            owed += 0 if job.record.saved or job.has_nowhere_to_save else job.size
+            owed += job.size * _owes_uplink(job)
         left = self._bearable_bytes() - owed
         by_window = int(self._window * left / self._bearable_bytes()) - unknown
         return max(int(left / usual) - unknown, by_window, 0 if owed or unknown else 1)
+
+
+def _owes_uplink(job: Job) -> bool:
+    """A first copy. Where the uplink is thin, that goes to the runner's own lab and the other."""
+    stays_home = sum(host.local for host in job.save.holders) > 1
+    return not (job.record.saved or job.has_nowhere_to_save or stays_home)
