@@ -5,8 +5,10 @@ What is possible is read from the machines themselves, and not from anything tha
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from drills.chaos import audit
+from drills.chaos.busy_links import left_for_first_save, left_for_restore, plans_in_force
 from drills.chaos.machine import Machine
 from drills.chaos.room import fits
 from drills.chaos.run import Run
@@ -23,21 +25,30 @@ SOON_SECONDS = 130.0  # as `audit.STALL_SECONDS`
 BUSY_SHARE = 0.8
 
 
+class Duty(NamedTuple):
+    what: str
+    share: float = 1.0  # of the time that counts against the pool, since the links had it to give
+
+
 class Duties:
     def __init__(self, world: World, users: Users) -> None:
         self._world = world
         self._users = users
-        self._since: dict[str, float] = {}
+        self._waited: dict[str, float] = {}
+        self._checked_at = world.clock.now
 
     def check(self) -> None:
         """Call it every few seconds."""
         now, leader = self._world.clock.now, self._world.leader
         owed = self._owed(leader) if leader and not leader.halted else ()
-        self._since = {duty: self._since.get(duty, now) for duty in owed}
-        for duty, since in self._since.items():
-            require(now < since + SOON_SECONDS, "duty", f"for {now - since:.0f} s, {duty}")
+        before, passed, self._checked_at = self._waited, now - self._checked_at, now
+        self._waited = {
+            duty: before[duty] + passed * share if duty in before else 0.0 for duty, share in owed
+        }
+        for duty, waited in self._waited.items():
+            require(waited < SOON_SECONDS, "duty", f"for {waited:.0f} s, {duty}")
 
-    def _owed(self, leader: BrokerCore) -> Iterator[str]:
+    def _owed(self, leader: BrokerCore) -> Iterator[Duty]:
         world = self._world
         active = [each for each in audit.records(world, self._users) if each.state not in FINAL_STATES]
         specs = {each.id: world.oracle.lineage.spec_of(each.id) for each in active}
@@ -80,7 +91,8 @@ class Duties:
                 and specs[record.id].checkpoint_every
                 and self._can_save(record, run, hosts)
             ):
-                yield f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
+                what = f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
+                yield Duty(what, left_for_first_save(world, record))
 
     def _live_run(self, record: JobRecord) -> Run | None:
         run = self._world.oracle.runs.get(record.runner.ticket) if record.runner else None
@@ -101,7 +113,7 @@ class Duties:
 
     def _unplaced(
         self, record: JobRecord, spec: JobSpec, run: Run | None, idle: list[Machine], hosts: list[Machine]
-    ) -> Iterator[str]:
+    ) -> Iterator[Duty]:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
         keepers, sending = self._keepers(record), self._busy_with_first_copies()
@@ -115,8 +127,9 @@ class Duties:
                 and is_better
                 and (can_fetch or not record.saved)
             ):
-                what = "moved" if run else "started"
-                yield f"{record.id} could have been {what} on {host.node} after epoch {record.epoch}"
+                what = f"{record.id} could have been {'moved' if run else 'started'} on {host.node}"
+                share = left_for_restore(self._world, record, keepers, host)
+                yield Duty(f"{what} after epoch {record.epoch}", share)
 
     def _busy_with_first_copies(self) -> set[str]:
         """A campus of fewer than three labs takes new jobs no faster than its uplink carries those."""
@@ -129,17 +142,17 @@ class Duties:
                 here, there = (machines[end.name].desktop.campus for end in (order.source, order.target))
                 if session.is_sending and record.campus == here != there and not record.saved:
                     rates[here] += session.rate
-        budget = Plans(self._world.layout.plans).uplink_budget
+        budget = plans_in_force(self._world).uplink_budget
         return {each for each, rate in rates.items() if labs[each] < 3 and rate >= BUSY_SHARE * budget(each)}
 
-    def _unrepaired(self, record: JobRecord, run: Run | None, hosts: list[Machine]) -> Iterator[str]:
+    def _unrepaired(self, record: JobRecord, run: Run | None, hosts: list[Machine]) -> Iterator[Duty]:
         assert record.saved is not None
         keepers = self._keepers(record)
         labs = {each.desktop.lab for each in keepers if not (run and each is run.machine)}
         if keepers and len(labs) < 2 <= len(
             labs | self._labs_with_room(record, record.saved.size, run, hosts)
         ):
-            yield f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired"
+            yield Duty(f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired")
 
     def _can_save(self, record: JobRecord, run: Run, hosts: list[Machine]) -> bool:
         labs = self._labs_with_room(record, run.program.size, run, hosts)

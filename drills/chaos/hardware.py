@@ -1,7 +1,5 @@
 """What is true of a lent desktop, whether or not an agent runs on it."""
 
-from math import inf
-
 from drills.chaos.disk import Disk
 from drills.chaos.layout import Desktop
 from tidepool.model.job import Cause
@@ -12,7 +10,6 @@ class Hardware:
         """`node` is its place on the network, which differs from its name only for a clone."""
         self.desktop = desktop
         self.former_desktops: list[Desktop] = []
-        self.changed_at = -inf  # when it last became another
         self.node = node
         self.disk = Disk()
         self.port: object = None  # what answers its peers, while its agent runs

@@ -9,7 +9,7 @@ from tidepool.broker.core import Batch
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import JobId, submission_of, task_of
-from tidepool.model.job import JobRecord, JobState
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.parents import JobResults
 from tidepool.model.spec import JobSpec
 
@@ -33,8 +33,9 @@ class Lineage:
             table, _, number = key.partition("/")
             if table != Table.SUBMISSION or not value:
                 continue
+            old = self._submissions.get(number)
             self._submissions[number] = new = msgspec.msgpack.decode(value, type=Submission)
-            if number not in self._jobs:
+            if old is None or old.at != new.at:  # a ledger that has gone back gives a number out again
                 family = Family.of(int(number), new)
                 self._parents[number] = new.spec.parents
                 self._jobs[number] = list(map(family.job_id, family.tasks))
@@ -70,7 +71,7 @@ class Lineage:
             (parent, job)
             for parent in self._parents.get(submission_of(child), ())
             for job in self._jobs.get(parent, [parent])
-            if not self._successes(job)
+            if not self._has_succeeded(job)
         ]
         was_removed = self._world.ledger.reread().storage.was_removed if lacking else bool
         return [
@@ -94,6 +95,14 @@ class Lineage:
         self._require(is_same, PROMISE, f"{child} was given two sets of the results of {parent}")
         if any(submission_of(each.job) != submission_of(parent) for each in listing):
             self._world.note("a job read a rerun's results", child)
+
+    def _has_succeeded(self, job: JobId) -> bool:
+        """A rerun counts only once the runs before it are over, as one of them may yet succeed."""
+        if not (successes := self._successes(job)):
+            return False
+        first = min(int(submission_of(each.id)) for each in successes)
+        earlier = (self._records.get(run) for run in self.runs_of(job) if int(submission_of(run)) < first)
+        return all(record.state in FINAL_STATES for record in earlier if record)
 
     def _successes(self, job: JobId) -> list[JobRecord]:
         records = filter(None, map(self._records.get, self.runs_of(job)))

@@ -81,7 +81,7 @@ class Machine(Hardware):
 
     def become(self, desktop: Desktop) -> None:
         self.former_desktops.append(self.desktop)
-        self.desktop, self.changed_at = desktop, self._world.clock.now
+        self.desktop = desktop
         if agent := self.agent:
             agent.core.offer = desktop.offer
             for visit in list(agent.link.visits):  # so that it greets again

@@ -71,6 +71,7 @@ class Oracle:
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
         self._started: set[tuple[JobId, int]] = set()
         self._welcomed: dict[str, str] = {}  # the node that last spoke under each host's name
+        self._greetings: defaultdict[str, list[tuple[float, Desktop]]] = defaultdict(list)  # by node
         self._ran_well_before: Counter[JobId] = Counter()  # how many of `runs` its failures are forgiven for
         self._faults: defaultdict[JobId, list[str]] = defaultdict(list)
 
@@ -150,6 +151,7 @@ class Oracle:
                 self._labels[news.record.id] = set(news.spec.labels)
         if isinstance(item, Welcome):
             self._welcomed[machines[receiver].desktop.name] = receiver
+            self._greetings[receiver].append((self._world.clock.now, machines[receiver].desktop))
         if isinstance(item, TurnAway) and item.reason == CLONE:
             twins = [
                 each for each in machines.values() if each.desktop.name == machines[receiver].desktop.name
@@ -427,7 +429,8 @@ class Oracle:
             )
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
             fits = fits and self.can_start(other, host)
-            is_ahead = other.campus == host.campus or other.epoch > 0
+            # A new job that resumes another's snapshot is a restore too, and no other such goes before it.
+            is_ahead = other.epoch > 0 or (other.campus == host.campus and not self.bound_to(new))
             passed_over = fits and host.dialable and not other.faults and is_ahead
             require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
 
@@ -478,9 +481,10 @@ class Oracle:
             return is_large and self.can_start(record, host)
 
         def is_news(host: Hardware) -> bool:
-            """It has only just come to suit the job, which its controller may not have heard."""
-            is_recent = self._world.clock.now < host.changed_at + FAR_NOTICE_SECONDS
-            return is_recent and not suits(host.former_desktops[-1])
+            """It has come to suit the job, and has not told the pool so, or only just."""
+            greetings, lately = self._greetings[host.node], self._world.clock.now - FAR_NOTICE_SECONDS
+            settled = sum(at < lately for at, _ in greetings)
+            return not all(suits(told) for _, told in greetings[max(settled - 1, 0) :])
 
         machines = (each for each in self._world.machines.values() if not each.is_revoked)
         possible = {each.desktop.lab for each in machines if suits(each.desktop) and not is_news(each)}

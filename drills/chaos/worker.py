@@ -15,7 +15,6 @@ from tidepool.broker.vault.questions import Answer, ListResults, ReadInputs, Wri
 from tidepool.host.core import effects, events
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
-from tidepool.host.memory_budget import LEAST_HELD_BYTES
 from tidepool.host.retry import PASSING_CODES, RETRY_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
@@ -208,10 +207,10 @@ class Worker:
         return None
 
     def _has_room_to_capture(self) -> bool:
+        """As on a host with no memory to spare, since that is when its disk matters."""
         agent, size = self._agent, self.run.program.size
         set_aside = agent.core.spare_disk[0] if self._answers_at_once and not agent.disk.is_full else 0
-        in_memory = LEAST_HELD_BYTES if self._answers_at_once and not agent.disk.is_full else 0
-        return size < set_aside + in_memory or agent.has_room_for(self.run.job, size)
+        return size < set_aside or agent.has_room_for(self.run.job, size)
 
     async def _seal(self, proposal: Proposal, state: State) -> None:
         agent, key = self._agent, (self.run.job, proposal.checkpoint)

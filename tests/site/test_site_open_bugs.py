@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
-from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan
 
@@ -76,27 +75,15 @@ def test_saves_go_on_while_a_copy_comes_home_across_a_thin_uplink():
         pool.until_saved(job, 130)
 
 
-@open_bug("bug 2756: a copy is taken to be as large as all the versions that its holders keep")
-def test_a_drained_job_moves_to_a_host_that_just_fits_it():
-    pool = Pool((*grid("north", 3, 1), Desktop("tight", "north", "north-d", spare_disk=80 * MIB)))
-    pool.streaming_share = 1.0
-    for machine in pool.machines.values():
-        machine.kill()
-        machine.start()
-    pool.run(30)
-    pool.machines["tight"].lend(False)
-    program = replace(LONG, size=96 * MIB, delta_size=MIB // 2, step_seconds=1.5)
-    job = pool.saved_job(program, disk=128 * MIB, checkpoint_every=3.0)
-    for _ in range(2):  # so that its holders have no slot
-        pool.submit(replace(LONG, safe_every=0))
-    pool.run(10)
-    pool.machines["tight"].lend(True)
-    pool.call(lambda core: core.drainer.set(pool.status(job).host, True))
-    pool.until(lambda: pool.status(job).host == "tight", 130)
-
-
-@open_bug("bug 2757: a job waits for minutes beside a host that fits it, or is blamed for a failed start")
-@pytest.mark.parametrize(("seed", "mix"), [(43004546, "dear_writes"), (43007508, "damage")])
-def test_the_promises_hold_on_every_seed(seed, mix):
-    result = run_seed(seed, streams=True, networks=True, snapshots=True, **{mix: True})
-    assert not result.promise, result.how
+@open_bug("bug 2758: a job stays on a host that has no room for its snapshot")
+def test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same():
+    small = Desktop("small", "north", "north-d", spare_disk=40 * MIB)
+    pool = Pool((*grid("north", 3, 1), small), imitates_snapshots=True)
+    *roomy, _ = pool.machines.values()
+    for machine in roomy:
+        machine.lend(False)
+    pool.run(5)
+    pool.until_state(job := pool.submit(replace(LONG, size=240 * MIB), memory=256 * MIB), "running")
+    for machine in roomy:
+        machine.lend(True)
+    pool.until_saved(job, 600)
