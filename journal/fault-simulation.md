@@ -125,9 +125,4 @@ broker's refusals, because a correct controller does not provoke them; the broke
 Whether a job would fit on an idle host was judged by the product's own sum. `room.py` now works it out from the manual's rules and the machines' real contents. Of 24,000 such questions in 60 crowded seeds, it found room in 178 where the old sum did not, and the reverse in 20.
 A job could also be blamed on one lab's word if every other host had ever been unable to run it, or if it had failed elsewhere long before. A host is now excused only for 15 s after it changes, and failures only count since the job last ran well.
 
-With `--crowd --snapshots --dear-writes`, which is new, 5 of 550 seeds failed. Three led to fixes, and are in `tests/chaos/test_snapshot_faults.py`. These are open, and cost only time:
-
-| Seed | Duty | What was seen |
-|---|---|---|
-| 423013 | To start a job | Its copy of 96 MiB was crossing an uplink of 2 MB/s, and stood at a trickle for a minute. Why was not traced. |
-| 426106 | To start a job | A campus of two labs took no new job while a first copy waited for a lab's link. The check excuses only a full uplink. |
+With `--crowd --snapshots --dear-writes`, which is new, 5 of 550 seeds failed. Three led to fixes, and are in `tests/chaos/test_snapshot_faults.py`. The other two, 423013 and 426106, are traced in [2757](bugs/2757-seeds-that-still-fail.md).

@@ -11,7 +11,7 @@ Eight jobs of the default size now need 50 GB, where they needed 64.
 
 **Wrong turn.** Setting aside only that half for good left a job with a large state unsaved, in seed 414037.
 
-**The simulation changed with it.** Its hosts never held a snapshot in memory, and passed only because they could spill onto disk that was not lent (seeds 414030 and 414042). They now have the 128 MiB that every real runner has.
+**The simulation changed with it.** Its hosts never held a snapshot in memory, and passed only because they could spill onto disk that was not lent (seeds 414030 and 414042). They were given the 128 MiB that every real runner has. That hid [2758](2758-a-snapshot-outgrows-its-host.md), and was undone.
 
 **Found beside it,** on a real pool of eight slots a host with 2 GB lent. Holders were chosen by a copy's size on the wire, and so refused what they were sent. And copies were moved off a host for the sixth job that waited for it, and came back when that job went elsewhere.
 The second was traced by reading, from one job's holders.

@@ -1,20 +1,30 @@
-# 2757: eight seeds of the fault simulation still fail
+# 2757: eight seeds of the fault simulation failed
 
-State: open. Nothing is lost.
+State: fixed. Nothing was lost in any of them.
 
-**Found by** seeds 43000000 to 43009999 at 192ec5a1, all with `--networks`, in blocks of ten over the other options but `--restricted`. Ten failed. Two were [2755](2755-old-kills-fail-a-job.md) and [2756](2756-copy-taken-for-larger.md). These were only looked at, and not traced.
+**Found by** seeds 43000000 to 43009999 at 192ec5a1, all with `--networks`, in blocks of ten over the other options but `--restricted`. Ten failed. Two were [2755](2755-old-kills-fail-a-job.md) and [2756](2756-copy-taken-for-larger.md).
+The tables also have 423013 and 426106, which ran without `--networks`, and 303, which turned up meanwhile. All had `--streams`.
 
-| Seed | With `--networks --streams` and | What happens |
-|---|---|---|
-| 43008802 | `--crowd` | A first save waits over 130 s for a relay of 12 MB/s. Over 20 whole copies of 96 MB were ordered through it meanwhile, ten of them for one other job. |
-| 43004546 | `--snapshots --dear-writes` | A saved job stays queued beside a free holder on another campus. Its own campus may have no host left that is not revoked. |
-| 43004810 | `--snapshots --crowd` | A job that went back to the broker's queue is never dispatched again. |
-| 43008410 | `--snapshots --crowd` | A new job is not started on a host that fits it. |
-| 43008539 | `--workflows` | The same |
-| 43008761 | `--workflows --snapshots` | The same |
-| 43004914 | `--snapshots --upkeep` | A new job gets a slot before one that waits to resume a snapshot, against rule 13. |
-| 43007508 | `--snapshots --damage` | A job is blamed for a failed start, against rule 12. |
+**The pool's faults.** Each has a test in `tests/site/test_site_idle_hosts.py`.
 
-Of 110 or so earlier seeds with `--restricted --snapshots`, 42000169 stalled and 42001168 left a copy behind, at 203f7c45. They were not run again.
+| Seed | Options | Cause | Fix |
+|---|---|---|---|
+| 43004546, 43004810 | `--snapshots`, with `--dear-writes` or `--crowd` | A released job whose turn came with a slot on another campus kept that slot until it ran. The queue knows no platforms, so it could be one that the job could never use. | The slot is kept only while its host can resume the job. |
+| 426106 | `--snapshots --crowd --dear-writes` | A campus of two labs takes jobs no faster than its uplink carries first copies. It also counted those that stayed at home. | It does not. |
+| 303 | `--snapshots --restricted` | An ended job's snapshot lay on two hosts of 0.4.0, which cannot export it. The only able hosts were in the second holder's lab. The first holder was swapped for itself each time, so the second's turn never came. | Both are tried, and only for a host that can export. |
 
-**Test.** Two of them are expected failures in `tests/site/test_site_open_bugs.py`.
+**The checks' faults.** Each has a test in `tests/chaos/test_checks_are_fair.py`.
+
+| Seed | Options | What the check got wrong | Now |
+|---|---|---|---|
+| 43008410 | `--snapshots --crowd` | It took an uplink for half idle, after a fault had cut its budget. | It goes by the plans in force. |
+| 423013 | `--snapshots --crowd --dear-writes` | Two restores of 96 MiB needed 107 s of one uplink, and a change of controller began them again. | Time counts against a restore by the share of the uplink that other restores leave. |
+| 43008802 | `--crowd` | A first save waited behind other whole copies for a relay of 12 MB/s. | Likewise, for the relay and copies that are at least as urgent. |
+| 43008761 | `--workflows --snapshots` | A parent's rerun had succeeded while its first run could still do so. The child rightly waited. | A child that starts then is a fault. |
+| 43008539 | `--workflows` | After an old ledger, a number was given out again, and the check kept the earlier job's parents. | It reads them afresh. |
+| 43004914 | `--snapshots --upkeep` | Two reruns waited to resume snapshots, and it took the one that went first for a new job. | Both are restores. |
+| 43007508 | `--snapshots --damage` | It counted a host that had been reinstalled twice while off, and had never told the pool that it suited the job. | It goes by what hosts have said in their greetings. |
+
+**Wrong guess.** The three jobs that were "not started on a host that fits" looked like one fault. They had three causes, and none was the pool's.
+
+Seeds 42000169 and 42001168, which failed with `--restricted --snapshots` at 203f7c45, passed before these changes with `--networks --streams` added. They were not traced.

@@ -9,4 +9,7 @@ State: open. It costs time only if the runner is lost meanwhile.
 **Tried.** Asking the runner for a whole capture, which would go by the campus's own links. The save still waited, since the base's transfer keeps its place as the one way to that holder.
 And a capture that is due at once is ordered before the swap. A fix needs all three.
 
+**Tried again,** with the swap put off until a whole capture is in hand. The near holder then got it from the runner. But a whole capture is also booked as a whole copy to the far holder that stays, so the test's save still took over 130 s.
+Not swapping would end the wait, but every later restore would then wait as long for the uplink. What is left is to fill the near host in the background, and swap only then. That transfer would have to outlast the saves that are made meanwhile.
+
 **Test.** An expected failure in `tests/site/test_site_open_bugs.py`.

@@ -1,0 +1,14 @@
+# 2758: a job stays on a host that has no room for its snapshot
+
+State: open. It costs time only if that host is lost, and `status` says that the work is at risk.
+
+**Found by** taking back the 128 MiB that simulated hosts were given for snapshots in [2600](2600-small-disks-pass-over-a-snapshot.md). Real runners have that much, but no simulated state exceeds 96 MiB, so no snapshot could lack room any more.
+Without it, 414028 failed, of seeds 414020 to 414059 with `--streams --crowd --snapshots`. The two seeds that had led to the change passed. It has not been seen on a real pool.
+
+**Cause.** A job may start on a host that lends less disk than its `disk` and `memory` together, since most jobs use little of either. If it then fills its memory, and the host lends no more, its snapshot fits nowhere. It cannot move, since a move begins with a save.
+
+**Not tried.** Refusing such hosts would idle them for the many jobs that fit. A snapshot could take the unused part of its job's `disk`, or the job could go back to its last checkpoint on a larger host.
+
+**The simulation** again holds no snapshot in memory. It excuses an unsaved job only if its `disk` and its state together are all that the host lends. So it still objects if copies or other jobs take the room.
+
+**Test.** An expected failure in `tests/site/test_site_open_bugs.py`. Its state would not fit with the 128 MiB either.
