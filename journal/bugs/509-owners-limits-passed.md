@@ -22,8 +22,9 @@ end `ionice`, and the job with it. Handing `setsid` to process 1 would let a sig
 **Test.** `tests/runtime/test_measured_use.py` and `tests/acceptance/test_data.py`.
 
 **Still open.** Without a cgroup, a new session has the owner's priority for up to a second (`tests/runtime/test_open_bugs_of_sandboxes.py`).
-By reading, `daily_writes` misses children whose parent ignores SIGCHLD, and under an ordinary user an undumpable process until it ends.
+`daily_writes` misses children whose parent ignores SIGCHLD, which a test there also shows. By reading, under an ordinary user it misses an undumpable process until it ends.
 
 ## In 0.5.0
 
 An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administrator allows it. What is open above is left to those that are allowed, and to root's agents outside the service.
+The exception is an ignored SIGCHLD, since every agent counts writes by process.

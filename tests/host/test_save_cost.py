@@ -8,6 +8,7 @@ import time
 import pytest
 
 from tidepool.host.instance.cost import CostMeter
+from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch, SafePoint
 from tidepool.host.runtime.looks import LookFolder
 from tidepool.host.runtime.process import ProcessRuntime
@@ -85,3 +86,15 @@ def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
         for job in jobs:
             job.kill()
             job.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 511: waits are read only at a capture")
+def test_so_does_its_wait_while_its_last_checkpoint_is_sent(monkeypatch):
+    sending = 0.0
+    monkeypatch.setattr(time, "process_time", lambda: sending)
+    monkeypatch.setattr(usage, "waits_for_cores", lambda _: {"2": sending})
+    meter = CostMeter(LookFolder(), JobSpec(("true",)))
+    meter.taken(1.0)
+    meter.shared_cpu([2])
+    sending = 3.0
+    assert meter.at_end().so_far == 4

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime import usage
+from tidepool.host.runtime import autogroups, usage
 
 MIB = 2**20
 UNCOLLECTED_WRITER = """
@@ -19,9 +19,10 @@ open(os.environ["TIDEPOOL_SAFE_POINT"]).read()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: the first second of a new session")
-async def test_a_new_session_of_a_job_gives_way_to_the_owner_at_once(start):
+async def test_a_new_session_of_a_job_gives_way_to_the_owner_at_once(start, monkeypatch):
     if not Path("/proc/self/autogroup").exists():
         pytest.skip("this kernel has no autogroups")
+    monkeypatch.setattr(autogroups, "LOOK_SECONDS", 1e9)  # or a look may come just in time, by luck
     job = await start("setsid -w cat /proc/self/autogroup")
     await job.finish()
     assert job.stdout.endswith("nice 19\n")
