@@ -33,7 +33,7 @@ def running(path, before="pass"):
         try:
             with Client(path / ADMIN_FILE) as client:
                 client.me()
-            [vault] = process_tree.tree(broker.pid)[1:]
+            vault = process_tree.children(broker.pid)[0]  # the eldest, as a `stat` may be running too
             yield broker, Process.find(vault)
         finally:
             broker.kill()
