@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** `rerun --resume` took the raised limits only from the jobs that had a checkpoint. The others were then held again for the same reason.
 
-**Fix.** It takes them from every job that it resumes. One stands for all that never had a record, so [511](511-resuming-a-large-array-stalls-the-leader.md) does not return.
+**Fix.** It takes them from every job that it resumes. One stands for all that never had a record, so [511](511-status-understates-saving.md) does not return.
 
 **Cost.** The records of those jobs are read a second time.
 
