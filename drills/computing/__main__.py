@@ -19,6 +19,7 @@ from drills.computing.steal import StealMeter
 _PATH = click.Path(resolve_path=True, path_type=Path)
 _kit = click.argument("kit", type=_PATH)
 _folder = click.argument("folder", metavar="DIR", type=_PATH)
+_restore = click.option("--restore", default=900.0, show_default=True, help="Seconds for the final restores.")
 
 
 @click.group()
@@ -32,7 +33,10 @@ def main() -> None:
 @click.option("--warm-up", default=240.0, show_default=True, help="Seconds that are not measured.")
 @click.option("--seconds", default=900.0, show_default=True)
 @click.option("--outside", default=120.0, show_default=True, help="Seconds for each program, here; or 0.")
-def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float, outside: float) -> None:
+@_restore
+def run(
+    jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float, outside: float, restore: float
+) -> None:
     """Print each job's expected lost time, as a line of JSON."""
     wanted = [job.partition("@")[::2] for job in jobs]
     names = sorted({name for name, _ in wanted})
@@ -56,7 +60,7 @@ def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float
         until = since + seconds
         runs = [measure.submit(name, label, binary, until) for name, label in wanted]
         measure.watch(runs, until)
-        measure.restore_and_cancel(runs)
+        measure.restore_and_cancel(runs, restore)
         for each in runs:
             figures = each.figures(since, until, shares[each.program].result() if outside else None)
             click.echo(json.dumps(figures | {"since": since, "until": until}))
@@ -70,6 +74,7 @@ def run(jobs: tuple[str, ...], pool: Path | None, warm_up: float, seconds: float
 @click.option("--warm-up", default=240.0, show_default=True)
 @click.option("--seconds", default=900.0, show_default=True)
 @click.option("--outside", default=60.0, show_default=True)
+@_restore
 def run_pinned(rows: tuple[str, ...], **options: Any) -> None:
     """Run a pool for each row, side by side, with each host on cores of its own. Print one table."""
     click.echo(pinned.run_rows(rows, pinned.Options(**options)))

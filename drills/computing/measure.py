@@ -22,7 +22,6 @@ POLL_SECONDS = 2.0
 CAPTURES_APART_SECONDS = 3.0  # more than the error of an age
 LOADING_SECONDS = 20.0  # not measured, outside
 _SOURCE = Path(__file__).parents[2] / "src"  # for tidepool.guest
-RESTORE_SECONDS = 240.0
 
 
 def tidepool(*arguments: str) -> str:
@@ -98,15 +97,15 @@ def watch(runs: list[Run], until: float) -> None:
         run.output = tidepool("logs", "--live", run.job)
 
 
-def restore_and_cancel(runs: list[Run]) -> None:
+def restore_and_cancel(runs: list[Run], seconds: float) -> None:
     """A figure counts only if what was saved is exact, which the program checks when it resumes."""
     waiting = [
         run for run in runs if run.status["saved_checkpoint"] and PROGRAMS[run.program].verifies_itself
     ]
+    holds = [subprocess.Popen(["tidepool", "hold", run.job], stdout=subprocess.DEVNULL) for run in waiting]
     for run in waiting:
-        tidepool("hold", run.job)
         run.restored = "too slow"
-    deadline, released = time.time() + RESTORE_SECONDS * len(waiting), {}
+    deadline, released = time.time() + seconds, {}
     while waiting and time.time() < deadline:
         for run in list(waiting):
             if run.job not in released:
@@ -120,6 +119,9 @@ def restore_and_cancel(runs: list[Run]) -> None:
                 run.restored = "exact" if is_exact else "WRONG"
                 waiting.remove(run)
         time.sleep(POLL_SECONDS)
+    for hold in holds:
+        hold.terminate()
+        hold.wait()
     for run in runs:
         tidepool("cancel", run.job)
 

@@ -35,6 +35,7 @@ class Options(NamedTuple):
     warm_up: float
     seconds: float
     outside: float
+    restore: float
 
 
 ROWS = {
@@ -92,7 +93,8 @@ class _Pool:
             self._await_hosts(len(hosts))
             jobs = [f"{job}@{lab}" for lab in labs for job in labs[lab]]
             times = f"--warm-up={options.warm_up}", f"--seconds={options.seconds}", "--outside=0"
-            self._start(self._servers, "run", *jobs, f"--pool={self._kit}/admin.toml", *times).wait()
+            flags = f"--pool={self._kit}/admin.toml", f"--restore={options.restore}", *times
+            self._start(self._servers, "run", *jobs, *flags).wait()
         return [json.loads(line) for line in (self._folder / "lines").read_text().splitlines()]
 
     def _program(self, job: str) -> str:

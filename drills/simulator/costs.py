@@ -15,10 +15,10 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A capture, on the runner
     pause_floor: float = 0.012
-    scan_per_gb: float = 0.095  # of the whole state
-    copy_per_gb: float = 0.3  # of the changed pages
+    scan_per_gb: float = 0.125  # of the whole state
+    copy_per_gb: float = 0.55  # of the changed pages
     new_memory_per_gb: float = 1.2  # if it holds everything
-    hash_per_gb: float = 0.3  # of those pages, after the pause
+    hash_per_gb: float = 0.35  # of those pages, after the pause
     capture_threads: int = 4
     seal_floor: float = 0.02
     always_whole_bytes: int = 64 << 20  # a runner holds all of so small a state
@@ -30,14 +30,14 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # A transfer, and a holder's work
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.04  # a connection, and the reports around it
-    wire_per_gb: float = 0.5  # at each end
-    take_per_gb: float = 0.3  # to hash what arrives
+    wire_per_gb: float = 0.9  # at each end
+    take_per_gb: float = 0.35  # to hash what arrives
     tables_per_gb: float = 0.015  # of the whole state
-    write_per_gb: float = 0.1
+    write_per_gb: float = 0.45
     written_per_byte_changed: float = 1.25  # compaction included
     written_per_byte_of_state: float = 0.0006  # its tables
     write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
-    read_back_per_gb: float = 0.12
+    read_back_per_gb: float = 0.18
 
     # A restore
     start_floor: float = 0.08
