@@ -522,22 +522,31 @@ A guest's clock falls behind, so its work at risk is checked only against the ti
 
 ## Every promise, and what covers it
 
-Read from the README and the manual of 0.3.0. *History* is this checker, with the scenarios that bear on it. *Chaos* is the simulation.
-Other names are under `tests/`. Figures of speed and size are measured, not promised, and are left out.
+Read from the project's brief, the README and the manual of 0.5.0. *History* is this checker, with the scenarios that bear on it. *Chaos* is the simulation.
+Other names are under `tests/`, and were matched to promises by their names and a search, not read again. Figures of speed and size are measured, not promised, and are left out.
 
 | Page | Promise | Covered by |
 |---|---|---|
+| The brief | A storm of saves, a lab's power-off and a stampede of restores break no promise | History, `storm`, `power-off`, `stampede`, their twins with snapshots, `full-hosts` and `full-hosts-small` |
+| | A host that pauses for 40 s, and finds its job restored, commits nothing | History, `false-deaths`, which catches [a planted fault](#faults-planted-in-a-live-pool) |
 | guarantees | P1: two labs besides the runner have it, whole and synced; `status` shows the latest | History, all; syncs by `power` and `checkpoint/test_copy_power_loss`; chaos |
 | | P2: the latest save, whole | History, all; chaos; damaged copies by `decay` and `acceptance/test_lost_hosts` |
 | | P3: one instance commits, each byte once | History, all; chaos |
-| | P4: durable before acknowledged; queued or refused; nothing evicted | History, all; `acceptance/test_short_of_room` |
+| | P4: durable before acknowledged; queued or refused; nothing evicted | History, all; with a queue for the same slots, `backlog`; `acceptance/test_short_of_room` |
+| | A snapshot has memory, files and output of one instant | History, `false-deaths`, `savers`, `backlog`, `requests` and the full hosts; any scenario with `checkpoint = "snapshot"` |
+| | A restored job notices only the listed differences; all else is declined, and the job runs on | `snapshot/`, `acceptance/test_snapshots_in_trouble`, `drills.unchanged`, `drills.composed`. History's jobs are plain Python and shell. |
+| | A snapshot resumes only on a host of its CPU class and release | `acceptance/test_unlike_hosts`, `drills.platforms`; chaos with `--snapshots` |
+| | Software and data are checked before a save or an end counts | `acceptance/test_damage_in_use`, `acceptance/test_direct_reads` |
+| | A job with `campuses` reaches no other campus's hosts | History, `restricted`, which catches a planted leak; chaos |
+| | Outside faults, the charge lies between kept work and the instances' lives | History, all |
+| | A full or damaged disk on any node costs only time | History, `full`, `flips` and `broken-lab` |
 | | A lost runner, lab or holder costs only unsaved work, and no retry | History, `hosts` and `mayhem`: its jobs have no retries |
 | | With every copy away a job is stranded, and with every copy gone it is held | History, `last-copy`; `acceptance/test_lost_hosts` |
 | | 5 s after one server's death or pause, and no job interrupted | History, `servers`, `silent` and `large-campus` |
 | | An empty or old broker catches up before it votes | History, `mayhem` (empty); `server/test_broker_faults` (old) |
 | | With every server away, no job restarts | History, `blackout` and `one-broker` |
 | | A cut-off campus keeps its jobs for 5 minutes | History, `cut-off`, `delayed` and `long-cut`; `site/test_site_outages` |
-| | The pool returns by itself from a total power loss | History, `power` |
+| | The pool returns by itself from a total power loss | History, `cold`; with unsynced writes lost, `power` on separate machines |
 | | Lost, late or repeated messages and jumping clocks cost only time | Chaos; late ones also by History, `delayed` and `frozen` |
 | | Rule 9: a deposed leader answers no read | History, `deposed`, `servers`; `server/test_group_commit`, `server/test_ledger_contract` |
 | | Rules 1, 5, 6 and 7: guarded changes, deletion, takeovers, one start | Chaos, at every step; History sees only their effects |
@@ -554,18 +563,24 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | scheduling | A draft is never shown as saved, or resumed from unless saved; numbers only rise | History, `rescues` and `drafts`; chaos; `site/test_site_drafts` |
 | | A draft's work is shown as at risk | History, all; `site/test_site_drafts` |
 | | So is the work of a save that was held up on its way | History, `frozen` and `delayed`; `site/test_site_outages`. The listing's and the metrics' figures are not read. |
-| | Neighbours' copies before a rush; moves before a lab closes | Chaos and the simulator. No real run is long enough to learn a rush. |
-| | Links stay within their budgets | History, wherever bytes are counted, and pressed by `paced`, `rescues` and `drafts`; `policy/test_policy_rationing`, `vault/test_vault_uplinks` |
+| | Moves before a lab closes; a replica outlives its campus; no job starves; fair shares | Chaos and the simulator; `site/test_site_replicas`, `site/test_site_turns`, `simulator/test_fair_shares` |
+| | `save` and `hold` keep all the work before the request, or say that they could not | History, `requests`; `site/test_site_planned_stops` |
+| | An agent's stop and a time limit save first | `acceptance/test_planned_stops`, `acceptance/test_time_limits`; chaos |
+| | Links stay within their budgets | History, wherever bytes are counted, and pressed by `paced`, `rescues` and `drafts`; `policy/test_policy_bandwidth`, `vault/test_vault_uplinks` |
 | copy-store | A version keeps files, links, modes and times; a crash leaves it whole or absent | `checkpoint/`; History for one plain file |
 | | A runner that keeps only deltas misses no change, and outlasts both holders | History, `large-copies` and `bases`; `checkpoint/` |
 | | A relay may break at any point | History, `relays`; chaos with `--streams` |
 | saving | A directory in memory keeps P1 to P4 | History, `memory`; moves and cleaners by `acceptance/test_directories_in_memory` |
-| | Restart files and background saves | `runtime/`, `drills.programs`. Not History. |
+| batches | A job starts after its parents or their reruns, is held meanwhile, and reads exactly their results, which cannot be removed | History, `workflows`; chaos with `--workflows` |
+| | A sweep's rows, an `Executor`'s calls and Snakemake's jobs each have one outcome | `drills.batches`, `cli/test_executor`, `cli/test_snakemake` |
+| networks | Only the servers' ports are needed; a relay's death only delays | History, the full hosts, and any scenario with `--nat`; chaos with `--networks`; `deploy/test_firewalls` |
+| users | A revoked token stays revoked, and the audit log has each acknowledged act once | History, `requests`, for users and tokens; other acts and expiry by `broker_core/` |
 | brokers | A deputy controller takes a large campus over | History, `large-campus`; `site/test_site_deputy` |
 | | Growing, replacing and cold starts lose nothing | `server/test_broker_faults`, `server/test_cold_start_choice` |
 | administering | A drained lab empties, gets nothing new, and stays drained | History, `upkeep`; chaos; `site/test_site_drains` |
 | | A backup has the ledger and its files; an interrupted one leaves the last whole | History, `upkeep`; `acceptance/test_looking_after` |
-| | A restore reuses no id, and takes hosts back | `acceptance/test_looking_after`, `server/test_restore` |
+| | A restore reuses no id, and takes hosts back | `drills.procedures restore`; `acceptance/test_looking_after`, `server/test_restore` |
+| | After it, a job goes on from its latest save, and lost output is salvaged or named | `drills.procedures restore restore-unsalvaged`, which record what users were shown, under load and kills; `acceptance/test_after_a_restore` |
 | | Old and expired certificates renew with no job interrupted; a revoked one does not | History, `upkeep`; revocation and expired brokers by `acceptance/test_looking_after` |
 | | Jobs run through a rolling upgrade, and stored data opens | `drills.upgrade` |
 | | A failover loses at most a minute of usage | `broker_core/test_core_upkeep`; never under real faults |
@@ -583,6 +598,21 @@ Other names are under `tests/`. Figures of speed and size are measured, not prom
 | monitoring | Any broker shows the leader's figures; a user sees only totals of others' jobs | `web/`, `api/`; never under faults |
 | deploy | Users see only their own; a host speaks only for itself; revocation; a server's token admits one machine | `api/`, `broker_core/test_core_members`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
 
+### What no record checks
+
+These rest on tests or the simulation, and no real run under load and faults has been held to them:
+
+- Replicas after the loss of a whole campus, moves before a lab closes, fair shares, and the order of restores.
+- `daily_writes` over a day, and anything else that takes hours: the longest job here runs seven minutes.
+- Declined snapshots, unlike hosts, containers, tokens' expiry, the web page and the metrics.
+- A real restore from a backup with holders' disks read. `drills.procedures` checks only what users see.
+
+Nobody checks these at all:
+
+- That a relay can read nothing. No run looks into its memory.
+- KVM, arm64, WSL2, and desktops that really suspend.
+- A second `save` that joins one in hand. By the code it is met by a capture that may be older than itself.
+
 ## Jobs that print no sign of a restore
 
 Under snapshots a job keeps its first epoch and prints no first line, so the checks that read those would pass on nothing. Having it probe for a new host would have made it a changed program. The checker uses other facts:
@@ -593,7 +623,31 @@ Under snapshots a job keeps its first epoch and prints no first line, so the che
 | Memory and output that went back together | A line that a save covered is dated after `status` showed that save. |
 | A stale instance's commit | A line is dated outside the life of the instance whose part of the output it is in, or a saved copy's root covers another epoch. |
 
-`tests/history/` plants each in a record whose history looks sound. None has been planted in a running pool. [The twins' results](snapshots-against-files.md#in-the-drills).
+`tests/history/` plants each in a record whose history looks sound. [The twins' results](snapshots-against-files.md#in-the-drills).
+
+### Faults planted in a live pool
+
+Each is `promises-false-deaths` with `--tidepool`. The scenario held without them.
+
+| Planted | Seed | The drill's own verdict | The checker |
+|---|--:|---|---|
+| `drills/forgetful.py`: a host restores the checkpoint before the save | 672836 | Four of four wrong | P2 and P3 broken in all four, by their chains |
+| `drills/unfenced.py`, first try | 894443 | All right | Only Progress and Reach broken. No stale save was made: the fault was timed wrongly, and the vault refused the old runner's output. |
+| `drills/unfenced.py`: a replaced runner wakes and commits | 198614 | **All right** | P1 to P3 broken. All three paused jobs, by their lines' times and by the epochs of 81 saves. |
+
+## A holder that came by a repair
+
+[The run of 20,000 jobs](real-full-hosts.md) failed P1's check twice. The check was wrong: it held each holder to the time of the save, though a repair may change the holders before any status is read.
+
+| Option | Judgement |
+|---|---|
+| Date every holder from the status that first names it | Weaker. A save that was called so before its copy was whole would pass. |
+| Do so if any fault may have caused a repair | As weak in a large pool, which always has one. |
+| **Do so only if the replaced holder is found** | Chosen. It must have been stopped between the save and the status, and its disk must show the save before it returns. Two labs must then have had the save without the excused host. |
+
+A second reader forged a breach that the first wording let through, in which the replaced holder had itself been seen without the save. That is closed. The run's record was not kept, so the new check has met only forged ones.
+
+`_made_way` excused a missing copy by any status that had been *sent* before the look ended, even if the disk had been off since long before. The status must now have been answered before the look began, and before the disk last changed.
 
 ## First runs with snapshots as the default
 

@@ -56,7 +56,7 @@ The hosts' machines were only 17% busy, but memory and disk were 70% full. Waiti
 
 | Finding | Cause |
 |---|---|
-| **P1's check failed twice** in 138,790 claims | The checker's, by the record. Jobs 105.70 and 149.1 each saved checkpoint 5 shortly before the stampede killed one of its holders. A repair named a host that had an older copy, and no status was sampled between. The checker took that host for a holder from the time of the save, and had read its disk at 776 and 777 s. Both killed holders' disks, read before they started again, had checkpoint 5. The checker is not changed yet: it must date a holder from the status that first names it, if a fault may have caused a repair. |
+| **P1's check failed twice** in 138,790 claims | The checker's, by the record. Jobs 105.70 and 149.1 each saved checkpoint 5 shortly before the stampede killed one of its holders. A repair named a host that had an older copy, and no status was sampled between. The checker took that host for a holder from the time of the save, and had read its disk at 776 and 777 s. Both killed holders' disks, read before they started again, had checkpoint 5. The checker [now knows that case](history-checker.md#a-holder-that-came-by-a-repair). |
 | **Progress failed:** after the leader's loss in the storm, the slowest sentinel saved in 7.1 s, and not 5 | Controllers reached the new leader about 4 s after the fault, and the first save came at 4.7 s. The rest is not traced. |
 | The drill's own submission took 35 s then, and the witness's 4 | Not traced. The drill's client keeps its connections to a silent broker, and waits longer after each silence. |
 | After the stampede, restores took up to 246 s | The lab of 300 had just come back empty, and had nearly all the free slots. All 673 statuses of restores in one sample named its campus, and the two jobs that we followed were bound for that lab. So they probably queued behind its one link, while jobs ended elsewhere. A queued restore should move to a nearer slot. |
