@@ -1,12 +1,15 @@
 """One event never keeps a controller busy for ever."""
 
 import pytest
+from msgspec.structs import replace
 
 from drills.chaos.layout import grid
 from drills.chaos.watchdog import watchdog
 from tests.chaos.scripted import Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.job import Proposal
 from tidepool.model.views import ReleaseRequest
+from tidepool.site.job import Capture, SavePhase
 from tidepool.site.reconcile.reconciler import Reconciler
 
 
@@ -31,6 +34,24 @@ def test_a_job_that_is_held_and_released_at_once_runs_again(gap):
             pool.run(gap)
             pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
             pool.until_saved(job)
+
+
+@pytest.mark.parametrize("is_in_grace", [False, True])
+def test_a_delta_whose_base_is_gone_is_not_rescued(is_in_grace):
+    """Its holders were sent the saved checkpoint, which they had, again and again."""
+    pool = Pool()
+    name, campus = pool.saved_job(checkpoint_every=1000.0), campus_of(pool)
+    pool.run(1)
+    state, job = campus.state, campus.state.jobs[name]
+    runner, saved = state.runner_of(job), job.record.checkpoint
+    outlived, delta = (replace(saved, number=saved.number + step) for step in (1, 2))
+    runner.holdings[name] = replace(runner.holdings[name], in_memory=(delta,))
+    proposal = Proposal(delta, job.record.output, (), job.size, 1000, 0.1, 100.0, base=outlived)
+    job.save.begin(Capture(proposal, job.save.safe_at + 100), SavePhase.REPLICATING)
+    if is_in_grace:
+        state.detector.begin_grace()
+    assert campus._reconciler._running._saving.rescue(job, runner) is is_in_grace
+    assert not campus._transfers.of(job)
 
 
 def test_a_job_that_never_settles_does_not_stop_the_others(monkeypatch):

@@ -249,6 +249,8 @@ class Copies:
         if saved and not sources:
             # The runner holds only a delta, so a peer first sends what that builds on.
             base = draft if draft and draft == proposal.base else saved.checkpoint
+            if target.has_copy(job.id, base):
+                return False  # so it builds on a draft that has been outlived
             keepers = [h for h in state.sources(job, base) if h is not runner or h.has_copy(job.id, base)]
             return self._ship(job, Shipping(base, saved.size, since, priority), keepers, target)
         size = (

@@ -146,7 +146,8 @@ class Saving:
         if save.rescued_since is None:
             save.rescued_since = state.clock.now if runner.in_touch else runner.since
         is_late = restore_has_begun or state.clock.reached(save.rescued_since + capture.at - save.safe_at)
-        can_be_saved = not is_late and self._copies.save(job, capture, runner, Priority.RESTORE)
+        has_hope = self._can_be_sent(job, capture, runner) or state.detector.is_in_grace()
+        can_be_saved = has_hope and not is_late and self._copies.save(job, capture, runner, Priority.RESTORE)
         if can_be_saved and self._copies.crawls(job):  # and no quicker holder was found
             self._copies.withdraw(job)
             save.draft, can_be_saved = None, False
