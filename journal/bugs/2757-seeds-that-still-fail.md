@@ -3,15 +3,16 @@
 State: fixed. Nothing was lost in any of them.
 
 **Found by** seeds 43000000 to 43009999 at 192ec5a1, all with `--networks`, in blocks of ten over the other options but `--restricted`. Ten failed. Two were [2755](2755-old-kills-fail-a-job.md) and [2756](2756-copy-taken-for-larger.md).
-The tables also have 423013 and 426106, which ran without `--networks`, and 303, which turned up meanwhile. All had `--streams`.
+The tables also have 423013 and 426106, which ran without `--networks`, and 303 and 50000015, which turned up meanwhile. All had `--streams`.
 
-**The pool's faults.** Each has a test in `tests/site/test_site_idle_hosts.py`.
+**The pool's faults.** Each has a test in `tests/site/test_site_idle_hosts.py` or `test_site_settling.py`.
 
 | Seed | Options | Cause | Fix |
 |---|---|---|---|
 | 43004546, 43004810 | `--snapshots`, with `--dear-writes` or `--crowd` | A released job whose turn came with a slot on another campus kept that slot until it ran. The queue knows no platforms, so it could be one that the job could never use. | The slot is kept only while its host can resume the job. |
 | 426106 | `--snapshots --crowd --dear-writes` | A campus of two labs takes jobs no faster than its uplink carries first copies. It also counted those that stayed at home. | It does not. |
 | 303 | `--snapshots --restricted` | An ended job's snapshot lay on two hosts of 0.4.0, which cannot export it. The only able hosts were in the second holder's lab. The first holder was swapped for itself each time, so the second's turn never came. | Both are tried, and only for a host that can export. |
+| 50000015 | `--snapshots --crowd` | A job failed with a delta in hand whose base, a draft, was gone. To rescue it, the controller sent a holder the saved checkpoint that it had, 200 times a turn. | Such a rescue is given up, and no host is sent what it has. |
 
 **The checks' faults.** Each has a test in `tests/chaos/test_checks_are_fair.py`.
 

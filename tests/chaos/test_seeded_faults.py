@@ -24,8 +24,9 @@ def test_no_promise_is_broken_and_the_pool_comes_to_rest(seed):
     assert not result.promise, f"{result.how}\nRead it with `python -m drills.chaos --seeds {seed} --trace`."
 
 
-def test_a_seed_replays_exactly_in_another_process():
-    first, second = (chaos("--seeds", "8-9", "--trace", hash_seed=each).stdout for each in "12")
+@pytest.mark.parametrize("seeds", ["8-9", "8 --networks --snapshots --streams --workflows --restricted"])
+def test_a_seed_replays_exactly_in_another_process(seeds):
+    first, second = (chaos("--seeds", *seeds.split(), "--trace", hash_seed=each).stdout for each in "12")
     assert "** fault:" in first and "ledger JobRecord" in first
     assert first == second
 

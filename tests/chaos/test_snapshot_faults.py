@@ -41,16 +41,19 @@ def test_restores_of_snapshots_get_their_turn_in_a_crowd(seed):
     assert not result.promise, result.how
 
 
-@pytest.mark.parametrize(
-    ("mutant", "promise"),
-    [
-        (mutants.any_cpu_will_do, "platform"),
-        (mutants.saves_forget_their_platform, "platform"),
-    ],
-)
-def test_a_snapshot_that_goes_to_an_unlike_host_is_caught(monkeypatch, mutant, promise):
+def lose_a_job_that_no_other_cpu_suits():
+    pool = Pool(labs(PLATFORM, OTHER, OTHER))
+    pool.runner(saved_in(pool, "north-a")).power_off()
+    pool.run(60)
+
+
+@pytest.mark.parametrize("mutant", [mutants.any_cpu_will_do, mutants.saves_forget_their_platform])
+def test_a_snapshot_that_goes_to_an_unlike_host_is_caught(monkeypatch, mutant):
+    lose_a_job_that_no_other_cpu_suits()
     mutant(monkeypatch.setattr)
-    assert any(run_seed(seed, snapshots=True).promise == promise for seed in range(40))
+    with pytest.raises(Broken) as caught:
+        lose_a_job_that_no_other_cpu_suits()
+    assert caught.value.promise == "platform"
 
 
 def test_a_failed_restore_that_falls_back_is_caught(monkeypatch):

@@ -3,7 +3,6 @@
 import pytest
 
 from drills.chaos.duties import Duties
-from drills.chaos.trial import run_seed
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
@@ -45,6 +44,13 @@ def test_a_job_that_is_left_on_a_drained_host_is_caught(monkeypatch):
         drain_the_host_of_a_job()
 
 
+def crowd_a_pool():
+    pool = Pool()
+    users = Users(pool, pool.random)
+    users.owners |= {pool.submit(): "ada" for _ in range(6)}
+    pool.run_until(Duties(pool, users).check, 200, step=2.0)
+
+
 @pytest.mark.parametrize(
     ("target", "duty"),
     [
@@ -53,6 +59,7 @@ def test_a_job_that_is_left_on_a_drained_host_is_caught(monkeypatch):
     ],
 )
 def test_a_crowded_pool_that_leaves_a_duty_undone_is_caught(monkeypatch, target, duty):
+    crowd_a_pool()
     monkeypatch.setattr(target, lambda *_, **__: None)
-    results = (run_seed(seed, crowd=True, streams=True) for seed in range(30))
-    assert any(result.promise == "duty" and f"been {duty}" in result.how for result in results)
+    with pytest.raises(Broken, match=f"could have been {duty}"):
+        crowd_a_pool()

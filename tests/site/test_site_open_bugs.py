@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
 from tests.chaos.scripted import LONG, Pool
-from tidepool.model.fleet import CampusPlan
+from tidepool.model.fleet import CampusPlan, LabPlan
 
 
 def open_bug(reason):
@@ -87,3 +87,23 @@ def test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same():
     for machine in roomy:
         machine.lend(True)
     pool.until_saved(job, 600)
+
+
+@open_bug("bug 2759: a restore keeps its place in the queue for one lab's link")
+def test_a_restore_that_waits_for_a_labs_link_takes_a_slot_that_comes_free_elsewhere():
+    far = [Desktop(f"far{n}", "north", "north-z") for n in range(2)]
+    pool = Pool(
+        (*grid("north", 4, 1), *far), (CampusPlan("north", labs=(LabPlan("north-z", link=2 * MIB),)),)
+    )
+    for each in far:
+        pool.machines[each.name].lend(False)
+    pool.run(5)
+    *lost, other, last = (pool.saved_job(replace(LONG, size=200 * MIB)) for _ in range(4))
+    for each in far:
+        pool.machines[each.name].lend(True)
+    for job in lost:
+        pool.runner(job).lend(False)
+    pool.until(lambda: all("on far" in pool.status(job).reason for job in lost))
+    for job in (other, last):
+        pool.call(lambda core, job=job: core.control.cancel("ada", job))
+    pool.until(lambda: any(pool.status(job).state == "running" for job in lost))
