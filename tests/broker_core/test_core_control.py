@@ -8,7 +8,7 @@ from tests.broker_core.harness import Pool, build, commit, durable_state, refuse
 from tests.broker_core.test_core_queue import NORTH, WIDE
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import FAILED_A_START, HostInfo, HostState
+from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.job import Cause, JobState
 from tidepool.model.spec import GIB, Bundle
 from tidepool.model.views import ReleaseRequest, RerunRequest, UserRequest
@@ -184,9 +184,15 @@ def test_after_a_restart_used_inputs_go_with_their_job_and_unused_ones_wait_for_
     assert pool.submit("bob", inputs=BUNDLE)
 
 
-def test_only_an_administrator_sees_the_error_that_benched_a_host(pool):
-    reason = f"{FAILED_A_START}: File name too long: 'bobs-secret'"
-    pool.say("north", site.Directory((HostInfo("north-a1", "north", "north-a", HostState.BENCHED, reason),)))
+@pytest.mark.parametrize(
+    ("code", "words"),
+    [("failed_a_start", "Any words"), ("", "It failed to start a job and will be tried again")],
+    ids=["by its code", "from 0.4.0"],
+)
+def test_only_an_administrator_sees_the_error_that_benched_a_host(pool, code, words):
+    reason = f"{words}: File name too long: 'bobs-secret'"
+    line = HostInfo("north-a1", "north", "north-a", HostState.BENCHED, reason, reason_code=code)
+    pool.say("north", site.Directory((line,)))
     assert "bobs-secret" not in str(pool.core.reports.hosts())
     assert pool.core.reports.hosts(for_admin=True).hosts[0].reason == reason
 

@@ -12,8 +12,6 @@ from tidepool.model.platforms import Platform
 from tidepool.model.spec import CHECKPOINT, SNAPSHOTS, JobSpec, Resources
 
 GBIT = 125_000_000
-LENT_DISK_IS_FULL = "the host's lent disk is full"
-FAILED_A_START = "It failed to start a job and will be tried again"  # a host's reason, before the error
 ALLOW_UNSAFE = "It takes no jobs unless the fleet file has unsafe_hosts = true for its lab or campus."
 
 
@@ -216,6 +214,7 @@ class HostInfo(Struct, frozen=True):
     is_promised: bool = False  # `room` is kept for a new job, and so is open only to restores
     own_address: Address | None = None  # see `Hello`
     enrolment: int = 0  # see `Member`. The broker fills it in.
+    reason_code: str = ""  # see `HostReason`
 
 
 class Peer(Struct, frozen=True):

@@ -26,7 +26,6 @@ def handshake_seconds(hosts: int) -> float:
 
 SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 UNGRANTED_RATE = 1 << 20
-SHUTTING_DOWN = "the host's agent is shutting down"  # the reason in its last vitals
 STOCKING = "stock"  # the id by which an `Abort` ends a prefetch
 ANY_RATE = 1 << 60
 MAX_TAIL_BYTES = 64 * 1024
@@ -98,6 +97,7 @@ class Vitals(Message, frozen=True):
     unused_memory: int = 0  # of what its jobs were promised, which captures and drafts may borrow
     errors: int = 0  # unexpected ones that this run has met in its work for jobs
     is_cut_off: bool = False  # it needs the vault, and no broker answers it
+    reason_code: str = ""  # see `HostReason`
 
 
 class Hello(Message, frozen=True):

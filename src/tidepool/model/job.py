@@ -141,6 +141,7 @@ class Outcome(Struct, frozen=True):
     signal_after: float = 0.0  # for the job's record. Only a host of 0.4.0 sets it.
     footprint: int = 0  # for its record, if its directory is to move into memory or has outgrown it
     own_code: int | None = None  # the job's, if its `success_codes` have turned that into `exit_code` 0 or 1
+    detail_code: str = ""  # see `HostReason`
 
     @property
     def is_failed_start(self) -> bool:

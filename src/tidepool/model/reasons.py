@@ -55,3 +55,33 @@ class Reason(StrEnum):
     POOL_ERROR = "pool_error"
     HELD_BY_OWNER = "held_by_owner"
     CANCELLED_BY_OWNER = "cancelled_by_owner"
+
+
+class HostReason(StrEnum):
+    """What another node acts on, of a host's state or of how it ended an instance."""
+
+    SHUTTING_DOWN = "shutting_down"
+    REACHES_NO_BROKER = "reaches_no_broker"
+    FAILED_A_START = "failed_a_start"
+    LENT_DISK_IS_FULL = "lent_disk_is_full"
+
+    @property
+    def words(self) -> str:
+        return _WORDS[self]
+
+
+# A node of 0.4.0 sends only these, and matches on them, so they cannot change yet.
+_WORDS = {
+    HostReason.SHUTTING_DOWN: "the host's agent is shutting down",
+    HostReason.REACHES_NO_BROKER: "It cannot reach any broker. "
+    "Check the route and the firewall between them.",
+    HostReason.FAILED_A_START: "It failed to start a job and will be tried again",
+    HostReason.LENT_DISK_IS_FULL: "the host's lent disk is full",
+}
+
+
+def host_reason(code: str, words: str) -> str:
+    """The code that a node sent, or that one of 0.4.0 would have."""
+    if code or not words:
+        return code
+    return next((each for each, its in _WORDS.items() if words.startswith(its)), "")

@@ -95,7 +95,7 @@ class Host:
         self.cut_off_since = inf  # from the brokers, though in touch with its controller
         self.drained = False
         self.unfit_since = inf  # by its own word
-        self.reason = ""
+        self.reason = self.reason_code = ""
         self.run = ""
         self.enrolment = 0  # see `Member`
         self.address: Address | None = None
@@ -210,6 +210,7 @@ class Host:
             self.cleared_for,
             bool(self.misfits),
             own_address=self.own_address,
+            reason_code=self.reason_code,
         )
 
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:

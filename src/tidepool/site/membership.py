@@ -3,15 +3,15 @@
 from math import inf
 
 from tidepool.model.fleet import ALLOW_UNSAFE, HostInfo, HostState
-from tidepool.model.host_messages import SHUTTING_DOWN, Hello, Holding, Vitals
+from tidepool.model.host_messages import Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Cause
+from tidepool.model.reasons import HostReason, host_reason
 from tidepool.site.fleet import NO_ROOM, Host
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
 CANNOT_BE_DIALLED = "Peers cannot dial it, so it runs jobs but holds no copies. Upgrade it."
-REACHES_NO_BROKER = "It cannot reach any broker. Check the route and the firewall between them."
 
 
 class Membership:
@@ -50,7 +50,7 @@ class Membership:
             host.ready_for, host.cleared_for = info.ready_for, info.cleared_for
             state.mark_watchers(host)
         host.dead = info.state is HostState.AWAY
-        self._set_state(host, info.state, info.reason)
+        self._set_state(host, info.state, info.reason, host_reason(info.reason_code, info.reason))
 
     def joined(self, host: Host, hello: Hello, address: Address) -> None:
         state = self._state
@@ -154,35 +154,37 @@ class Membership:
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
         host.errors = vitals.errors
         host.unfit_since = inf if vitals.fit else min(host.unfit_since, self._state.clock.now)
+        code = host_reason(vitals.reason_code, vitals.reason)
         if not vitals.fit:
-            self._set_state(host, HostState.BENCHED, vitals.reason)
+            self._set_state(host, HostState.BENCHED, vitals.reason, code)
         elif not vitals.lending:
-            self._set_state(host, HostState.RECLAIMED, vitals.reason)
+            self._set_state(host, HostState.RECLAIMED, vitals.reason, code)
         elif unsafe := self._why_unsafe(host):
             self._set_state(host, HostState.BENCHED, f"{unsafe} {ALLOW_UNSAFE}")
         elif vitals.is_cut_off:
-            self._set_state(host, HostState.BENCHED, REACHES_NO_BROKER)
+            code = HostReason.REACHES_NO_BROKER
+            self._set_state(host, HostState.BENCHED, code.words, code)
         elif benched := self._state.health.quarantine_reason(host):
-            self._set_state(host, HostState.BENCHED, benched)
+            self._set_state(host, HostState.BENCHED, *benched)
         else:
             self._set_state(
                 host, HostState.READY, "" if host.address or host.own_address else CANNOT_BE_DIALLED
             )
 
-    def _set_state(self, host: Host, new: HostState, reason: str) -> None:
+    def _set_state(self, host: Host, new: HostState, reason: str, code: str = "") -> None:
         state = self._state
         if host.state is HostState.REVOKED:
             return
         vitals = self._vitals.get(host) if host.local and new.in_touch else None  # it shows only one reason
-        is_cut_off = vitals.is_cut_off if vitals else reason == REACHES_NO_BROKER
+        is_cut_off = vitals.is_cut_off if vitals else code == HostReason.REACHES_NO_BROKER
         if new is not host.state or is_cut_off != (host.cut_off_since < inf):
             state.mark_watchers(host)
         if new.in_touch != host.in_touch:
             self._count(host, new.in_touch)
         if new.is_lent != host.state.is_lent:
-            self._pacer.lending_changed(host, new.is_lent, was_stopped=reason == SHUTTING_DOWN)
+            self._pacer.lending_changed(host, new.is_lent, was_stopped=code == HostReason.SHUTTING_DOWN)
         host.cut_off_since = min(host.cut_off_since, state.clock.now) if is_cut_off else inf
-        host.state, host.reason = new, reason
+        host.state, host.reason, host.reason_code = new, reason, code
         state.host_changed(host)
 
     def _count(self, host: Host, in_touch: bool) -> None:

@@ -24,7 +24,7 @@ from tidepool.broker.core.storage import Storage
 from tidepool.broker.core.waits import Waits
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import FAILED_A_START, CampusPlan, HostInfo, HostState
+from tidepool.model.fleet import CampusPlan, HostInfo, HostState
 from tidepool.model.ids import (
     JOB_ID_PATTERN,
     CampusName,
@@ -36,6 +36,7 @@ from tidepool.model.ids import (
     task_of,
 )
 from tidepool.model.job import JobRecord, JobState
+from tidepool.model.reasons import HostReason, host_reason
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import (
     CampusView,
@@ -240,8 +241,9 @@ class Reports:
         return tuple(map(self.user, self._accounts.names()))
 
     def _as_known(self, line: HostInfo, for_admin: bool) -> HostInfo:
-        if line.reason.startswith(FAILED_A_START) and not for_admin:  # the error may name anyone's files
-            line = replace(line, reason=f"{FAILED_A_START}. An administrator can see why.")
+        code = host_reason(line.reason_code, line.reason)
+        if code == HostReason.FAILED_A_START and not for_admin:  # the error may name anyone's files
+            line = replace(line, reason=f"{HostReason.FAILED_A_START.words}. An administrator can see why.")
         state = self.state_as_known(line.campus, line.state)
         if state is line.state:
             return line

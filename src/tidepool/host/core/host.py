@@ -20,7 +20,6 @@ from tidepool.host.core.scrubs import Scrubs
 from tidepool.host.core.share import Share
 from tidepool.host.core.wear import Wear
 from tidepool.model.fleet import (
-    LENT_DISK_IS_FULL,
     Offer,
     Room,
     disk_lent_to_mounts,
@@ -28,7 +27,6 @@ from tidepool.model.fleet import (
     shared_disk,
 )
 from tidepool.model.host_messages import (
-    SHUTTING_DOWN,
     SMALL_DRAFTS_BYTES,
     Abort,
     Ask,
@@ -47,6 +45,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import HostName, JobId, RunId, Ticket
 from tidepool.model.job import Cause, Checkpoint, CommittedSave, JobRecord, Outcome, Stamp
+from tidepool.model.reasons import HostReason
 
 RECLAIMED = "its owner has reclaimed the host"
 
@@ -89,6 +88,7 @@ class HostCore:
         self._sequence = self._tickets = self._damaged = self._errors = 0
         self._is_cut_off = False
         self._not_lending = self._unfit = self._unsaved = self._damage = ""
+        self._is_stopping = False
         for job, copy in copies:
             share = self._share(job)
             self._keep(share, copy, now)
@@ -189,9 +189,10 @@ class HostCore:
                 touched = self._with_instances()
                 self._change_lending(event, now)
             case events.Leaving():
-                touched, self._not_lending = self._with_instances(), SHUTTING_DOWN
+                touched = self._with_instances()
+                self._is_stopping, self._not_lending = True, HostReason.SHUTTING_DOWN.words
                 for instance in self._capacity.instances.values():
-                    instance.leave(Outcome(Cause.LOST, detail=SHUTTING_DOWN), now)
+                    instance.leave(Outcome(Cause.LOST, detail=self._not_lending), now)
             case events.Revoked():
                 touched = self._with_instances()
                 for instance in self._capacity.instances.values():
@@ -297,7 +298,7 @@ class HostCore:
             case events.DiskUsed():
                 unused, instance.used_disk = instance.unused_disk, event.size
                 if instance.unused_disk < unused and self._capacity.is_overdrawn:  # no copy may go (rule 5)
-                    instance.abandon(Outcome(Cause.LOST, detail=LENT_DISK_IS_FULL), now)
+                    instance.abandon(_disk_is_full(Cause.LOST), now)
             case events.Uploading():
                 instance.uploading, share.must_report = event.size, True
             case events.CaptureFailed():
@@ -365,7 +366,7 @@ class HostCore:
         if wanted - borrowed > self._capacity.spare_bytes or not self._capacity.can_back(
             candidate.needs, candidate.shared_disk + borrowed
         ):
-            return Outcome(Cause.NO_ROOM, detail=LENT_DISK_IS_FULL)
+            return _disk_is_full(Cause.NO_ROOM)
         if candidate.has_slot and not self._capacity.room().fits(replace(candidate.needs, disk=0)):
             return Outcome(Cause.NO_ROOM, detail="the host has no free slot of that size")
         if candidate.origin and not share.copies.is_on_disk(candidate.origin):
@@ -436,8 +437,8 @@ class HostCore:
 
     def _change_lending(self, event: events.Lending | events.Shutdown, now: float) -> None:
         if isinstance(event, events.Shutdown):
-            self._not_lending = SHUTTING_DOWN
-        elif self._not_lending != SHUTTING_DOWN:
+            self._is_stopping, self._not_lending = True, HostReason.SHUTTING_DOWN.words
+        elif not self._is_stopping:
             self._not_lending = "" if event.lending else event.reason or RECLAIMED
             if not event.serving:
                 for share in self._shares.values():
@@ -449,7 +450,7 @@ class HostCore:
         for instance in self._capacity.instances.values():
             # A reclaim signals nothing, so an end from before it is real, and its upload may go on from disk.
             may_finish = instance.phase is Phase.FINISHING and not instance.memory_room
-            if not may_finish or self._not_lending == SHUTTING_DOWN:
+            if not may_finish or self._is_stopping:
                 instance.abandon(Outcome(Cause.LOST, detail=self._not_lending), now)
 
     def _settle(self, touched: list[Share], now: float) -> None:
@@ -512,6 +513,7 @@ class HostCore:
             self._capacity.unused_memory,
             self._errors,
             self._is_cut_off,
+            reason_code=HostReason.SHUTTING_DOWN if self._is_stopping else "",
         )
 
     def empty_holding(self, job: JobId) -> Holding:
@@ -538,3 +540,7 @@ class HostCore:
 
     def _with_instances(self) -> list[Share]:
         return [self._shares[job] for job in self._capacity.instances]
+
+
+def _disk_is_full(cause: Cause) -> Outcome:
+    return Outcome(cause, detail=HostReason.LENT_DISK_IS_FULL.words, detail_code=HostReason.LENT_DISK_IS_FULL)

@@ -12,10 +12,10 @@ from enum import Enum, auto
 from math import inf
 from typing import NamedTuple
 
-from tidepool.model.fleet import FAILED_A_START
 from tidepool.model.host_messages import InstanceReport, TransferFault
 from tidepool.model.ids import JobId, Ticket, UserName, submission_of
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.reasons import HostReason
 from tidepool.policy.tuning import Tuning
 from tidepool.site.clock import Clock
 from tidepool.site.fleet import Fleet, Host, Lab
@@ -104,6 +104,7 @@ class _ArrayHealth:
 class _Quarantine(NamedTuple):
     until: float
     why: str
+    code: str = ""
     is_for_failures: bool = False  # of jobs, which may yet prove to be those jobs' own
 
 
@@ -121,8 +122,9 @@ class Health:
 
     # Hosts and labs
 
-    def quarantine_reason(self, host: Host) -> str | None:
-        return self._quarantined[host].why if host in self._quarantined else None
+    def quarantine_reason(self, host: Host) -> tuple[str, str] | None:
+        """In words, and as a code."""
+        return (it.why, it.code) if (it := self._quarantined.get(host)) else None
 
     def take_changed(self) -> Iterable[Host]:
         """The hosts that have gone into quarantine or come out of it since the last call."""
@@ -132,7 +134,7 @@ class Health:
         return changed
 
     def host_admitted_fault(self, host: Host, detail: str) -> None:
-        self._quarantine(host, f"{FAILED_A_START}: {detail}")
+        self._quarantine(host, f"{HostReason.FAILED_A_START.words}: {detail}", HostReason.FAILED_A_START)
 
     def expire(self) -> None:
         """The next job that a released host gets is its probe."""
@@ -286,7 +288,7 @@ class Health:
         known = self._hosts.get(host) or _HostHealth()
         if known.convictions:
             return True
-        witnesses, eligible = set(seen), self._within_reach(job)
+        failed_hosts, eligible = set(seen), self._within_reach(job)
         if kind is Kind.EXIT and outcome.cause is not Cause.KILLED:
             # A plain exit is seldom a host's fault, so it gets only a second opinion, from one lab.
             if len(seen) == 1:
@@ -294,32 +296,32 @@ class Health:
             closed = self._closed_labs(job)
             eligible = [each for each in eligible if each is host or each.lab not in closed]
         elif len(seen) >= PERSISTENT:  # the hosts that it has still not got to may be of no use to it
-            labs = {each.lab for each in witnesses}
+            labs = {each.lab for each in failed_hosts}
             broken = self._closed_labs(job) & {
                 f.host.lab for f in self._failures(job) if f.kind is Kind.SET_UP
             }
             return len(labs) < min(2, len(labs | {each.lab for each in eligible} - broken))
-        return not self._are_enough(witnesses, LABS_TO_BLAME[kind], eligible)
+        return not self._are_enough(failed_hosts, LABS_TO_BLAME[kind], eligible)
 
     def cannot_be_set_up(self, job: Job) -> bool:
         """Whether the job is to blame, and not the hosts."""
         last = self.last_failure(job)
         if last is None or last.kind not in (Kind.SET_UP, Kind.INPUTS):
             return False
-        witnesses = {each.host for each in self._failures(job) if each.kind is last.kind}
+        failed_hosts = {each.host for each in self._failures(job) if each.kind is last.kind}
         if last.kind is Kind.INPUTS:
             if self._clock.now < self._jobs[job.id].first_at + self._tuning.outlasts_failover_seconds:
                 return False
         elif (
-            len(witnesses) < 2
-            or sum(self._jobs[job.id].counts[h] for h in witnesses) < LABS_TO_BLAME[last.kind]
+            len(failed_hosts) < 2
+            or sum(self._jobs[job.id].counts[h] for h in failed_hosts) < LABS_TO_BLAME[last.kind]
         ):
             return False  # in a small pool, the same hosts must fail it again
         # A sound lab may only be switched off for the night.
         eligible = list(self._eligible(job, away_since=self._clock.now - self._tuning.overnight_seconds))
-        if witnesses.issuperset(eligible):
+        if failed_hosts.issuperset(eligible):
             return True
-        return self._are_enough(witnesses, LABS_TO_BLAME[last.kind], eligible)
+        return self._are_enough(failed_hosts, LABS_TO_BLAME[last.kind], eligible)
 
     def blame(self, job: Job) -> None:
         """It fails everywhere, so its failures say nothing against the hosts."""
@@ -482,9 +484,9 @@ class Health:
             if is_there and (drained_too or not host.drained) and job.could_be_restored_on(host, copy):
                 yield host
 
-    def _are_enough(self, witnesses: set[Host], labs: int, eligible: Iterable[Host]) -> bool:
-        """A lab with a convicted host is no witness. In a pool of few labs, more hosts make up for them."""
-        credible = {host for host in witnesses if host.lab not in self._labs}
+    def _are_enough(self, failed_hosts: set[Host], labs: int, eligible: Iterable[Host]) -> bool:
+        """A lab with a convicted host does not count. In a pool of few labs, more hosts make up for them."""
+        credible = {host for host in failed_hosts if host.lab not in self._labs}
         hosts = [host for host in eligible if host.lab not in self._labs]
         has_labs = len({host.lab for host in credible}) >= min(labs, len({host.lab for host in hosts}))
         return has_labs and len(credible) >= max(1, min(labs, len(hosts)))
@@ -525,12 +527,12 @@ class Health:
                 self._quarantined[each] = own._replace(until=max(own.until, known.until))
                 self._changed[each] = None
 
-    def _quarantine(self, host: Host, why: str, *, is_for_failures: bool = False) -> None:
+    def _quarantine(self, host: Host, why: str, code: str = "", *, is_for_failures: bool = False) -> None:
         if host.local and host not in self._quarantined:
             known = self._hosts.setdefault(host, _HostHealth())
             known.strikes += 1
             until = self._clock.now + self._quarantine_seconds(known.strikes)
-            self._quarantined[host] = _Quarantine(until, why, is_for_failures)
+            self._quarantined[host] = _Quarantine(until, why, code, is_for_failures)
             self._changed[host] = None
 
     def _quarantine_seconds(self, strikes: int) -> float:
