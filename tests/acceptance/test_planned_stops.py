@@ -15,6 +15,7 @@ def test_each_command_gets_the_work_that_was_done_before_it(up, tmp_path, monkey
     world = up(labs=4)
     job = submit(world, every="1h")
     world.status(job, lambda view: view.host)
+    printed(world, job)  # or the save may come before its first line
     world.run("save", job)
     saved_with_output(world, job)
     for command in (

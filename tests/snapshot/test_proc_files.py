@@ -16,10 +16,12 @@ PATHS = [
     *("{other}/task/{other}/stat", "{other}/task/{own}/stat", "{other}/stat", "{other}"),
     *("{zombie}/stat", "{zombie}/task/{zombie}/stat", "{gone.pid}/stat", "{gone.pid}/task/{gone.pid}/stat"),
 ]
+# It may be frozen before it sees the engine, or between seeing it and opening its file.
 ENGINES = """open("waiting", "w").close()
-while True:
+while os.access("waiting", os.F_OK):
     for pid in set(filter(str.isdigit, os.listdir("/proc"))) - {"1", str(os.getpid()), str(os.getppid())}:
-        file = os.open(f"/proc/{pid}/stat", os.O_RDONLY)
+        try: file = os.open(f"/proc/{pid}/stat", os.O_RDONLY)
+        except (FileNotFoundError, ProcessLookupError): continue
         while os.access("waiting", os.F_OK): time.sleep(0.005)
         raise SystemExit
 """
