@@ -104,6 +104,14 @@ def test_a_mistake_is_refused_with_its_line_and_a_remedy(read, line, advice):
     assert advice in refusal.value.message
 
 
+def test_a_flag_can_narrow_the_campuses_of_the_file_but_not_widen_them(read):
+    job = read('campuses = ["north", "south"]')
+    assert job.overridden_by(JobFile()).campuses == ("north", "south")
+    assert job.overridden_by(JobFile(campuses=("south",))).campuses == ("south",)
+    with pytest.raises(TidepoolError, match="To allow 'east'"):
+        job.overridden_by(JobFile(campuses=("north", "east")))
+
+
 def test_flags_win_and_add_to_variables_and_inputs(read, tmp_path):
     job = read(
         'command = ["a"]\nretries = 3\ncores = 2\nlabels = ["x"]\n'

@@ -3,6 +3,7 @@
 import gzip
 import os
 import tarfile
+import tracemalloc
 from contextlib import suppress
 
 import pytest
@@ -155,3 +156,21 @@ def test_only_linux_unpacks_an_image_but_any_system_sends_a_folder(root, tmp_pat
     assert "etc/marker" in packed(root)[1]
     with pytest.raises(TidepoolError, match="needs Linux"):
         packed(sif)
+
+
+@pytest.mark.parametrize("kind", [tarfile.XHDTYPE, tarfile.XGLTYPE, tarfile.GNUTYPE_LONGNAME])
+@pytest.mark.parametrize(("size", "count"), [(32 << 20, 1), (0, 5000)])
+def test_headers_without_end_are_not_read(kind, size, count, tmp_path):
+    header = tarfile.TarInfo("header")
+    header.type, header.size = kind, size
+    content = (header.tobuf(tarfile.USTAR_FORMAT) + bytes(size)) * count + tarfile.TarInfo(
+        "oci-layout"
+    ).tobuf()
+    (image := tmp_path / "a.tar.gz").write_bytes(gzip.compress(content, 1))
+    tracemalloc.start()
+    try:
+        with pytest.raises(TidepoolError, match="is not a SIF file"):
+            packed(image)
+        assert tracemalloc.get_traced_memory()[1] < 16 << 20
+    finally:
+        tracemalloc.stop()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import click
@@ -13,6 +13,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted
 from tidepool.model.views import Saving
 
+_REFUSALS = (Code.NOT_FOUND, Code.CONFLICT, Code.INVALID)
 jobs_argument = click.argument("jobs", nargs=-1, required=True, metavar="JOB...", shell_complete=complete_job)
 
 
@@ -29,10 +30,10 @@ def cancel(jobs: tuple[str, ...], user: str | None) -> None:
 @user_option
 def save(jobs: tuple[str, ...], user: str | None) -> None:
     """Save running jobs or arrays now, which also commits their output."""
-    client = connect(user)
+    saved = _begin_saves(jobs, user, then_hold=False)
 
     def save_one(job: str) -> int:
-        if (saving := client.save(job)).unsaved:
+        if (saving := saved(job)).unsaved:
             raise TidepoolError(Code.CONFLICT, _unsaved(job, saving) + f". See `tidepool status {job}`.")
         return saving.jobs
 
@@ -45,14 +46,17 @@ def save(jobs: tuple[str, ...], user: str | None) -> None:
 @user_option
 def hold(jobs: tuple[str, ...], now: bool, user: str | None) -> None:
     """Save jobs or arrays, and stop them until released."""
-    client = connect(user)
+    if now:
+        _apply(partial(connect(user).hold, now=True), jobs, "held")
+        return
+    saved = _begin_saves(jobs, user, then_hold=True)
 
     def save_and_hold(job: str) -> int:
-        if (saving := client.save(job, then_hold=True)).unsaved:
+        if (saving := saved(job)).unsaved:
             note(f"Warning: {_unsaved(job, saving)}, and went back to the last save.")
         return saving.jobs
 
-    _apply(partial(client.hold, now=True) if now else save_and_hold, jobs, "held")
+    _apply(save_and_hold, jobs, "held")
 
 
 @click.command()
@@ -106,6 +110,18 @@ def rerun(job: str, as_json: bool, **options: Any) -> None:
         click.echo(new)
 
 
+def _begin_saves(jobs: tuple[str, ...], user: str | None, *, then_hold: bool) -> Callable[[str], Saving]:
+    """All are asked for before any is waited for."""
+    begin = cache(partial(connect(user).begin_save, then_hold=then_hold))
+    for job in jobs:
+        try:
+            begin(job)
+        except TidepoolError as error:
+            if error.code not in _REFUSALS:  # which come again in their turn
+                raise
+    return lambda job: begin(job)()
+
+
 def _unsaved(job: str, saving: Saving) -> str:
     return f"{job}: {counted(saving.unsaved, 'job')} could not be saved"
 
@@ -117,7 +133,7 @@ def _apply(change: Callable[[str], int], jobs: tuple[str, ...], done: str) -> No
         try:
             count = change(job)
         except TidepoolError as error:
-            if error.code not in (Code.NOT_FOUND, Code.CONFLICT, Code.INVALID):
+            if error.code not in _REFUSALS:
                 raise
             refusals.append(error)
         else:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec import structs
 
 from tidepool.client.calls import Caller
-from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, save
+from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, begin_save
 from tidepool.model import routes
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
@@ -23,7 +23,7 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
     What is running is saved first, unless it is of an array from which only stopped jobs will be resumed.
     """
     if not (to_resume and STOPPED.intersection(call(routes.STATUS, StatusQuery(), job).counts or ())):
-        save(call, job)
+        begin_save(call, job)()
     call(routes.EXPORT, ExportRequest(to_resume), job)
     views = _awaited(call, job)
     if late := [view.id for view in views if view.can_ask]:  # they have saved for the first time since

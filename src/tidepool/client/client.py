@@ -448,10 +448,11 @@ class Client:
 
     def save(self, job: JobId, *, then_hold: bool = False) -> Saving:
         """Have what is running saved now, and wait. `unsaved` counts the jobs that could not be."""
-        saving = saves.save(self._call, job, then_hold=then_hold)
-        if then_hold and saving.pending:
-            self.hold(job, now=True)
-        return saving
+        return self.begin_save(job, then_hold=then_hold)()
+
+    def begin_save(self, job: JobId, *, then_hold: bool = False) -> Callable[[], Saving]:
+        """As `save`, so that several go on at once. Call the result, which waits and finishes it."""
+        return saves.begin_save(self._call, job, then_hold=then_hold)
 
     def hold(self, job: JobId, *, now: bool = False) -> int:
         """What is running is saved first, and this waits. With `now` it loses its unsaved work."""

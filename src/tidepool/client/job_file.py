@@ -66,6 +66,12 @@ class JobFile(Struct, frozen=True):
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""
+        if self.campuses and (wider := set(flags.campuses or ()) - set(self.campuses)):
+            raise TidepoolError(
+                Code.INVALID,
+                f"The job file keeps the job on {', '.join(self.campuses)}, and --campus can only narrow "
+                f"that. To allow {min(wider)[:80]!r}, add it to the file's `campuses`.",
+            )
         replaced = {lands_as(path) for path in flags.inputs} - {CONTENTS}
         inputs = (*(path for path in self.inputs if lands_as(path) not in replaced), *flags.inputs)
         renamed = set(map(data_name, flags.data))

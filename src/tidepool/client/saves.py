@@ -1,6 +1,7 @@
 """Having running jobs saved now. On a busy pool their last saves may be hours old."""
 
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from tidepool.client.calls import Caller
@@ -16,10 +17,17 @@ TROUBLE_SECONDS = 10.0  # for another host or controller to be tried, or a lost 
 OLD_OUTPUT_SECONDS = 600.0  # so readers cause no more saves than a `checkpoint_every` of this would
 
 
-def save(call: Caller, job: JobId, *, then_hold: bool = False) -> Saving:
-    """Returns once each has been saved or found unable to be, or has long had no controller."""
+def begin_save(call: Caller, job: JobId, *, then_hold: bool = False) -> Callable[[], Saving]:
     asked = call(routes.SAVE, SaveJobs(then_hold), job)
-    return awaited(call, job, asked)
+
+    def finish() -> Saving:
+        """Returns once each has been saved or found unable to be, or has long had no controller."""
+        saving = awaited(call, job, asked)
+        if then_hold and saving.pending:
+            call(routes.HOLD, Nothing(), job)
+        return saving
+
+    return finish
 
 
 def awaited(call: Caller, job: JobId, asked: Saving, seconds: float = float("inf")) -> Saving:

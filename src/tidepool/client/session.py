@@ -12,11 +12,11 @@ from tidepool.client.client import Client
 from tidepool.client.inputs import Inputs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
-from tidepool.model.job import JobState, Stream
+from tidepool.model.job import Cause, JobState, Stream
 from tidepool.model.limits import MAX_NAME_CHARACTERS
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import NO_CONTAINER, JobSpec
-from tidepool.model.units import parse_duration, parse_size
+from tidepool.model.units import format_size, parse_duration, parse_size
 from tidepool.model.views import JobView
 
 Answer = TypeVar("Answer")
@@ -87,7 +87,7 @@ class Session:
                 stderr = (stderr + piece)[-SHOWN_BYTES:]
         state = "was held, and is now cancelled" if view.state is JobState.HELD else f"ended as {view.state}"
         where = '\nIt ran in the pool\'s default container. To run outside it, name the container "none".'
-        story = f"Job {view.id} {state}. {view.reason}\n{stderr.decode(errors='replace')}".strip()
+        story = f"Job {view.id} {state}. {_reason(view)}\n{stderr.decode(errors='replace')}".strip()
         return story + where * self._has_default
 
     def discard(self, job: JobId) -> None:
@@ -97,6 +97,16 @@ class Session:
         except TidepoolError as error:
             if error.code is not Code.NOT_FOUND:
                 raise
+
+
+def _reason(view: JobView) -> str:
+    """The pool's own words for these advise `release`, which a cancelled job is past."""
+    reasons: dict[str, str] = {
+        Cause.MEMORY_LIMIT: f"It passed its memory limit of {format_size(view.needs.memory)}. Ask for more.",
+        Cause.DISK_LIMIT: f"It passed its disk limit of {format_size(view.needs.disk)}. Ask for more.",
+        Cause.OVER_QUOTA: f"The pool had no room for its files. See `tidepool history {view.id}`.",
+    }
+    return reasons.get(view.reason_code, view.reason)
 
 
 def has_stopped(view: JobView) -> bool:

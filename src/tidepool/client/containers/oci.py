@@ -10,6 +10,7 @@ from functools import partial
 from itertools import islice
 from lzma import LZMAError
 from pathlib import Path
+from typing import IO, Any
 
 import msgspec
 from msgspec import Struct
@@ -20,7 +21,8 @@ from tidepool.client.containers.tools import Image, Settings
 from tidepool.model.errors import Code, TidepoolError
 
 LAYOUT, INDEX = "oci-layout", "index.json"
-_DAMAGE = (tarfile.TarError, EOFError, zlib.error, LZMAError)
+MOST_HEADER_BYTES = 32 << 10
+_DAMAGE = (tarfile.TarError, ValueError, EOFError, zlib.error, LZMAError)
 _GO_NAMES = {"x86_64": "amd64", "aarch64": "arm64"}
 _ON_THIS_MACHINE = re.compile(r"docker://(localhost|127(\.\d+){3})(:\d+)?/")
 _TAG_AND_DIGEST = re.compile(r"(:[^:/@]+)?(@[^/]+)?$")
@@ -31,10 +33,36 @@ class _Configuration(Struct):
     config: Settings | None = None
 
 
+class _Rationed:
+    """An archive, while one member's headers are read."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file, self.tell = file, file.tell
+        self._end = file.tell() + MOST_HEADER_BYTES
+
+    def read(self, size: int) -> bytes:
+        if not 0 <= size <= self._end - self.tell():
+            raise tarfile.ReadError("a header is too long")
+        return self._file.read(size)
+
+
+class _Member(tarfile.TarInfo):
+    """`tarfile` reads extended headers into memory, and a small archive can have gigabytes of them."""
+
+    def _proc_member(self, tar: Any) -> Any:
+        whole, tar.fileobj = tar.fileobj, _Rationed(tar.fileobj)
+        tar.members.clear()
+        tar.pax_headers.clear()
+        try:
+            return super()._proc_member(tar)  # type: ignore[misc]
+        finally:
+            tar.fileobj = whole
+
+
 def transport_of(archive: Path) -> str | None:
     """What skopeo calls such a file, if it is an image."""
-    with suppress(*_DAMAGE), tarfile.open(archive) as tar:
-        for member in islice(tar, MOST_FILES):
+    with suppress(*_DAMAGE), tarfile.open(archive, tarinfo=_Member) as tar:
+        for member in islice(iter(tar.next, None), MOST_FILES):
             if transport := {"manifest.json": "docker-archive", LAYOUT: "oci-archive"}.get(
                 member.name.removeprefix("./")
             ):
@@ -54,7 +82,7 @@ def _present(path: Path, source: Path) -> None:
     """Skopeo would cut a path at a colon, and 1.9 fails on an archive that is compressed."""
     if path.is_file():
         try:
-            with tarfile.open(path) as tar:
+            with tarfile.open(path, tarinfo=_Member) as tar:
                 if tar.fileobj and not isinstance(tar.fileobj, io.BufferedReader):
                     tar.fileobj.seek(0)
                     room = Room(source.parent)

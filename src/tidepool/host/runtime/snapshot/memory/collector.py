@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tidepool import process_tree
+from tidepool import linux, process_tree
 from tidepool.checkpoint.carried import Extract
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
@@ -64,7 +64,7 @@ class Collector(Server):
                 self._add_views(name, views)
             if len(content := msgspec.msgpack.encode(self._index)) > index.MAX_BYTES:
                 raise Declined("The memory of its processes is in too many pieces.")
-            self._open.callback(os.close, file := os.memfd_create("index"))
+            self._open.callback(os.close, file := linux.memfd_create("index"))
             write_all(file, memoryview(content), 0)
             return self._extracts | {index.NAME: Extract(file, len(content))}
 
