@@ -75,7 +75,7 @@ def kvm() -> None:
     sh("modprobe kvm_amd")
     admin = deploy()
     say(f"With the real CPU model:\n{doctor('KVM')}")
-    assert "/kvm/" not in sh(f"{admin} hosts --json") and "trial guest" in doctor("KVM")
+    assert "/kvm/" not in sh(f"{admin} hosts --json") and "test guest" in doctor("KVM")
     sh(f'sed -i \'s/"EPYC"/"{STAND_IN_CPU}"/\' /opt/src/tidepool/host/runtime/vm/qemu.py')
     restart_host()
     say(sh("journalctl -u tidepool-host -o cat | grep KVM | tail -n 1"))

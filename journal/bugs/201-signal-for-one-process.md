@@ -7,7 +7,7 @@ exits with 0 on SIGTERM when a shutdown reached it 0.3 s before the rest. The dr
 
 **Cause.** Since [the tracer was removed](../outside-signals.md), process 1 was the only witness, and waited 20 ms for its own signal.
 
-**Fix.** `host/runtime/witness.py` loads three small BPF programs, once for each agent. Two keep a table of each sandbox's threads. The third runs at
+**Fix.** `host/runtime/signal_watch.py` loads three small BPF programs, once for each agent. Two keep a table of each sandbox's threads. The third runs at
 `signal_generate`, before the target can take the signal, and notes any sender outside the sandbox but the agent. The note is read at each freeze, at the end and at each look
 at the limits. Nothing stops or wakes the job, so the tracer's wrong answers cannot return. Without that witness, process 1 now waits for half the run's length, up to 2 s.
 

@@ -25,9 +25,9 @@ def main() -> None:
 def _run_agent(directory: str) -> None:
     """Spares the owner 2 MiB of other commands, and 2 MiB of public authorities, which aiohttp would load."""
     os.environ["SSL_CERT_FILE"] = os.devnull
-    from tidepool.host.runtime import witness
+    from tidepool.host.runtime import signal_watch
 
-    witness.load_and_give_up_rights()
+    signal_watch.load_and_give_up_rights()
     from pathlib import Path
 
     from tidepool.host import server

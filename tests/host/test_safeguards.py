@@ -2,16 +2,16 @@
 
 from pathlib import Path
 
-from tidepool.host.runtime import witness
+from tidepool.host.runtime import signal_watch
 from tidepool.host.safeguards import why_unsafe
 
 
 def test_an_agent_that_cannot_see_signals_is_unsafe(monkeypatch):
-    monkeypatch.setattr(witness, "_kernel", lambda agent: None)
+    monkeypatch.setattr(signal_watch, "_kernel", lambda agent: None)
     assert "--service" in why_unsafe(Path("/dev/shm"))
 
 
 def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(monkeypatch):
-    monkeypatch.setattr(witness, "is_available", lambda: True)
+    monkeypatch.setattr(signal_watch, "is_available", lambda: True)
     assert not why_unsafe(Path("/dev/shm"))
     assert "is on proc" in why_unsafe(Path("/proc"))

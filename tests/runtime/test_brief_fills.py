@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime import witness
+from tidepool.host.runtime import signal_watch
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.process import ProcessRuntime
@@ -19,7 +19,7 @@ from tidepool.model.spec import JobSpec
 async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(
     mount, tmp_path, monkeypatch, kind, is_filled
 ):
-    if not (witness.is_available() and shutil.which(f"mkfs.{kind}")):
+    if not (signal_watch.is_available() and shutil.which(f"mkfs.{kind}")):
         pytest.skip(f"it needs BPF and mkfs.{kind}")
     # That thread would now and then look just during the fill.
     monkeypatch.setattr(HostDisk, "_keep_sampling", lambda _: None)

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime import witness
+from tidepool.host.runtime import signal_watch
 from tidepool.host.runtime.freezer.waking import wake
 from tidepool.model.job import Cause, Outcome
 
@@ -78,7 +78,7 @@ def from_outside(code):
 
 
 async def test_a_stop_of_one_process_loses_the_instance(start):
-    if not witness.is_available():
+    if not signal_watch.is_available():
         pytest.skip("needs BPF")
     job, pids = await stopped(start, CUT["a long write"])
     from_outside(f"stop_tree({pids[1]}); os.kill({pids[1]}, signal.SIGCONT)")

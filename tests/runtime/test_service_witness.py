@@ -8,14 +8,14 @@ import tempfile
 
 import pytest
 
-from tidepool.host.runtime import witness
+from tidepool.host.runtime import signal_watch
 from tidepool.model.views import Role
 from tidepool.node import service
 
 USER = 23456
 KERNEL = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0 or KERNEL < (5, 19) or not witness.is_available(),
+    os.geteuid() != 0 or KERNEL < (5, 19) or not signal_watch.is_available(),
     reason="needs root, BPF and Linux 5.19",
 )
 

@@ -7,17 +7,17 @@ from signal import Signals
 import pytest
 
 from tests.runtime.test_outside_signals import TAKERS, WORKER, end_by, is_taken_from_it, pids, python
-from tidepool.host.runtime import witness
+from tidepool.host.runtime import signal_watch
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
-WITNESSED = pytest.mark.skipif(not witness.is_available(), reason="needs root, and BPF")
+WITNESSED = pytest.mark.skipif(not signal_watch.is_available(), reason="needs root, and BPF")
 BRIEF_COMMANDS = "for turn in $(seq 1000); do /bin/true & echo $turn >>log; done; wait"
 
 
 @pytest.fixture
 def unprivileged(monkeypatch):
-    monkeypatch.setattr(witness, "_kernel", lambda _: None)
+    monkeypatch.setattr(signal_watch, "_kernel", lambda _: None)
 
 
 def to_the_youngest(number, call="os.kill(pid, number)"):

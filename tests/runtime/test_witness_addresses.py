@@ -6,18 +6,18 @@ from functools import cache
 
 import pytest
 
-from tidepool.host.runtime import bpf, witness
+from tidepool.host.runtime import bpf, signal_watch
 from tidepool.model.job import Cause, Outcome
 
 STRANGERS = "while :; do sleep 5 & kill -KILL $!; wait; done"
 
 
 async def test_a_death_that_went_unreported_does_not_make_a_stranger_one_of_the_job(start, monkeypatch):
-    if not witness.is_available():
+    if not signal_watch.is_available():
         pytest.skip("this agent has no witness")
-    monkeypatch.setattr(witness._Kernel, "_at_death", lambda _: bpf.Program())
-    monkeypatch.setattr(witness, "_kernel", cache(witness._kernel.__wrapped__))
-    assert witness.is_available()
+    monkeypatch.setattr(signal_watch._Kernel, "_at_death", lambda _: bpf.Program())
+    monkeypatch.setattr(signal_watch, "_kernel", cache(signal_watch._kernel.__wrapped__))
+    assert signal_watch.is_available()
     job = await start("until [ -e go ]; do /bin/true; done")
     await asyncio.to_thread(subprocess.run, ["timeout", "3", "sh", "-c", STRANGERS], capture_output=True)
     (job.work / "go").touch()

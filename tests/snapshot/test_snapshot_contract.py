@@ -14,7 +14,7 @@ import pytest
 
 from tests.runtime.test_leftovers import KILLED
 from tidepool import process_tree
-from tidepool.host.runtime import host_memory, leftovers, witness
+from tidepool.host.runtime import host_memory, leftovers, signal_watch
 from tidepool.host.runtime.interface import Declined, SafePoint
 from tidepool.host.runtime.snapshot import sandbox
 from tidepool.model.job import Cause, Outcome
@@ -135,7 +135,7 @@ async def test_it_is_then_killed_and_named_and_fails_the_job_only_if_it_had_its_
     ("whom", "cause"), [(0, Cause.LOST), (-1, Cause.KILLED)], ids=["process 1", "the job"]
 )
 async def test_nothing_is_saved_or_believed_after_a_signal_from_outside(start, whom, cause):
-    if whom and not witness.is_available():
+    if whom and not signal_watch.is_available():
         pytest.skip("needs BPF")
     job = await start(python="import signal; signal.signal(15, lambda *_: None); move()")
     await job.at_move()
@@ -188,7 +188,7 @@ async def test_a_restore_that_is_killed_half_way_spoils_nothing(start):
 @pytest.mark.parametrize("signals", ["KILL", "STOP CONT"])
 @pytest.mark.parametrize("is_held", [False, True], ids=["running", "held"])
 async def test_nothing_is_believed_after_one_worker_is_killed_or_stopped(start, signals, is_held):
-    if not witness.is_available():
+    if not signal_watch.is_available():
         pytest.skip("needs BPF")
     job = await start(
         python="import subprocess; worker = subprocess.Popen(['sleep', '500']); move(); worker.kill()"

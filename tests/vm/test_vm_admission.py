@@ -10,7 +10,7 @@ from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool.client.job_file import JobFile
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
-from tidepool.host.runtime.vm import qemu, trial
+from tidepool.host.runtime.vm import qemu, self_test
 from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.image.build import build_image
 from tidepool.model.errors import Code
@@ -174,7 +174,7 @@ async def test_a_host_offers_kvm_beside_emulation_unless_told_not_to(fake_kvm, t
 
 @pytest.mark.parametrize("fault", ["missing", "refuses", "never runs"])
 async def test_a_host_whose_kvm_does_not_work_emulates(fake_kvm, tmp_path, monkeypatch, fault):
-    monkeypatch.setattr(trial, "TRIAL_SECONDS", 3)
+    monkeypatch.setattr(self_test, "PATIENCE_SECONDS", 3)
     if fault == "missing":
         monkeypatch.setattr(qemu, "KVM_DEVICE", tmp_path / "kvm")
     else:
@@ -184,14 +184,14 @@ async def test_a_host_whose_kvm_does_not_work_emulates(fake_kvm, tmp_path, monke
     assert await accelerators(Vms.KVM, tmp_path) == ["tcg"]
 
 
-async def test_the_trial_guest_needs_no_avx(tmp_path):
+async def test_the_self_test_needs_no_avx(tmp_path):
     (emulated,) = await VmRuntime().flavours(tmp_path)
-    assert await trial.problem_with(emulated, tmp_path) == ""
+    assert await self_test.problem_with(emulated, tmp_path) == ""
 
 
 @pytest.mark.parametrize("lost", ["memory", "devices"])
 async def test_kvm_is_not_offered_if_a_restored_guest_is_not_exact(fake_kvm, tmp_path, monkeypatch, lost):
-    save = trial._save
+    save = self_test._save
 
     async def lossy_save(guest, directory, copy):
         saved = await save(guest, directory, copy)
@@ -203,8 +203,8 @@ async def test_kvm_is_not_offered_if_a_restored_guest_is_not_exact(fake_kvm, tmp
                 memory.write(bytes(4096))
         return saved
 
-    monkeypatch.setattr(trial, "_save", lossy_save)
+    monkeypatch.setattr(self_test, "_save", lossy_save)
     runtime = VmRuntime(kvm=True)
     assert [flavour.accelerator for flavour in await runtime.flavours(tmp_path)] == ["tcg"]
-    assert runtime.kvm_problem == "the trial guest did not resume from its checkpoint: its answer was wrong"
+    assert runtime.kvm_problem == "the test guest did not resume from its checkpoint: its answer was wrong"
     assert list(tmp_path.iterdir()) == []

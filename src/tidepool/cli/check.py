@@ -31,7 +31,7 @@ def check(file: Path, within: float, task: int, kvm: bool) -> None:
 
     import uvloop
 
-    from tidepool.local.check import trial
+    from tidepool.local.check import schedule
     from tidepool.local.check.verdict import Answer
 
     if within < SHORTEST_SECONDS:
@@ -47,6 +47,6 @@ def check(file: Path, within: float, task: int, kvm: bool) -> None:
         note(f"Warning: {problem}")
     note(f"Checking it for at most {format_duration(within)}.")
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # which cleans up
-    verdict = uvloop.run(trial.check(job, task, within, lambda *row: click.echo(fields([row])), kvm))
+    verdict = uvloop.run(schedule.check(job, task, within, lambda *row: click.echo(fields([row])), kvm))
     click.echo("\n".join(["", *map(printable, verdict.lines)]))
     sys.exit({Answer.RESUMES: 0, Answer.BROKEN: 1, Answer.UNKNOWN: EXIT_UNKNOWN}[verdict.answer])

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from tidepool.host.runtime import witness
+from tidepool.host.runtime import signal_watch
 
 # On these, `host_disk.py` knows of every moment at which a write could have been refused.
 WATCHED_FILE_SYSTEMS = ("ext4", "xfs", "btrfs", "tmpfs")
@@ -15,7 +15,7 @@ NO_BPF = (
 
 def why_unsafe(folder: Path) -> str:
     """Empty if it is safe. It blocks."""
-    if not witness.is_available():
+    if not signal_watch.is_available():
         return NO_BPF
     if (kind := _file_system(folder)) not in WATCHED_FILE_SYSTEMS:
         return f"Its folder is on {kind}, where a refused write can go unseen. Use ext4, XFS or btrfs."

@@ -120,7 +120,7 @@ async def _sandbox(folder: Path) -> Finding:
         return Finding(
             "Sandbox", False, f"Cannot write in {folder}: {error.strerror}. Check its owner and room."
         )
-    return Finding("Sandbox", True, "A trial job ran.")
+    return Finding("Sandbox", True, "A test job ran.")
 
 
 async def _snapshots(folder: Path) -> Finding:

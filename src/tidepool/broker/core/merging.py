@@ -131,7 +131,7 @@ class _Merger:
         name = f"{user}/{bundle.digest}"
         ours, theirs = (ledger.row(Table.INPUTS, name, Inputs) for ledger in (self._ours, self._theirs))
         if ours and ours.whole:
-            return {Table.INPUTS.key(name): _encode(replace(ours, is_spare=False))}
+            return {Table.INPUTS.key(name): _encode(replace(ours, is_uncharged=False))}
         if not (theirs and self._skipped.has(UPLOAD_COUNTER, theirs.number)):
             return None
         row = _encode(replace(theirs, is_default_image=False, is_default_container=False))

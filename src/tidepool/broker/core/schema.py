@@ -195,7 +195,8 @@ class Inputs(Struct, frozen=True):
     bundle: Bundle
     whole: bool = False
     is_default_image: bool = False  # which keeps it, and lets any user's job name it
-    is_spare: bool = False  # its submission was refused. It is not charged, and gives way to other uploads.
+    # Its submission was refused. It is not charged, and gives way to other uploads.
+    is_uncharged: bool = field(default=False, name="is_spare")
     is_default_container: bool = False
 
     @property

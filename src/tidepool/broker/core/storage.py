@@ -29,7 +29,7 @@ HOUR_COUNTER = "hour"
 SKIPPED_UNTIL_COUNTER = "skipped-until"  # the hour until which hosts keep the copies of skipped ids
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
-SPARE_SHARE_OF_QUOTA = 0.25
+HEADROOM_SHARE_OF_QUOTA = 0.25
 
 
 class Storage:
@@ -53,7 +53,7 @@ class Storage:
         self._input_bytes: Counter[UserName] = Counter()
         self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
         self._claims: Counter[tuple[UserName, Digest]] = Counter()  # finished offers, less submissions
-        self._spares: defaultdict[UserName, dict[Digest, int]] = defaultdict(dict)  # with their sizes
+        self._uncharged: defaultdict[UserName, dict[Digest, int]] = defaultdict(dict)  # with their sizes
         self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
@@ -151,8 +151,8 @@ class Storage:
         """As `open_inputs`. One that nobody waits for leaves room for the output of the user's other jobs."""
         if self.inputs_number(record.user, bundle.digest) is None:
             is_asked = record.export is not None and record.export.asked > 0
-            spare = 0 if is_asked else int(self._accounts.get(record.user).quota * SPARE_SHARE_OF_QUOTA)
-            self._require_room(record.user, bundle.size, "The checkpoint's files take", spare)
+            headroom = 0 if is_asked else int(self._accounts.get(record.user).quota * HEADROOM_SHARE_OF_QUOTA)
+            self._require_room(record.user, bundle.size, "The checkpoint's files take", headroom)
         number = self.open_inputs(record.user, bundle)
         self._exporting.setdefault(record.id, set()).add((record.user, bundle.digest))
         return number
@@ -176,13 +176,13 @@ class Storage:
             raise TidepoolError(
                 Code.INVALID, f"That bundle's size is {known.bundle.size}, not {bundle.size}."
             )
-        if known and known.is_spare:
+        if known and known.is_uncharged:
             self.charge_again(user, [known.bundle])
         if known is None or known.bundle != bundle:
             self._require_room(user, bundle.size - (known.bundle.size if known else 0))
             self._outbox.boundary()
             self._store(user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle))
-            self._drop_spares_beyond_quota(user)
+            self._drop_uncharged_beyond_quota(user)
         self.pin(user, bundle.digest)
         return self._inputs[user, bundle.digest].number
 
@@ -223,12 +223,12 @@ class Storage:
             )
 
     def charge_again(self, user: UserName, bundles: Iterable[Bundle]) -> None:
-        """Those of them that are spare."""
-        spares = {each.digest: each.size for each in bundles if each.digest in self._spares[user]}
-        self._require_room(user, sum(spares.values()))
-        for digest in spares:
+        """Those of them that are not charged yet."""
+        uncharged = {each.digest: each.size for each in bundles if each.digest in self._uncharged[user]}
+        self._require_room(user, sum(uncharged.values()))
+        for digest in uncharged:
             self._outbox.boundary()
-            self._store(user, digest, replace(self._inputs[user, digest], is_spare=False))
+            self._store(user, digest, replace(self._inputs[user, digest], is_uncharged=False))
 
     def settle_uploads(self, user: UserName, bundles: Iterable[Bundle]) -> None:
         """One submission that uploaded them has been taken or refused. Others may still be on their way."""
@@ -243,13 +243,13 @@ class Storage:
             inputs = self._inputs[key]
             if inputs.is_default or self._jobs.portfolios[user].inputs[bundle.digest]:
                 self.unpin(*key)
-            elif not inputs.is_spare:  # it stays, for the corrected submission or another that shares it
+            elif not inputs.is_uncharged:  # it stays, for the corrected submission or another that shares it
                 self._outbox.boundary()
-                self._store(*key, replace(inputs, is_spare=True))
+                self._store(*key, replace(inputs, is_uncharged=True))
 
-    def _drop_spares_beyond_quota(self, user: UserName) -> None:
-        excess = sum(self._spares[user].values()) - self.quota_left(user)
-        for digest, size in list(self._spares[user].items()):
+    def _drop_uncharged_beyond_quota(self, user: UserName) -> None:
+        excess = sum(self._uncharged[user].values()) - self.quota_left(user)
+        for digest, size in list(self._uncharged[user].items()):
             if excess <= 0:
                 return
             excess -= size
@@ -288,8 +288,8 @@ class Storage:
     def refer(self, user: UserName, bundle: Bundle) -> None:
         """Keeps it until `let_go`, as a submission would."""
         self._jobs.portfolios[user].inputs[bundle.digest] += 1
-        if bundle.digest in self._spares[user]:
-            self._store(user, bundle.digest, replace(self._inputs[user, bundle.digest], is_spare=False))
+        if bundle.digest in self._uncharged[user]:
+            self._store(user, bundle.digest, replace(self._inputs[user, bundle.digest], is_uncharged=False))
         self.unpin(user, bundle.digest)
 
     def let_go(self, user: UserName, bundle: Bundle) -> None:
@@ -317,9 +317,11 @@ class Storage:
         placed = [placement.host for placement in (record.runner, record.trial) if placement]
         return host in (*placed, *record.holders, *self._jobs.invited.get(record.id, ()))
 
-    def _require_room(self, user: UserName, size: int, what: str = "The inputs take", spare: int = 0) -> None:
+    def _require_room(
+        self, user: UserName, size: int, what: str = "The inputs take", headroom: int = 0
+    ) -> None:
         left = max(0, self.quota_left(user))
-        if size > max(0, left - spare):
+        if size > max(0, left - headroom):
             raise TidepoolError(
                 Code.OVER_QUOTA,
                 f"{what} {format_size(size)}, and {format_size(left)} is left of your quota of "
@@ -332,8 +334,8 @@ class Storage:
 
     def _store(self, user: UserName, digest: Digest, inputs: Inputs | None) -> None:
         key = Table.INPUTS.key(f"{user}/{digest}")
-        self._spares[user].pop(digest, None)
-        if (old := self._inputs.pop((user, digest), None)) and not old.is_spare:
+        self._uncharged[user].pop(digest, None)
+        if (old := self._inputs.pop((user, digest), None)) and not old.is_uncharged:
             self._input_bytes[user] -= old.bundle.size
         if inputs is None:
             self._outbox.delete(key)
@@ -343,7 +345,7 @@ class Storage:
 
     def _enter(self, user: UserName, digest: Digest, inputs: Inputs) -> None:
         self._inputs[user, digest] = inputs
-        if inputs.is_spare:
-            self._spares[user][digest] = inputs.bundle.size
+        if inputs.is_uncharged:
+            self._uncharged[user][digest] = inputs.bundle.size
         else:
             self._input_bytes[user] += inputs.bundle.size

@@ -38,7 +38,7 @@ from tidepool.model.job import (
 from tidepool.policy.freshness import RECENT_SECONDS, Freshness
 
 SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also saved as a checkpoint
-# A shutdown may kill one of a job's processes a moment before its signal reaches the sandbox's witness or the
+# A shutdown may kill one of a job's processes a moment before its signal reaches process 1 or the
 # agent, and the rest may end at once. So an end is believed only once the agent has outlived it.
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0

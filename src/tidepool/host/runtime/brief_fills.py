@@ -1,7 +1,7 @@
 """Has the kernel keep what shows that a disk was full between two looks at it, however briefly.
 
 On ext4 that is a count of freed blocks: the disk never had less free than it has now, less those.
-On btrfs it is a count of the times that it refused writers. It needs the same rights as `witness.py`.
+On btrfs it is a count of the times that it refused writers. It needs the same rights as `signal_watch.py`.
 """
 
 import os

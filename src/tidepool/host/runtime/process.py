@@ -50,7 +50,7 @@ class ProcessRuntime:
         if outcome.cause is Cause.LOST:
             raise _unfit(f"{outcome.detail}. Free some, and try again.")
         if outcome != Outcome(Cause.EXITED, 0):
-            problem = outcome.detail or f"a trial job exited with code {outcome.exit_code}"
+            problem = outcome.detail or f"a test job exited with code {outcome.exit_code}"
             raise _unfit(f"{problem}\n{_fix()}")
 
     async def lay_inputs(
@@ -66,14 +66,14 @@ class ProcessRuntime:
 
     async def try_job(self, spec: JobSpec, folder: Path, devices: tuple[Path, ...] = ()) -> Outcome:
         """Runs a short command of our own, and leaves nothing of it in `folder`."""
-        trial = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
+        place = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
         try:
-            return await self._try_in(trial, spec, devices)
+            return await self._try_in(place, spec, devices)
         finally:
-            await asyncio.to_thread(remove_tree, trial)
+            await asyncio.to_thread(remove_tree, place)
 
-    async def _try_in(self, trial: Path, spec: JobSpec, devices: tuple[Path, ...]) -> Outcome:
-        work, scratch, stdout, stderr = (trial / name for name in ("work", "scratch", "stdout", "stderr"))
+    async def _try_in(self, place: Path, spec: JobSpec, devices: tuple[Path, ...]) -> Outcome:
+        work, scratch, stdout, stderr = (place / name for name in ("work", "scratch", "stdout", "stderr"))
         work.mkdir()
         sandbox = await self.start(
             Launch(JobId("probe"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr, devices=devices)

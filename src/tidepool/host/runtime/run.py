@@ -18,7 +18,7 @@ from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.leftovers import Leftovers
-from tidepool.host.runtime.witness import Witness
+from tidepool.host.runtime.signal_watch import SignalWatch
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
@@ -42,7 +42,7 @@ class Run(ABC):
         self._killed = threading.Event()
         self._is_dying = False
         self._leftovers = Leftovers()
-        self._witness = Witness()
+        self._signals = SignalWatch()
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -74,17 +74,17 @@ class Run(ABC):
         finally:
             lowering.cancel()
             self.kill()
-            self._witness.close()  # while its sandbox's number is still its own
+            self._signals.close()  # while its sandbox's number is still its own
             complaint = await self._reap()
         return self._outcome(report, complaint)
 
     def disturbance(self) -> Outcome | None:
-        """Why nothing that the job has done since can be believed, as the kernel has witnessed."""
-        if number := self._witness.strangers_signal():
+        """Why nothing that the job has done since can be believed, as the kernel has noted."""
+        if number := self._signals.strangers_signal():
             return Outcome(
                 Cause.KILLED, 128 + number, f"one of its processes was sent {_name(number)} from outside"
             )
-        return _PAUSED if self._witness.has_seen_a_stop() else None
+        return _PAUSED if self._signals.has_seen_a_stop() else None
 
     def kill(self) -> None:
         self._killed.set()
@@ -164,11 +164,11 @@ class Run(ABC):
             self.init, self._init_handle = init, linux.pidfd_open(init)
             inside.open_for(init, self._init_handle)
             await self._before_start(init)
-            is_witnessed = self._witness.begin(init)
+            is_watched = self._signals.begin(init)
             if self._cgroup and not self._killed.is_set():
                 await asyncio.to_thread(self._cgroup.take, init)
             if not self._killed.is_set():
-                self._reports.send(b"w" if is_witnessed else b"g")
+                self._reports.send(b"w" if is_watched else b"g")
                 return True
         return False
 

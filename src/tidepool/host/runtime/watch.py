@@ -59,7 +59,7 @@ class Watch:
         return verdict or self.check_host() or (self._set_gap() if pids else None)
 
     def check_host(self) -> Outcome | None:
-        """Whether the host has done something to the job that process 1 cannot witness."""
+        """Whether the host has done something to the job that process 1 cannot see."""
         if time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic() > self._slept + LEAST_SLEEP_SECONDS:
             return SUSPENDED
         if self._cgroup:

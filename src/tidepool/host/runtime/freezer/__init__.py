@@ -50,7 +50,7 @@ class Freezer:
         if self._stillness is None:
             return False
         has_stirred = self._hold.run(lambda: self._look(may_hold=False)) != self._stillness
-        return not has_stirred and _is_calm(self._await_witness())
+        return not has_stirred and _is_calm(self._await_init())
 
     def thaw(self) -> None:
         self._stillness = None
@@ -68,7 +68,7 @@ class Freezer:
             current = self._look(may_hold=True)
             if current == {} or self._is_ended:
                 return None
-            if current is None or not _is_calm(self._witness()):
+            if current is None or not _is_calm(self._init_status()):
                 time.sleep(pause)
                 pause = min(pause * 1.5, 0.02)
             elif current == previous:  # one pass can miss an orphan on its way to a new parent
@@ -127,23 +127,23 @@ class Freezer:
         self._fragile[thread] = now, count
         return True
 
-    def _witness(self) -> dict[str, str]:
+    def _init_status(self) -> dict[str, str]:
         return process_tree.read_fields(f"/proc/{self._init}/status")
 
-    def _await_witness(self) -> dict[str, str]:
+    def _await_init(self) -> dict[str, str]:
         """A harmless signal wakes it too, and on a busy machine it is slow to show which it was."""
         deadline = time.monotonic() + process_tree.STOP_SECONDS
-        while (status := self._witness()).get("State", "X")[0] in "RD":
+        while (status := self._init_status()).get("State", "X")[0] in "RD":
             if time.monotonic() > deadline or self._hold.is_released:
                 break
             time.sleep(0.001)
         return status
 
 
-def _is_calm(witness: dict[str, str]) -> bool:
+def _is_calm(status: dict[str, str]) -> bool:
     """Process 1 is never held. A job that was signalled along with it may have offered half-done work."""
-    is_alive = "VmRSS" in witness and witness["State"][0] in "ST"
-    return is_alive and not int(witness["ShdPnd"], 16) & _TERMINATIONS
+    is_alive = "VmRSS" in status and status["State"][0] in "ST"
+    return is_alive and not int(status["ShdPnd"], 16) & _TERMINATIONS
 
 
 def can_hold() -> bool:

@@ -17,7 +17,7 @@ def main(
     oom_score: int,
     nice: int,
 ) -> None:
-    is_witnessed = init.confine_and_wait(max_processes, memory)
+    is_watched = init.confine_and_wait(max_processes, memory)
     descriptors = [int(number) for number in sys.argv[2:]]
     exits = Exits(lambda text: init.report(f"left_off {text}"), may_be_asked=True)
     allocations = Allocations(disk, init.end)
@@ -28,4 +28,4 @@ def main(
         init.end(f"cannot_watch {error.strerror}")
     job = init.start(lambda: init.become_job(command, environment, descriptors, nice), oom_score)
     exits.command = str(job)
-    init.end(init.watch(job, exits, is_witnessed))
+    init.end(init.watch(job, exits, is_watched))

@@ -2,7 +2,7 @@
 
 Descriptor 0 is a packet socket to the agent. When this process exits, the kernel kills all the others.
 
-It is also the witness of rule 12, because a job may answer SIGTERM by exiting with 0 and its work half done.
+It also reports signals (rule 12), as a job may answer SIGTERM by exiting with 0 and its work half done.
 A shutdown signals it along with the rest, and an out-of-memory killer picks it before any of the rest.
 The job cannot kill it, or pass for a sender outside the sandbox.
 """
@@ -73,7 +73,7 @@ def hint_at_memory(pid: int, size: int) -> None:
 
 
 def confine_and_wait(max_processes: int, memory: int) -> bool:
-    """For the agent's word. Returns whether the kernel notes signals from outside too: see `witness.py`."""
+    """For the agent's word. Returns whether the kernel notes signals from outside too (signal_watch.py)."""
     seccomp.libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
     seccomp.libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
     resource.setrlimit(resource.RLIMIT_NPROC, (max_processes + 1,) * 2)  # for our listening thread
@@ -168,7 +168,7 @@ def end_if_signalled() -> None:
             end(f"signalled {number}")
 
 
-def watch(job: int, exits: Exits, is_witnessed: bool, serve: "Callable[[], object]" = int) -> str:
+def watch(job: int, exits: Exits, is_watched: bool, serve: "Callable[[], object]" = int) -> str:
     """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
     code, began = None, time.monotonic()
     while code is None:
@@ -183,9 +183,7 @@ def watch(job: int, exits: Exits, is_witnessed: bool, serve: "Callable[[], objec
                 return f"signalled {info.si_signo}"
             has_children()
     end_if_signalled()
-    wait = (
-        0.0 if is_witnessed else min((time.monotonic() - began) * STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS)
-    )
+    wait = 0.0 if is_watched else min((time.monotonic() - began) * STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS)
     if (late := signal.sigtimedwait(TERMINATIONS, max(wait, STRAGGLER_SECONDS))) and is_from_outside(late):
         return f"signalled {late.si_signo}"
     return f"ended {exits.meant(code)}"

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.vm import trial_guest
+from tidepool.host.runtime.vm import self_test_guest
 from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.flavours import Flavour
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE
@@ -64,9 +64,9 @@ def bare_command(flavour: Flavour) -> list[str]:
     return [PROGRAM, "-machine", flavour.machine, "-accel", accelerator, "-cpu", cpu, *_BARE]
 
 
-def trial_command(flavour: Flavour, memory_mib: int, kernel: str) -> list[str]:
-    """A job's machine without its drives, for `trial_guest`."""
-    output = ("-device", f"isa-debugcon,chardev=stdout,iobase={trial_guest.OUTPUT_PORT}")
+def self_test_command(flavour: Flavour, memory_mib: int, kernel: str) -> list[str]:
+    """A job's machine without its drives, for `self_test_guest`."""
+    output = ("-device", f"isa-debugcon,chardev=stdout,iobase={self_test_guest.OUTPUT_PORT}")
     return [*_machine(flavour, memory_mib, 1), "-kernel", kernel, *output]
 
 

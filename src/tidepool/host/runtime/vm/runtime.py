@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.vm import qemu, trial
+from tidepool.host.runtime.vm import qemu, self_test
 from tidepool.host.runtime.vm.sandbox import MIB, VmSandbox, monitors_launch
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
@@ -41,11 +41,11 @@ class VmRuntime:
         if not self._kvm:
             return (emulated,)
         accelerated = Flavour(machine, "kvm", qemu.kvm_cpu() or "")
-        self.kvm_problem = _kvm_obstacle(accelerated) or await trial.problem_with(accelerated, folder)
+        self.kvm_problem = _kvm_obstacle(accelerated) or await self_test.problem_with(accelerated, folder)
         if self.kvm_problem:
             log.warning("Guests are emulated, without KVM: %s", self.kvm_problem)
             return (emulated,)
-        log.info("Guests may use KVM: a trial guest was saved and restored exactly")
+        log.info("Guests may use KVM: a test guest was saved and restored exactly")
         return accelerated, emulated
 
     async def probe(self, folder: Path) -> None:

@@ -97,7 +97,7 @@ def main(
     parts = [*all_parts(oom_score, nice), identity := Identity()]
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
-    is_witnessed = init.confine_and_wait(max_processes + confinement.ENGINES_TASKS, memory)
+    is_watched = init.confine_and_wait(max_processes + confinement.ENGINES_TASKS, memory)
     exits = Exits(lambda text: init.report(f"left_off {text}"))
     try:
         for part in parts:
@@ -124,7 +124,7 @@ def main(
         init.end(f"{failure} {_describe(error)}")
     init.report("started")
     exits.command, reads = str(snapshots.command), DiskReads()
-    init.end(init.watch(snapshots.command, exits, is_witnessed, lambda: serve(snapshots, exits, reads)))
+    init.end(init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads)))
 
 
 def _has_ended(command: int) -> bool:

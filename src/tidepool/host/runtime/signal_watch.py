@@ -1,7 +1,7 @@
 """Has the kernel note each signal that a stranger sends to any process of a job.
 
 The note is made before the signal can be taken, and nothing stands between the job and the kernel. It needs
-root and Linux 5.7, or the service's start and Linux 5.19. Without it only process 1 is a witness.
+root and Linux 5.7, or the service's start and Linux 5.19. Without it only process 1's own are seen.
 """
 
 import logging
@@ -180,7 +180,7 @@ def is_available() -> bool:
     return _kernel(os.getpid()) is not None
 
 
-class Witness:
+class SignalWatch:
     """Of one run of a command. What it has seen can still be asked after `close`."""
 
     def __init__(self) -> None:
@@ -188,7 +188,7 @@ class Witness:
         self._sandbox = self._signal = self._stop = 0
 
     def begin(self, init: int) -> bool:
-        """Before process 1 has any thread or child. False if this host has no such witness."""
+        """Before process 1 has any thread or child. False if this host cannot watch."""
         if kernel := _kernel(os.getpid()):
             self._sandbox = os.stat(f"/proc/{init}/ns/pid").st_ino
             self._forget(kernel)

@@ -12,14 +12,14 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.interface import Launch, SafePoint, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.vm import qemu, trial_guest
+from tidepool.host.runtime.vm import qemu, self_test_guest
 from tidepool.host.runtime.vm.sandbox import MIB, VmSandbox, monitors_launch
 from tidepool.model.flavours import Flavour
 from tidepool.model.ids import JobId
 from tidepool.model.job import Outcome
 from tidepool.model.spec import VM, JobSpec
 
-TRIAL_SECONDS = 60.0
+PATIENCE_SECONDS = 60.0
 MEMORY_MIB = 32
 STAGE_BYTES = 16  # of output: before the save, after it, and after the restore
 LOOK_SECONDS = 0.02
@@ -32,21 +32,21 @@ class _Failed(Exception):
 async def problem_with(flavour: Flavour, folder: Path) -> str:
     """Empty if there is none. It leaves nothing in `folder`."""
     try:
-        trial = _Trial(flavour, Path(tempfile.mkdtemp(prefix="probe-", dir=folder)))
+        test = _SelfTest(flavour, Path(tempfile.mkdtemp(prefix="probe-", dir=folder)))
         try:
-            await asyncio.wait_for(trial.run(), TRIAL_SECONDS)
+            await asyncio.wait_for(test.run(), PATIENCE_SECONDS)
         except TimeoutError:
-            return f"the trial guest did not {trial.stage} within {TRIAL_SECONDS:g} s"
+            return f"the test guest did not {test.stage} within {PATIENCE_SECONDS:g} s"
         except _Failed as failure:
-            return f"the trial guest did not {trial.stage}: {failure}"
+            return f"the test guest did not {test.stage}: {failure}"
         finally:
-            await asyncio.to_thread(remove_tree, trial.folder)
+            await asyncio.to_thread(remove_tree, test.folder)
     except (OSError, subprocess.CalledProcessError) as error:
-        return f"the trial guest could not be set up: {error}"
+        return f"the test guest could not be set up: {error}"
     return ""
 
 
-class _Trial:
+class _SelfTest:
     def __init__(self, flavour: Flavour, folder: Path) -> None:
         self.folder = folder
         self.stage = "start"
@@ -66,14 +66,14 @@ class _Trial:
             await _follow(guest, second.stdout, saved, STAGE_BYTES)
 
     def _launch(self, name: str) -> Launch:
-        spec = JobSpec(("trial",), memory=MEMORY_MIB * MIB, runtime=VM, flavour=self._flavour)
+        spec = JobSpec(("test",), memory=MEMORY_MIB * MIB, runtime=VM, flavour=self._flavour)
         work, *others = (self.folder / name / part for part in ("work", "scratch", "stdout", "stderr"))
         work.mkdir(parents=True)
         scratch, stdout, stderr = others
         launch = Launch(JobId("probe"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
-        command = qemu.trial_command(self._flavour, MEMORY_MIB, f"{bubblewrap.CONTROL}/kernel")
+        command = qemu.self_test_command(self._flavour, MEMORY_MIB, f"{bubblewrap.CONTROL}/kernel")
         monitor = monitors_launch(launch, command=command)
-        files = monitor.control_files | {"kernel": trial_guest.kernel()}
+        files = monitor.control_files | {"kernel": self_test_guest.kernel()}
         return dataclasses.replace(monitor, control_files=files)
 
 
@@ -99,7 +99,7 @@ async def _follow(guest: Sandbox, output: Path, skipped: int, length: int) -> No
         with suppress(TimeoutError):
             await asyncio.wait_for(_next_safe_point(guest), LOOK_SECONDS)
             await guest.resume()
-    if printed != trial_guest.expected_output(skipped + len(printed))[skipped:]:
+    if printed != self_test_guest.expected_output(skipped + len(printed))[skipped:]:
         raise _Failed("its answer was wrong")
 
 
