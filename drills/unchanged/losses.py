@@ -17,6 +17,7 @@ from tidepool.model.reasons import Reason
 PATIENCE_SECONDS = 150.0  # without a save
 UNSAVED_SECONDS = 0.3  # the most work after a save, for a loss to throw away
 AWAY_SECONDS = 5.0  # or until another host has the job
+LEAST_CPU_SECONDS = 0.1  # procfs counts hundredths, so waiting for less could take most of a job
 _TROUBLES = (Reason.SNAPSHOT_DECLINED, Reason.CAPTURE_FAILED)
 
 
@@ -33,6 +34,7 @@ def lose_hosts(pool: LocalPool, client: Client, job: str, losses: float, cpu_bet
     Losses are spaced by the job's CPU time, or on a busy machine they would all hit its first moments.
     """
     kills, saved, saved_at, notes = 0, 0, time.monotonic(), set[str]()
+    cpu_between = cpu_between if cpu_between >= LEAST_CPU_SECONDS else 0.0
     fatal = math.inf  # the checkpoint after which the host goes
     while not (view := client.status(job)).is_over:
         if view.reason_code in _TROUBLES:
