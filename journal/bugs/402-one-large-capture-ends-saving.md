@@ -12,7 +12,9 @@ again, and the newer capture takes its place. Until then the draft is still save
 
 **Wrong turns.** The first version did nothing for a capture that had already become a draft in a link's queue. The fault simulation had
 hidden the bug, as its stores take any later version of a job for a small one.
+Snapshots brought it back for minutes. A capture was replaced only after a hundred times its pause, which for one of 500 MB on busy cores was 4.2 s.
+A job with `checkpoint_every` now waits that long only for a link.
 
 **Cost.** A job that cannot be saved goes on being captured, at its interval, and its checkpoints' numbers have gaps.
 
-**Test.** `tests/site/test_site_room.py::test_a_job_is_saved_again_once_it_has_shrunk`.
+**Test.** `tests/site/test_site_room.py::test_a_job_is_saved_again_once_it_has_shrunk`, and the one after it.

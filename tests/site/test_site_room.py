@@ -63,6 +63,14 @@ def test_a_job_is_saved_again_once_it_has_shrunk(outgrown):
     pool.until_saved(job, 60)
 
 
+def test_a_dear_capture_that_fits_nowhere_does_not_outlast_checkpoint_every(outgrown, monkeypatch):
+    pool, job = outgrown
+    monkeypatch.setattr("drills.chaos.worker.PAUSE_SECONDS", 4.0)
+    pool.run(60)
+    grown(pool, job, 8)
+    pool.until_saved(job, 60)
+
+
 def saved_on_small_hosts(size):
     """An imitated runner keeps its captures on its disk, so the first is a large one."""
     pool = Pool(desktops(2048, 16, 16, 16))

@@ -243,8 +243,10 @@ class Saving:
         """A first capture may be dear, and the interval does not yet allow for that."""
         proposal, tuning = capture.proposal, self._state.tuning
         cost = proposal.cost.seconds if proposal.cost else proposal.pause_seconds
-        interval = max(job.pace.draft_interval or job.pace.interval, cost / tuning.recapture_share)
-        return capture.at + interval
+        interval = job.pace.draft_interval or job.pace.interval
+        if job.spec.checkpoint_every and not self._copies.is_queued(job):  # only a link may put that off
+            return capture.at + interval
+        return capture.at + max(interval, cost / tuning.recapture_share)
 
     def _can_be_sent(self, job: Job, capture: Capture, runner: Host) -> bool:
         """A runner that holds only a delta needs some host to have what that builds on."""
