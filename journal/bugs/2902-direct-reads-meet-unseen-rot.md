@@ -10,4 +10,7 @@ State: fixed.
 
 **Fix.** The disk is compared unless [a fact](../cached-data.md#the-disk) rules a read out. That now comes before the cache's check: a rotten page that was evicted between the two had passed both.
 
-**Tests.** `tests/acceptance/test_direct_reads.py`, whose two uncounted cases failed on the first fix, `tests/host/test_unpacked.py` and `tests/snapshot/test_disk_reads.py`.
+**A second reader's try** held for a lone 512-byte read between two later snapshots, for failures and for `cp` by reflink. But an end by the time limit was not checked at all, and committed rotten output. Every end now is.
+On a quiet host, a reflinked copy that the job never reads is not compared. It is by then the job's own file.
+
+**Tests.** `tests/acceptance/test_damage_in_use.py`, `tests/acceptance/test_direct_reads.py`, whose two uncounted cases failed on the first fix, `tests/host/test_unpacked.py` and `tests/snapshot/test_disk_reads.py`.

@@ -55,3 +55,16 @@ def test_nor_does_a_snapshot_whose_memory_has_that_data(up, tmp_path):
     world.next_save(job)
     world.next_save(job)
     assert set(world.run("logs", job).stdout.splitlines()) == {"right"}
+
+
+def test_nor_does_what_it_printed_before_its_time_limit(up, tmp_path):
+    (tmp_path / "table").write_text("right")
+    world = up(labs=1)
+    script = "until grep wrong /data/table; do sleep 0.1; done; sleep 600"
+    flags = "--checkpoint=files", "--time-limit=3s", "--data", tmp_path / "table"
+    job = world.submit(*flags, "--", "sh", "-c", script)
+    world.until(lambda: world.job_processes("lab1-host1") or world.client.status(job).is_over)
+    for table in world.node("lab1-host1").glob("data/work/inputs/*/files/data"):
+        table.write_text("wrong")
+    world.status(job, lambda view: view.is_over)
+    assert world.run("logs", job).stdout == ""

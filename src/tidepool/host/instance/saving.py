@@ -163,7 +163,7 @@ class SaveAttempt(ExitStack):
     async def finish(self, cost: SaveCost) -> None:
         place = self._place
         if self._taken and self._uploaded:
-            if not self._order.end:  # which was checked as it was heard of
+            if not self._order.end:  # which has been checked
                 taken = self._taken[1]
                 await place.require_sound_mounts(taken.reads if isinstance(taken, Frozen) else "")
             try:

@@ -53,7 +53,7 @@ class Worker:
         self._killing: asyncio.Future[None] | None = None
         self._tracker: Tracker | None = None
         self._tracking: asyncio.Task[None] | None = None
-        self._prepared = self._due = self._killed = False
+        self._prepared = self._due = self._killed = self._is_end_checked = False
         self._paused_at = self._unwanted_seconds = 0.0
         self._passing: asyncio.TimerHandle | None = None
         saved = place.order.record.saved
@@ -193,7 +193,7 @@ class Worker:
                 self.place.carried = None
                 await uninterrupted(self.place.restoring.aclose())
             if isinstance(event, Outcome) and event.cause in _OWN_ENDS and not self._killed:
-                await self.place.require_sound_mounts()
+                await self._check_end()
             if self._killed:
                 break
             if isinstance(event, Outcome):
@@ -333,6 +333,7 @@ class Worker:
 
     async def _save_end(self, order: effects.Capture) -> None:
         await self._kill()
+        await self._check_end()
         with await self._begin_save(order) as save:
             await save.take(self.place.spool.positions())
             async with self.place.spool.turn:
@@ -341,8 +342,15 @@ class Worker:
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
         await self._kill()
+        await self._check_end()
         ending = await upload_end(self.place, order)
         self._services.tell(events.EndUploaded(order.job, order.ticket, ending))
+
+    async def _check_end(self) -> None:
+        """However the job was ended, as by its time limit."""
+        if self._sandbox and not self._is_end_checked:
+            await self.place.require_sound_mounts()
+            self._is_end_checked = True
 
     async def _kill(self) -> None:
         if self._sandbox:
