@@ -527,7 +527,7 @@ Other names are under `tests/`, and were matched to promises by their names and 
 
 | Page | Promise | Covered by |
 |---|---|---|
-| The brief | A storm of saves, a lab's power-off and a stampede of restores break no promise | History, `storm`, `power-off`, `stampede`, their twins with snapshots, `full-hosts` and `full-hosts-small` |
+| The aims | A storm of saves, a lab's power-off and a stampede of restores break no promise | History, `storm`, `power-off`, `stampede`, their twins with snapshots, `full-hosts` and `full-hosts-small` |
 | | A host that pauses for 40 s, and finds its job restored, commits nothing | History, `false-deaths`, which catches [a planted fault](#faults-planted-in-a-live-pool) |
 | guarantees | P1: two labs besides the runner have it, whole and synced; `status` shows the latest | History, all; syncs by `power` and `checkpoint/test_copy_power_loss`; chaos |
 | | P2: the latest save, whole | History, all; chaos; damaged copies by `decay` and `acceptance/test_lost_hosts` |
