@@ -66,9 +66,9 @@ def test_each_way_of_submitting_can_bind_a_job(run, client, tmp_path):
     (tmp_path / "job.toml").write_text(f'command = ["true"]\ncampuses = ["{campus}"]')
     for words in (["job.toml"], ["--campus", campus, "--", "true"]):
         assert f"Kept on    {campus}" in run("status", run("submit", *words).stdout.strip()).stdout
-    assert (
-        "called nowhere" in run("submit", "job.toml", "--campuses", f"{campus},nowhere", check=False).stderr
-    )
+    too_wide = "--campuses", f"{campus},nowhere"
+    assert "called nowhere" in run("submit", *too_wide, "--", "true", check=False).stderr
+    assert "can only narrow" in run("submit", "job.toml", *too_wide, check=False).stderr
     (tmp_path / "job.toml").write_text('command = ["true"]\ncampuses = []')
     assert "`campuses` is empty" in run("submit", "job.toml", check=False).stderr
     with closing(Session(client, "an Executor or Snakemake", {"campuses": campus})) as session:
