@@ -24,6 +24,7 @@ def test_every_spelling_of_two_gigabytes_is_the_same(text):
     [
         ("1.5h", 5400),
         ("1h30m", 5400),
+        ("1y", 365 * 86400),
         ("1 hour 30 minutes", 5400),
         ("15 min", 900),
         ("250ms", 0.25),

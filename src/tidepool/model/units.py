@@ -31,6 +31,7 @@ _SECONDS = {
         ("h hr hrs hour hours", Fraction(3600)),
         ("d day days", Fraction(86400)),
         ("w week weeks", Fraction(7 * 86400)),
+        ("y year years", Fraction(365 * 86400)),
     )
     for name in names.split()
 }
