@@ -23,6 +23,7 @@ from tidepool.policy.timetable import closes_in
 
 SOON_SECONDS = 130.0  # as `audit.STALL_SECONDS`
 BUSY_SHARE = 0.8
+LEAST_SHARE = 0.25  # or a stream of later copies could starve a job unseen
 
 
 class Duty(NamedTuple):
@@ -43,7 +44,8 @@ class Duties:
         owed = self._owed(leader) if leader and not leader.halted else ()
         before, passed, self._checked_at = self._waited, now - self._checked_at, now
         self._waited = {
-            duty: before[duty] + passed * share if duty in before else 0.0 for duty, share in owed
+            duty: before[duty] + passed * max(share, LEAST_SHARE) if duty in before else 0.0
+            for duty, share in owed
         }
         for duty, waited in self._waited.items():
             require(waited < SOON_SECONDS, "duty", f"for {waited:.0f} s, {duty}")

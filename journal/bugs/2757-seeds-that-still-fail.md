@@ -26,6 +26,8 @@ The tables also have 423013 and 426106, which ran without `--networks`, and 303 
 | 43004914 | `--snapshots --upkeep` | Two reruns waited to resume snapshots, and it took the one that went first for a new job. | Both are restores. |
 | 43007508 | `--snapshots --damage` | It counted a host that had been reinstalled twice while off, and had never told the pool that it suited the job. | It goes by what hosts have said in their greetings. |
 
+The two rules about busy links ask less than the old one, which allowed nothing for a queue. A second reader, also a model, found that they could excuse a wait for ever. So a quarter of the time always counts, and no wait may pass 520 s. It judged the other five to be at least as strict as before.
+
 **Wrong guess.** The three jobs that were "not started on a host that fits" looked like one fault. They had three causes, and none was the pool's.
 
 Seeds 42000169 and 42001168, which failed with `--restricted --snapshots` at 203f7c45, passed before these changes with `--networks --streams` added. They were not traced.

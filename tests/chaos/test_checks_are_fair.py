@@ -65,6 +65,12 @@ def test_a_full_link_excuses_a_wait_and_one_that_is_hardly_used_does_not(monkeyp
         story(lambda: monkeypatch.setattr(Transfers, "_ceiling", lambda *_: MIB / 8))
 
 
+def test_a_full_link_excuses_no_endless_wait(monkeypatch):
+    monkeypatch.setattr("drills.chaos.duties.left_for_restore", lambda *_: 0.0)
+    with pytest.raises(Broken, match="could have been started"):
+        restores_queue_for_an_uplink(lambda: monkeypatch.setattr(Transfers, "_ceiling", lambda *_: MIB / 8))
+
+
 def resumed(pool, job):
     pool.call(lambda core: core.exports.ask("ada", job))
     pool.run(5)
