@@ -63,6 +63,28 @@ Each desktop had one emulated core, and apt took 2 to 4 minutes. The drill's fir
 | Stricter | 36 s | 35 s | [2870](bugs/2870-stop-during-a-capture-saves-nothing.md) |
 | That fixed | 13 s | 15 s | A save of 12 s ago counted as recent enough |
 | That fixed | 16 s | 11.1 s | On 12 the job was saved, but its capture paused it for 17 s, probably since apt has twenty times the agent's weight on the one core. On 13 there was no second capture: probably the first was saved only during the stop, and `Freshness` accepts one of up to 20 s |
+| A capture from before the stop is the last only if it is under 5 s old | 1.7 s; passed whole | 3.1 s; passed whole | Both jobs were captured twice, and resumed from the second |
 
-**So the present drill has not passed whole,** and its steps for `host leave` have never run. Next to try: raising the unit's `CPUWeight` for the stop, in `prerm`.
+The drill starts apt just as the job's first capture begins. So the stop met a save in flight, and took it for the last one, although it was 11 or 16 s old by then.
+
+| Option | Why, or why not |
+|---|---|
+| Raise the unit's `CPUWeight` in `prerm` | The first guess, and not tried. On 13 the pause was only 1.7 s, so it would not have helped there. |
+| Keep the job frozen after its last capture | It would do no work that is thrown away, but would resume from the same point at the same time. |
+| Do not count a pause as unsaved work | That changes the figure, and not the loss on 13. |
+| **Capture again** | It costs one small delta, within the same 20 s. |
+
 The package's libraries also saved and restored a job under Python 3.12.1, and it installs in a chroot without a running systemd. No Ubuntu was tried.
+
+## A new administrator's try
+
+Tokens, groups, usage, the audit log, `campuses`, `join --replace` and `idle_command` did what the manual says, on a local pool under conda's Python 3.12. Adding 300 users took 1.4 s.
+Of 60 ways to save a list of users, none was misread, and 18 were refused with the cause. These were fixed:
+
+- `--campus` replaced a job file's `campuses`. Now it can only narrow them. Taking what both allow would silently ignore part of a flag.
+- `hold A B` and `save A B` waited for A before asking for B.
+- An image's extended tar headers were read whole. One member's may now take 32 KB. Skipping them would lose the size of a layer over 8 GB.
+- The agent used `os.memfd_create` in one place, which conda's Python lacks.
+- An Executor advised `release` for a job that it had cancelled, and `--expires 1y` was refused.
+
+A restricted job is admitted if two labs remain, but with only one host in each it can never be saved. `status` says so.

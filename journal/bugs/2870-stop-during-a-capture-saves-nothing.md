@@ -14,3 +14,4 @@ Two earlier runs had passed, with 1.6 and 2.4 s lost.
 **Test.** `test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlived_its_pause` in `tests/host/test_snapshot_core.py`.
 
 The next runs lost 13 and 15 s, against the drill's limit of 10: a job that had been saved in the last 20 s was not saved again. For a stop that is now 5 s.
+The same now holds for a save that is in flight at the stop: see [one-package](../one-package.md).
