@@ -1,5 +1,6 @@
 import asyncio
 import os
+import resource
 import subprocess
 from dataclasses import dataclass, replace
 from itertools import count
@@ -138,6 +139,8 @@ class Job:
 async def start(tmp_path):
     """Starts a command, a bash script, or with `python=` a program that may call `move()`."""
     os.chmod(tmp_path, 0o700)
+    files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files[1], files[1]))  # as an agent does
     jobs = []
 
     async def start(command=None, python=None, inputs=None, launch=None, folders=None, **options):
@@ -153,6 +156,7 @@ async def start(tmp_path):
     for job in jobs:
         if job.sandbox:
             await job.sandbox.kill()
+    resource.setrlimit(resource.RLIMIT_NOFILE, files)
 
 
 @pytest.fixture
