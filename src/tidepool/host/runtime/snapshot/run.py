@@ -59,7 +59,9 @@ class SnapshotRun(Run):
     def _pids_that_give_way(self) -> list[int]:
         """The engine is in process 1's session, which no process of the job is or can join."""
         pids = super()._pids_that_give_way()
-        return [pid for pid in pids if _session(pid) != self._process.pid] if self._is_dumping else pids
+        if self._is_dumping:
+            return [pid for pid in pids if _session(pid) != self._process.pid]
+        return [self._process.pid, *pids] if pids else []  # only root could lower it through process 1
 
     async def _before_start(self, init: int) -> None:
         pass
