@@ -1,4 +1,4 @@
-"""python -m drills.computing. docs/lost-time.md gives the method."""
+"""python -m drills.computing. docs/performance.md gives the method."""
 
 import json
 import os

@@ -20,6 +20,7 @@ RESTORES_AND_PAUSES = 0.0005
 JOB_SECONDS = 16 * 3600  # over which the first saves' cost is spread
 POLL_SECONDS = 2.0
 CAPTURES_APART_SECONDS = 3.0  # more than the error of an age
+LEAD_SECONDS = 10.0  # a cycle is cut this long before its capture, so that it holds one whole pause
 LOADING_SECONDS = 20.0  # not measured, outside
 _SOURCE = Path(__file__).parents[2] / "src"  # for tidepool.guest
 
@@ -57,7 +58,7 @@ class Run:
         (began, first_seen), (ended, last_seen) = (
             (arrivals[0], arrivals[-1]) if len(arrivals) > 1 else ((since, since), (until, until))
         )
-        useful = useful_share(self.output, began, ended)
+        useful = useful_share(self.output, began - LEAD_SECONDS, ended - LEAD_SECONDS)
         age = fmean(age for at, age in self.ages if first_seen <= at < last_seen)
         started = lines_of(self.output, "progress")[0]["at"]
         warming_up = max(0, useful - useful_share(self.output, started, since)) * (since - started)

@@ -1,4 +1,4 @@
-"""What a desktop's work costs it. docs/simulator.md says where each figure was measured."""
+"""What a desktop's work costs it."""
 
 from typing import TypeVar
 
