@@ -112,3 +112,12 @@ def test_a_forgotten_change_is_never_taken_for_a_new_one(why, restarts, monkeypa
         desk.send("a", 1, position)
     desk.change("a", 2)
     assert [each for each in desk.done if each[0] == "a"] == [("a", 1), ("a", 2)]
+
+
+@pytest.mark.xfail(strict=True, raises=NeedsPositionError, reason="2991")
+def test_a_new_leader_takes_a_plain_change_to_what_nobody_has_touched():
+    desk = Desk()
+    position = desk.position
+    desk.change("a", 1, ("other", ""))
+    desk.restart()
+    assert desk.core.callers.in_order(position, b"new", [THING], lambda: True)
