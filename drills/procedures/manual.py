@@ -9,7 +9,7 @@ from functools import partial
 from drills.procedures.machines import CAMPUSES, LABS, Machines
 from drills.procedures.users import Users
 
-RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de"}
+RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de", "0.4.0": "e6ae0a1"}
 NEEDS_RECOVERY = "No controller knows of them all"
 
 
@@ -194,6 +194,18 @@ def upgrade(pool: Machines, _: Users) -> None:
         upgrade_the_rest(pool)
 
 
+def upgrade_stopped(pool: Machines, _: Users) -> None:
+    """As a pool older than 0.4.0 must be."""
+    pool.step("backup", "take", pool.dir("broker1"), pool.folder / "backup")
+    servers = [*pool.brokers, *(f"{campus}-site" for campus in CAMPUSES)]
+    hosts = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
+    pool.say("every node stops, and then starts")
+    pool.stop(*hosts, *servers)
+    pool.start(*servers, *hosts)
+    with pool.kills():
+        pool.wait_for_brokers()
+
+
 def upgrade_the_rest(pool: Machines) -> None:
     for campus in CAMPUSES:
         restart(pool, f"{campus}-site")
@@ -251,4 +263,6 @@ PROCEDURES = {
 for release, commit in RELEASES.items():
     follow = partial(restore, salvages=True, saves_return=release != "0.3.0")
     PROCEDURES[f"restore-{release}"] = Procedure(follow, 3, commit)
-    PROCEDURES[f"upgrade-{release}"] = Procedure(upgrade, 3, commit)
+    PROCEDURES[f"upgrade-{release}"] = Procedure(
+        upgrade if release == "0.4.0" else upgrade_stopped, 3, commit
+    )

@@ -42,10 +42,13 @@ def _fate(machines: Machines, client: Client, job: Job) -> str:
         return "held, as the copies of its backed-up save are gone"
     if view.state is not JobState.SUCCEEDED or (is_owed and view.saved_checkpoint < job.saved):
         raise WrongAnswer(f"job {job.id} is {view.state} at save {view.saved_checkpoint}: {view.reason}")
-    if view.gaps and job.owed is not Owed.ALL:
-        _check_around_gaps(machines, client, job, view)
+    try:
+        output = machines.new("logs", job.id)  # whole, if a salvaged vault has filled its gaps
+    except Refused as refusal:
+        if not view.gaps or job.owed is Owed.ALL:
+            raise
+        _check_around_gaps(machines, client, job, view, refusal.stdout)
         return "right, but for a named gap"
-    output = machines.new("logs", job.id)
     if is_owed and not output.startswith(job.output):
         raise WrongAnswer(f"the output of job {job.id} changed after it was read")
     try:
@@ -72,13 +75,7 @@ def _check_input(client: Client, job: Job) -> None:
         raise WrongAnswer(f"the input of job {job.id} is lost or wrong: {view.reason}")
 
 
-def _check_around_gaps(machines: Machines, client: Client, job: Job, view: JobView) -> None:
-    try:
-        machines.new("logs", job.id)
-    except Refused as refusal:
-        rest = refusal.stdout
-    else:
-        raise WrongAnswer(f"`logs` passes over a gap in job {job.id}")
+def _check_around_gaps(machines: Machines, client: Client, job: Job, view: JobView, rest: str) -> None:
     shown = job.output if job.owed is Owed.ALL_BUT_GAPS else ""
     gaps = sorted((gap.before.length, gap.after.length) for gap in view.gaps if gap.stream is Stream.STDOUT)
     for start, end in reversed(gaps):
