@@ -3,9 +3,9 @@
 State: fixed. Nothing was lost in any of them.
 
 **Found by** seeds 43000000 to 43009999 at 192ec5a1, all with `--networks`, in blocks of ten over the other options but `--restricted`. Ten failed. Two were [2755](2755-old-kills-fail-a-job.md) and [2756](2756-copy-taken-for-larger.md).
-The tables also have 423013 and 426106, which ran without `--networks`, and 303 and 50000015, which turned up meanwhile. All had `--streams`.
+The tables also have 423013 and 426106, which ran without `--networks`, and 303, 50000015 and 50003162, which turned up meanwhile. All had `--streams`.
 
-**The pool's faults.** Each has a test in `tests/site/test_site_idle_hosts.py` or `test_site_settling.py`.
+**The pool's faults.** Each has a test in `tests/site/test_site_idle_hosts.py`, `test_site_settling.py` or `test_site_room.py`.
 
 | Seed | Options | Cause | Fix |
 |---|---|---|---|
@@ -13,6 +13,7 @@ The tables also have 423013 and 426106, which ran without `--networks`, and 303 
 | 426106 | `--snapshots --crowd --dear-writes` | A campus of two labs takes jobs no faster than its uplink carries first copies. It also counted those that stayed at home. | It does not. |
 | 303 | `--snapshots --restricted` | An ended job's snapshot lay on two hosts of 0.4.0, which cannot export it. The only able hosts were in the second holder's lab. The first holder was swapped for itself each time, so the second's turn never came. | Both are tried, and only for a host that can export. |
 | 50000015 | `--snapshots --crowd` | A job failed with a delta in hand whose base, a draft, was gone. To rescue it, the controller sent a holder the saved checkpoint that it had, 200 times a turn. | Such a rescue is given up, and no host is sent what it has. |
+| 50003162 | `--snapshots --dear-writes` | **Against rule 5.** A third copy was ordered off a disk. An earlier report from that host crossed the order, so the ledger named it as a holder again, just as it deleted the copy. Two other labs had theirs. | Such a host is not named until it reports the copy gone, or is needed as a holder and has had time to answer. A new controller does not know of the order. |
 
 **The checks' faults.** Each has a test in `tests/chaos/test_checks_are_fair.py`.
 

@@ -10,6 +10,7 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.host.core import events
 from tidepool.model.fleet import CampusPlan
+from tidepool.model.host_messages import Ask, News
 from tidepool.model.job import Cause, Outcome, Proposal
 from tidepool.model.spec import Bundle
 
@@ -228,3 +229,24 @@ def test_a_copy_goes_only_to_hosts_with_room_for_it_uncompressed(monkeypatch):
     pool = Pool((Desktop("runner", "north", "north-a", 3), *small, *large))
     jobs = [pool.saved_job() for _ in range(3)]
     assert {holder.desktop for job in jobs for holder in pool.holders(job)} == set(large)
+
+
+def test_a_report_that_crosses_the_order_to_give_up_a_copy_makes_its_host_no_holder(monkeypatch):
+    def report_first(agent, order):
+        if isinstance(order, News) and order.is_surplus:
+            in_the_way.cleared_for = None
+            obey(agent, Ask(order.job))
+            agent.process.after(1.0, obey, agent, order)
+        elif not (isinstance(order, News) and in_the_way.cleared_for is None):
+            obey(agent, order)
+
+    pool, obey = Pool(desktops(2048, 2048, 2048)), Agent.obey
+    third = pool.runner(job := pool.saved_job())
+    pool.call(lambda core: core.control.hold("ada", job))
+    pool.until(lambda: third in pool.holders(job))
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    in_the_way = pool.controllers["north-site"].core._campuses["north"].host(third.node)
+    in_the_way.cleared_for = "99"
+    monkeypatch.setattr(Agent, "obey", report_first)
+    pool.until(lambda: not third.disk.written, 600)
+    assert len(pool.holders(job)) == 2 and third not in pool.holders(job)

@@ -76,6 +76,8 @@ class Records:
         """Learn from a host's report, and tell it the record if it seems not to know it."""
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
+        if host in job.shedding and job.shedding[host] not in holding.copies:
+            del job.shedding[host]
         behind = not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY

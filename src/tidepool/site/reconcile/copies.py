@@ -164,12 +164,20 @@ class Copies:
             job.shed_at = state.clock.now
             for host in surplus:
                 state.order(host, News(job.id, record, state.stamp, is_surplus=True))
+                job.shedding[host] = checkpoint
                 # It must not be named while that is on its way. An older host keeps it, and says so.
                 holding = host.holdings[job.id]
                 host.holdings[job.id] = replace(
                     holding, copies=tuple(c for c in holding.copies if c != checkpoint)
                 )
                 state.order(host, Ask(job.id))
+
+    def _may_have_shed(self, job: Job, checkpoint: Checkpoint, host: Host) -> bool:
+        """Its report may have crossed the order. One that is needed again is believed after a while."""
+        if job.shedding.get(host) != checkpoint:
+            return False
+        answered_by = job.shed_at + self._state.tuning.recheck_seconds
+        return not (host in job.save.holders and self._state.clock.reached(answered_by))
 
     def _need_of_copies(self, job: Job, holders: list[Host]) -> Priority:
         """The background may never get a turn, so it will not do for a copy that must leave its host."""
@@ -273,6 +281,7 @@ class Copies:
     ) -> None:
         record = job.record
         running = record.runner.host if record.runner else None
+        found = [host for host in found if not self._may_have_shed(job, checkpoint, host)] or found
         found = _unless_emptied(job, found) or found
         holders = [host for host in found if host.name != running]
         at_home = [host for host in holders if host is not job.save.replica]
