@@ -3,6 +3,7 @@
 A process group would miss children that called setsid. These functions block, so use a thread.
 """
 
+import ctypes
 import os
 import signal
 import time
@@ -13,6 +14,7 @@ STOP_SECONDS = 30.0
 UNWAKEABLE_SECONDS = 0.5  # a thread that sleeps through SIGSTOP will stop before it runs any of its own code
 _STILL_STATES = "TtZX"  # stopped, stopped by a tracer, or dead
 _USER_WORKER, _IO_WORKER = 0x4000, 0x10  # a task's flags; io_uring's workers write files, and do stop
+_EXITING = 0x4  # a sandbox's process 1 then waits for the rest, which a stopped tracer may hold
 
 Stillness = dict[int, int]  # by thread: how often it has left a CPU, which rises if it ever runs again
 
@@ -48,8 +50,12 @@ def living_thread(pid: int) -> int:
 
 def is_kernels_worker(status: dict[str, str]) -> bool:
     """Whether the kernel put this thread in the process, as KVM and vhost do. It runs none of its code."""
-    flags = read(f"/proc/{status['Tgid']}/task/{status['Pid']}/stat").rpartition(")")[2].split()[6:7]
-    return bool(flags) and int(flags[0]) & (_USER_WORKER | _IO_WORKER) == _USER_WORKER
+    return _flags(status) & (_USER_WORKER | _IO_WORKER) == _USER_WORKER
+
+
+def _flags(status: dict[str, str]) -> int:
+    fields = read(f"/proc/{status['Tgid']}/task/{status['Pid']}/stat").rpartition(")")[2].split()
+    return int(fields[6]) if fields else 0
 
 
 def tree(root: int) -> list[int]:
@@ -102,6 +108,8 @@ def _stop_pass(root: int, signalled_at: dict[int, float]) -> Stillness | None:
         if still is None:
             signalled_at.setdefault(pid, time.monotonic())
             send_signal(pid, signal.SIGSTOP)
+            for thread in threads(pid) if has_had_time else ():  # the first may have it, and be in vfork
+                ctypes.CDLL(None).tgkill(pid, thread, signal.SIGSTOP)
             settled = False
         else:
             found |= still
@@ -114,7 +122,7 @@ def _still_threads(pid: int, states: str) -> Stillness | None:
     for status in thread_statuses(pid):
         if status["State"][0] in states:
             found[int(status["Pid"])] = switches(status)
-        elif not is_kernels_worker(status):
+        elif not (is_kernels_worker(status) or (status["State"][0] == "S" and _flags(status) & _EXITING)):
             return None
     return found
 

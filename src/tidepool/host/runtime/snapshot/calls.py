@@ -30,6 +30,7 @@ _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, men
 _SEEN = 1 << 32
 _MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
 _PSELECT = 270
+_MOST_LOOKS = 16
 _HEAD_START = 0.05  # seconds, at most
 _OPTIONS = ptrace.MARK_CALL_STOPS | 1 << 20  # and PTRACE_O_EXITKILL, as a transfer must not go on by itself
 _LEAST_PAUSE, _MOST_PAUSE = 0.0001, 0.01  # between looks at a transfer, in seconds
@@ -59,6 +60,7 @@ class Calls:
         self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
         self._waits: dict[int, _Wait] = {}
         self._is_dumping = False
+        self._may_trace = False  # one that is killed while it is held stays ours until we have waited for it
         self._work: SimpleQueue[tuple[Callable[[], None], Future[None]] | None] = SimpleQueue()
         self._queueing, self._is_closed = threading.Lock(), False
         threading.Thread(target=self._serve, name="job-calls", daemon=True).start()
@@ -95,7 +97,7 @@ class Calls:
             answer = unasked = Future[None]()
             try:
                 try:
-                    timeout = min([pause if self._mender.transfers else 3600, *seconds])
+                    timeout = min([pause if self._may_trace else 3600, *seconds])
                     if not (item := self._work.get(timeout=max(timeout, 0))):
                         return
                     (work, answer), pause = item, _LEAST_PAUSE
@@ -122,6 +124,7 @@ class Calls:
                 self._follow(*news)
             return has_news
         self._mender.transfers.clear()  # another thread's exec ends one without a word
+        self._may_trace = False
         return has_news
 
     def _follow(self, thread: int, status: int) -> None:
@@ -132,7 +135,7 @@ class Calls:
 
     def _stop(self, threads: Iterable[int]) -> dict[int, int]:
         """The wait status of each that still lives."""
-        traced = self._mender.transfers
+        traced, self._may_trace = self._mender.transfers, True
         awaited = {each for each in threads if each in traced or ptrace.ask(ptrace.SEIZE, each, _OPTIONS)}
         awaited, stopped = {each for each in awaited if ptrace.ask(ptrace.INTERRUPT, each)}, {}
         with suppress(ChildProcessError):
@@ -190,7 +193,7 @@ class Calls:
 
     def _unpark(self) -> None:
         listed, earlier, self._waits = self._read(), self._waits, {}
-        for process in self._threads() if listed or self._parked else []:
+        for process in self._threads(listed.keys()) if listed or self._parked else []:
             parked = {}
             for inner, thread in process.items():
                 record, left = listed.get(inner, (None, -1))
@@ -260,15 +263,22 @@ class Calls:
             if inner
         }
 
-    def _threads(self) -> list[dict[int, int]]:
-        """For each process, its threads' ids in the sandbox and here."""
-        return [
-            {
-                int(status["NSpid"].split()[-1]): int(status["Pid"])
-                for status in process_tree.thread_statuses(pid)
-            }
-            for pid in process_tree.tree(self._init)[1:]
-        ]
+    def _threads(self, sought: Iterable[int] = ()) -> list[dict[int, int]]:
+        """For each process, its threads' ids in the sandbox and here.
+
+        One look can miss an orphan on its way to a new parent. One that every look misses has been killed.
+        """
+        found, missing = {}, set(sought)
+        for _ in range(_MOST_LOOKS):
+            for pid in process_tree.tree(self._init)[1:]:
+                found[pid] = {
+                    int(status["NSpid"].split()[-1]): int(status["Pid"])
+                    for status in process_tree.thread_statuses(pid)
+                }
+                missing.difference_update(found[pid])
+            if not missing:
+                break
+        return list(found.values())
 
 
 def _was_seen(registers: list[int]) -> bool:

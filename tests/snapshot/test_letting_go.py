@@ -1,0 +1,81 @@
+"""Processes may end while the agent lets go of a job after a snapshot. None is left waiting for that."""
+
+import asyncio
+import os
+import signal
+import time
+
+from tidepool import process_tree
+from tidepool.host.runtime.snapshot.calls import Calls
+
+ORPHANING = """
+import mmap, os
+with open("flag", "wb+", buffering=0) as file:
+    file.write(b"00")
+    flag = mmap.mmap(file.fileno(), 2)
+awaited, held = os.pipe()
+if os.fork():
+    flag[0] = 1
+    while flag[1] != 1: pass  # in no call, so it is not parked
+    os._exit(0)
+os.close(held)
+print("waiting", flush=True)
+os.read(awaited, 1)
+print("orphaned")
+"""
+
+
+def state(pid):
+    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "X")[0]
+
+
+def await_end(pid):
+    patience = time.monotonic() + 60
+    while state(pid) not in "ZX":
+        assert time.monotonic() < patience
+        time.sleep(0.001)
+
+
+async def test_a_process_that_is_orphaned_as_the_agent_looks_for_it_goes_on(start, monkeypatch):
+    def children(pid, usual=process_tree.children):
+        if pid == parent:
+            with (job.work / "flag").open("r+b") as flag:
+                flag.write(b"\1\1")
+            await_end(parent)
+        return usual(pid)
+
+    def unpark(calls, usual=Calls._unpark):
+        with monkeypatch.context() as patch:
+            patch.setattr(process_tree, "children", children)
+            usual(calls)
+
+    job = await start("python3 job.py | cat", inputs={"job.py": ORPHANING})
+    assert await job.until(lambda: job.launch.stdout.exists() and job.stdout)
+    assert await job.until(lambda: (job.work / "flag").read_bytes()[0] == 1)
+    parent = int(process_tree.read_fields(f"/proc/{job.launch.use.pids()[-1]}/status")["PPid"])
+    monkeypatch.setattr(Calls, "_unpark", unpark)
+    assert await job.save()
+    assert (await asyncio.wait_for(job.finish(), 60)).stdout == "waiting\norphaned\n"
+
+
+async def test_a_process_that_is_killed_while_the_agent_holds_it_is_collected(start, monkeypatch):
+    def let_go_of(calls, thread, *rest, usual=Calls._let_go_of):
+        if thread == sleeper:
+            os.kill(thread, signal.SIGKILL)
+        usual(calls, thread, *rest)
+
+    def sleepers():
+        pids = job.launch.use.pids()
+        return [
+            pid for pid in pids if (process_tree.read(f"/proc/{pid}/comm"), state(pid)) == ("sleep\n", "S")
+        ]
+
+    job = await start("sleep 600; exit 3")
+    assert await job.until(sleepers)
+    sleeper = job.launch.use.pids()[-1]
+    monkeypatch.setattr(Calls, "_let_go_of", let_go_of)
+    await job.save()
+    async with asyncio.timeout(60):
+        while state(sleeper) != "X":
+            await asyncio.sleep(0.01)
+        assert not (await job.finish()).outcome.is_success
