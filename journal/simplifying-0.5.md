@@ -33,4 +33,4 @@ vulture found nothing unused but hooks and fields of messages. The runs of six l
 | [A stopping agent](planned-stops.md) | SIGTERM to it alone, to its whole tree, and to a job that then takes 8 s to exit with 0. As root. | The output was exact in all four runs. |
 | [Shares](fair-share.md) | 24 slots, and users of one core, of four cores and of 8 GB | 8.0, 8.2 and 7.8 slots. With shares of 1, 1 and 4: 4.0, 4.5 and 15.3. |
 | [Paced uploads](uplinks.md#every-byte) | Twelve jobs' inputs, output and results on three thin labs, by the kernel's counters, while the controller and the broker restarted | The fullest 10 s had 0.81 to 0.91 of the budget in five directions. In the sixth it had 1.02, headers included, while the controller was down. |
-| [Checks of data](cached-data.md) | Rot on the disk alone, met in seven ways | A job that reached its time limit committed its output unchecked. |
+| [Checks of data](cached-data.md) | Rot on the disk alone, met in seven ways | A job that reached its time limit committed its output unchecked. Fixed. The undumpable job was never saved, and so showed nothing. |
