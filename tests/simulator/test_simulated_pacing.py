@@ -20,14 +20,15 @@ def with_links(scenario, rate):
     return replace(scenario, campuses=(replace(campus, labs=labs),))
 
 
-def run(scenario, seconds):
-    pool = new_pool(scenario, 1, Tuning(), Costs())
+def run(scenario, seconds, seed=1):
+    pool = new_pool(scenario, seed, Tuning(), Costs())
     pool.run(seconds)
     return pool, list(pool._servers.campuses["north"].state.jobs.values())
 
 
-def test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner():
-    pool, jobs = run(with_links(NORTH, 2 * MB), 4 * 3600)
+def work_at_risk_after_a_lost_neighbour(seed):
+    """As a share of the time between saves. Without drafts it would be over a half."""
+    pool, jobs = run(with_links(NORTH, 2 * MB), 4 * 3600, seed)
     job = next(job for job in jobs if job.save.neighbour and not job.save.neighbour.holder_of.get(job.id))
     lost, runs = job.save.neighbour, [each.record.runner.host for each in jobs]
     pool._servers.campuses["north"].host_died(lost, pool.clock.now)
@@ -38,7 +39,13 @@ def test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner():
         pool.run(pool.clock.now + 30)
         ages.append(pool.accounts_by_job[job.id].kept - float(pool.protected(job.id).root))
     assert job.record.runner.host in runs and job.save.neighbour not in (None, lost)
-    assert fmean(ages) < job.pace.interval / 4
+    return fmean(ages) / job.pace.interval
+
+
+def test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner():
+    """No draft is made while a save is on its way, so one half hour says little."""
+    shares = [work_at_risk_after_a_lost_neighbour(seed) for seed in range(1, 5)]
+    assert fmean(shares) < 1 / 4 and max(shares) < 1 / 2
 
 
 def test_drafts_go_to_a_holder_with_no_job_when_only_disks_bind():

@@ -164,10 +164,12 @@ def exact(start):
     """Runs a job undisturbed, under constant dumps, and through restores. All three must end alike."""
 
     async def exact(*command, gap=0.1, moves=3, may_decline=False, lost_after=(), **options):
-        jobs = [await start(*command, **options) for _ in range(3)]
-        plain, dumped, moved = await asyncio.gather(
-            jobs[0].finish(), jobs[1].finish(gap / 2), jobs[2].finish(gap, moves, lost_after)
-        )
+        async def run(*disturbance):  # at once, or it might end unsaved while the next is starting
+            job = await start(*command, **options)
+            return job, await job.finish(*disturbance)
+
+        runs = await asyncio.gather(run(), run(gap / 2), run(gap, moves, lost_after))
+        jobs, (plain, dumped, moved) = zip(*runs, strict=True)
         assert plain.outcome == Outcome(Cause.EXITED, 0), plain.stderr
         assert dumped == plain
         assert moved == plain

@@ -113,8 +113,10 @@ async def test_four_ranks_in_mid_exchange(exact, tmp_path, command):
     needs(compiler := command.split()[0].replace("mpirun", "mpicc"))
     subprocess.run([compiler, "-xc", "-", "-o", tmp_path / "ring"], input=RING, text=True, check=True)
     inputs = {"ring": (tmp_path / "ring").read_bytes()}
+    # Open MPI gives its last message 2 s, and TCP may time each attempt to send it into another dump.
+    patient = "OMPI_MCA_orte_allowed_exit_without_sync=1"
     result = await exact(
-        f"{command} -np 4 ./ring", inputs=inputs, gap=0.25, may_decline=True, lost_after=[0.8]
+        f"{patient} {command} -np 4 ./ring", inputs=inputs, gap=0.25, may_decline=True, lost_after=[0.8]
     )
     assert int(result.stdout)
 
