@@ -63,7 +63,7 @@ Each desktop had one emulated core, and apt took 2 to 4 minutes. The drill's fir
 | Stricter | 36 s | 35 s | [2870](bugs/2870-stop-during-a-capture-saves-nothing.md) |
 | That fixed | 13 s | 15 s | A save of 12 s ago counted as recent enough |
 | That fixed | 16 s | 11.1 s | On 12 the job was saved, but its capture paused it for 17 s, probably since apt has twenty times the agent's weight on the one core. On 13 there was no second capture: probably the first was saved only during the stop, and `Freshness` accepts one of up to 20 s |
-| A capture from before the stop is the last only if it is under 5 s old | 1.7 s; passed whole | 3.1 s; passed whole | Both jobs were captured twice, and resumed from the second |
+| A capture from before the stop is the last only if it is under 5 s old | 1.7 and 1.3 s; both passed whole | 3.1 and 1.5 s; both passed whole | Each job was captured twice, and resumed from the second |
 
 The drill starts apt just as the job's first capture begins. So the stop met a save in flight, and took it for the last one, although it was 11 or 16 s old by then.
 
