@@ -3,7 +3,7 @@
 ## The problem
 
 0.3.0 reported 0.35% of lost time, from jobs that sleep and a simulator that gave CPU and disk away free. So the first step was a drill whose job computes:
-`drills/computing`. [The manual](../docs/lost-time.md) has its method and today's figures. This entry has the runs that led there.
+`drills/computing`. [The manual](figures-before-0.5.0.md#time-that-computing-jobs-lose) has its method and today's figures. This entry has the runs that led there.
 
 Unless it says otherwise, each figure is one run of one job on separate AMD EPYC VMs, as expected lost time in %.
 
@@ -105,7 +105,7 @@ The two versions ran on different VMs, with runs outside of 45 to 100 s, and ste
 
 ## The second, at 20db5c4
 
-[The manual](../docs/lost-time.md) has it. Between the two came [priced plans](interval.md), [a connection for bulk](bulk-connection.md), [borrowed memory](memory-budget.md) and [offers that pass](passing-offers.md).
+[The manual](figures-before-0.5.0.md#time-that-computing-jobs-lose) has it. Between the two came [priced plans](interval.md), [a connection for bulk](bulk-connection.md), [borrowed memory](memory-budget.md) and [offers that pass](passing-offers.md).
 Those entries say what each gained alone. The machines were quieter too: 0.3.0's mapped job lost 1.4 where it had lost 2.4. So the ratio to 0.3.0 is the fairer measure.
 
 | Against 0.3.0 | Mapped | On one core | 1.3 s | 5 s | Exit 85 | Light | Medium | Every core lent |

@@ -55,7 +55,7 @@ every slot to 64 bits in order to index with it.
 | **Tables in mapped files, worked on in spans and shed** | A disk error under a mapping ends the agent, as one in swap would. |
 
 Only tables of 4 MiB or more are mapped, so ordinary jobs never are. zstd needs a whole dictionary in memory, so a manifest over 12 MiB is
-sent without one. [docs/data-path.md](../docs/data-path.md#memory) has the figures. A wrong guess: that tmpfs would be a quick place to measure
+sent without one. [The data path](figures-before-0.5.0.md#memory) has the figures. A wrong guess: that tmpfs would be a quick place to measure
 this. A mapped hole there is a real page, and a sparse 64 GiB took 72 GB.
 
 ### Very many files

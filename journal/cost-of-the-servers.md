@@ -4,7 +4,7 @@
 a machine's death. Without output they should hold 64,000 on 8,000 hosts. [Only the first rush](leader-at-scale.md#32000-jobs-with-output-not-shown) had been measured.
 
 All figures are emulated, unless they are of the simulator. "Quiet" is a 32-core EPYC VM that ran two benchmarks side by side. "Busy" is 3 or 11 cores of a machine at a load of 25 to 100, where the same work varies by a half.
-[The manual](../docs/performance.md#job-turnover) has the result. **The 70% is met in one run of three, the failover is missed, and 64,000 is not shown.**
+[The manual](figures-before-0.5.0.md#job-turnover) has the result. **The 70% is met in one run of three, the failover is missed, and 64,000 is not shown.**
 
 ## The first steady state
 One quiet run of bf4ae8b4, 200 s after the jobs were submitted, beside a run of 64,000:

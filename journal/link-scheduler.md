@@ -101,7 +101,7 @@ carries one copy in 7 s, and is about 21 s. But a crowd is all of one age, so "o
 All three trade the last job's first save for everyone's age, since what is discarded or held back is link time. C gets the gate's gain in 25 lines. The gate is `experiments/policies/first_saves.py`.
 B added nothing to C. Committing only after a catch-up would improve the figure of age and nothing else, so it was not built.
 
-[Real runs](../docs/performance.md#faults-at-peak) at 20db5c4 gave first saves of 30 to 33; 91 to 99, and ages of 17 to 24; 44 to 47. **The target is half of 0.3.0's. The median age is 41 to 55% of it, the worst just misses at 52 to 61%, and first saves miss.**
+[Real runs](figures-before-0.5.0.md#faults-at-peak) at 20db5c4 gave first saves of 30 to 33; 91 to 99, and ages of 17 to 24; 44 to 47. **The target is half of 0.3.0's. The median age is 41 to 55% of it, the worst just misses at 52 to 61%, and first saves miss.**
 The last first save is a seventh later than 0.3.0's. `uplinks-faults` lost 57, 46 and 46% against 43, 48 and 45%, while 0.3.0 passed its budgets by 11 to 47%. That seed, run again, lost 54%, nearly all in uploading results. The campus with the thinnest uplink and the most slots got 48 of 104 jobs,
 whose results alone need 50 s of it. The broker does not know a job's results when it chooses a campus, and that was left.
 On `peak-thin` a job waits in the queue in place of running unsaved, which counts as lost time.

@@ -98,7 +98,7 @@ The reserve shortens one job's wait by lengthening others' by more, and every jo
 
 ## Where it ended
 At 30e6f8f the reference week, on a fresh seed, lost 0.36%: pauses 0.11, redone work 0.13, starts and ends 0.04, the hosts' own pauses 0.035, and
-0.035 for detection, slots, fetching and preparing together. [The manual](../docs/simulator.md#results) has today's results.
+0.035 for detection, slots, fetching and preparing together. [The manual](figures-before-0.5.0.md#results) has today's results.
 
 | Missed target | Designs tried | Why it stays missed |
 |---|---|---|

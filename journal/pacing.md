@@ -105,7 +105,7 @@ as a host with four such jobs has no memory for their changed pages, and class c
 
 ## The outcome
 
-[The manual](../docs/simulator.md#results) has the last sweep. The reference pool went from 0.72% to 0.52% and *Thin* from 1.71% to 0.88%, though costs and the simulator changed meanwhile too, and the server
+[The manual](figures-before-0.5.0.md#results) has the last sweep. The reference pool went from 0.72% to 0.52% and *Thin* from 1.71% to 0.88%, though costs and the simulator changed meanwhile too, and the server
 went from 0.57% to 0.54% and from 0.90% to 0.91%. That is a draw, and we had expected to win by a fifth. Two hours of one campus had shown 0.48%, and hours with class changes, where the server's fetches queue, a clear lead.
 Over whole days, holders' CPU takes back half of what restores gain, and longer waits for inputs and for rescues most of the rest.
 

@@ -51,7 +51,7 @@ A rehearsal on one machine, with 2 GB lent to eight jobs, had failed the checker
 
 ## The second answer: every job was right, and two checks failed
 
-One run of `twenty-thousand` at 59c8ae9d, with seed 720282, on 118 VMs with 464 cores. Each campus's hosts were dealt out 28 to a machine of four cores, so that no disk filled. [The manual](../docs/performance.md#20000-jobs-on-3000-hosts) has the figures.
+One run of `twenty-thousand` at 59c8ae9d, with seed 720282, on 118 VMs with 464 cores. Each campus's hosts were dealt out 28 to a machine of four cores, so that no disk filled. [The manual](figures-before-0.5.0.md#20000-jobs-on-3000-hosts) has the figures.
 The hosts' machines were only 17% busy, but memory and disk were 70% full. Waiting for the last 70 jobs took a fifth of the run.
 
 | Finding | Cause |

@@ -1,7 +1,7 @@
 # The runs behind the figures, up to 0.3.0
 
 Each run with its commit, its seed and what went wrong, as it was written down at the time. Faults that are called open here may
-since have been fixed. [The manual](../docs/performance.md) has the summary.
+since have been fixed. [The manual](figures-before-0.5.0.md) has the summary.
 
 ## The promises
 
@@ -12,7 +12,7 @@ about six at a time, on a shared 32-core AMD EPYC VM at mean loads of 20 to 132.
 
 They had 624 faults, 1,477 finished jobs and 371 restores. They tested 85,900 holders' claims and 43,053 segments of output against the disks, and read
 finished jobs back 3,790 times. They met 701 saves held up in flight, 184 rotted shelves, 39 restores of a job with a damaged copy, 36 holds, 19 signalled jobs,
-15 restores beside a [standby](../docs/data-path.md#standbys), 5 drafts saved after their runner's death, 15 drains, 7 restored backups and 18 starts on an old certificate.
+15 restores beside a [standby](standbys.md), 5 drafts saved after their runner's death, 15 drains, 7 restored backups and 18 starts on an old certificate.
 
 **P1 to P4, the 5 s and the work at risk held in every run.** No job on a sound host was interrupted, and no link passed 94% of its budget. One job was held,
 rightly, after every copy was wiped. **One run failed:** in `paced`, removed files were still on a broker's disk after 75 s.
@@ -342,7 +342,7 @@ That last row depends on where the holders are. The drill has four jobs on six h
 its checkpoint is then first fetched over a 1 Gbit/s link. The script alone in that pool ran again 0.4 to 0.9 s after each of five
 losses (2 cores, a load of 40). Among three other guests it was fetched in each of five restores, which took 3.4 to 7.5 s (2 cores, a load of 60).
 
-The [simulator's](../docs/simulator.md#results) reference pool assumes 3,000 MB for a first copy, and after 11 s deltas of 3 MB for 45% of jobs,
+The [simulator's](figures-before-0.5.0.md#results) reference pool assumes 3,000 MB for a first copy, and after 11 s deltas of 3 MB for 45% of jobs,
 21 MB for 30% and 600 MB for 25%. So these guests match its two lighter classes, and nothing here tests its heaviest.
 
 **A busy host misses 400 ms**, because the guest is stopped and continued at idle priority. In a fourth run, at 1b3c3dd with 45 busy threads

@@ -1,7 +1,7 @@
 # The simulated results of 0.3.0
 
 That simulator gave CPU, disk time and programs' own saving away free, and its baselines had no trial starts. So these figures
-do not compare with [today's](../docs/simulator.md#results).
+do not compare with [today's](figures-before-0.5.0.md#results).
 
 All simulated at commit a6f59f2 with seed 5904, on which no policy was chosen: one run of each. The reference pool has 4,000 hosts on six
 campuses and 2,000 jobs of 3 GB, and each run begins empty. *Lost time* is 1 less a job's undisturbed run time over its time from

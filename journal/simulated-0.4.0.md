@@ -68,7 +68,7 @@ What favours Tidepool in these figures:
 
 ## How true it is
 
-`python -m drills.simulator.truth --cores N FILE...` plays the [jobs that compute](../docs/lost-time.md) again. These are the means of three runs on separate machines,
+`python -m drills.simulator.truth --cores N FILE...` plays the [jobs that compute](figures-before-0.5.0.md#time-that-computing-jobs-lose) again. These are the means of three runs on separate machines,
 made after the costs were set. **It meets the aim of 20%, or 0.1 points, in 4 rows of 12, and is too hopeful in all but one.**
 
 | Real; simulated | Cores | Expected lost time, % | Age of the checkpoint, s | The agent's CPU, % of a core | Close |

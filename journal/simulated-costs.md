@@ -63,7 +63,7 @@ within 2 s. Switched on at the moment at which one slice had died, that ended th
 
 ## Against real runs
 
-[The manual](../docs/simulator.md#how-true-it-is) has the table. The agent's CPU is close for small states, yet real jobs lost 0.2 to 1.3 points more than predicted with a
+[The manual](figures-before-0.5.0.md#how-true-it-is) has the table. The agent's CPU is close for small states, yet real jobs lost 0.2 to 1.3 points more than predicted with a
 core to spare, and 3 to 8 more with none. We did not find where that goes. The machines' tunnels run on the same cores, and the same runs with no pool lose up to 0.7%.
 We did not fit a constant to it, as that would make the table agree and predict nothing. Large jobs also saved a third as often as simulated. An instance's second
 pause is several times its later ones, which the simulator leaves out.

@@ -211,7 +211,7 @@ Every answer was right in all of them.
 | `stampede` | e76f7d5 | 426 hosts and 198 restores: median 64.5 s, worst 159 s, none stranded. Links at most 88% of budget. Lost time 50%, with no idle CPU for half of the run. |
 
 ## Jobs that compute, with 0.4.0's save path
-The costs were [fitted to one run](simulated-costs.md#measured-again-on-separate-machines) of three large jobs, and then tried on three later runs of twelve kinds. [The manual](../docs/simulator.md#how-true-it-is) has the table.
+The costs were [fitted to one run](simulated-costs.md#measured-again-on-separate-machines) of three large jobs, and then tried on three later runs of twelve kinds. [The manual](figures-before-0.5.0.md#how-true-it-is) has the table.
 Four rows are close, where one was. Large jobs on four cores are within 0.03 to 0.21 points, and were 0.03 to 1.7 off. Small jobs on two cores still lose 0.16 to 0.41 points more than predicted, and we did not find where.
 Hosts with every core lent lose 9 points more. Their agents took 8% of a core and not 6%, and 3 to 6% was stolen from them, which together leaves about half of the gap unexplained.
 

@@ -3,7 +3,7 @@
 **Question.** Snapshots are the default. Should a program that can save itself choose `files`?
 
 **Method.** `python -m drills.bench.snapshots`. One Python program keeps its state in memory. Under `files` it writes all of it when a checkpoint is due.
-[The manual](../docs/data-path.md#snapshots-against-files) has the figures for a quiet machine, before any tuning.
+[The manual](figures-before-0.5.0.md#snapshots-against-files) has the figures for a quiet machine, before any tuning.
 
 | A snapshot, against files | 30 MiB | 64 MiB | 2,000 MiB |
 |---|--:|--:|--:|

@@ -4,7 +4,7 @@
 every job must save within 5 s. 0.3.0 was full at 90 and 8, and after a pause with only 2,000 jobs the last one saved after 28 s.
 
 **Outcome.** The load is carried, and every job is read back about a second after it exits. The followers' vaults meet the 70%. **The leader's two processes miss it,**
-because they alone serve readers. After the pause the vaults are done in 3 s, but **the last save comes at 6 s.** [The manual](../docs/performance.md#job-turnover) has the table.
+because they alone serve readers. After the pause the vaults are done in 3 s, but **the last save comes at 6 s.** [The manual](figures-before-0.5.0.md#job-turnover) has the table.
 
 ## The benchmark
 

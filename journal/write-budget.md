@@ -56,7 +56,7 @@ Keeping room shows no gain here. It stayed for hosts with a backlog, where it is
 
 ## Missed, and open
 
-[The manual](../docs/simulator.md#results) has the results on fresh seeds. With a backlog, one hour of the twin kept 93% of its cores at useful work.
+[The manual](figures-before-0.5.0.md#results) has the results on fresh seeds. With a backlog, one hour of the twin kept 93% of its cores at useful work.
 
 - **A budget of 330 is passed.** Writes are then not always dear, and neighbours' bases and spares, which are not forecast, took 190 GB.
 - **The reference pool gained nothing:** 0.85% on one campus, against 0.80 before and the server's 0.55. Its worst host went from 393 to 535 GB, since 330 is now the mean.

@@ -1,0 +1,66 @@
+# Measuring 0.5.0
+
+**The problem.** Lost time of unchanged jobs had not been measured on one machine, and [the target pool's day](full-pool.md) lacked its dearest hours and charged too little CPU. [The manual](../docs/performance.md) has the results. No policy was changed.
+
+| Figures | Commit | Where they are explained |
+|---|---|---|
+| CPU, and the simulated days | ad4f1e69's costs, on the product of about c52518b4 | Here. They precede the fix of [2930](bugs/2930-neighbour-drops-its-base-at-each-save.md), whose gain was not measured. |
+| Lost time on one machine, small pauses, slowdowns | 84dceba7, b9668f1b | Here |
+| Separate machines; 20,000 jobs | f3796da0; 59c8ae9d | [real-full-hosts](real-full-hosts.md) |
+| 36 programs | 010dcfb6, 13289b3c | [unchanged-programs](unchanged-programs.md) |
+| Failures behind NAT | c9634bdc, 203f7c45 | [relays](relays.md) |
+| Large pools | 46b7c6ce | [cost-of-the-servers](cost-of-the-servers.md) |
+
+## Real runs
+
+**The first pair was void.** All six rows of 0.4.0 took 75 GB of a disk of 79, where we had guessed 62. It overran its time, and what it left filled the disk under the new version.
+So the three pools of one large job now keep their hosts' folders on a tmpfs. That hides the disk from holders, which run no job there. The window was cut from 15 minutes to 9, and the warm-up from 240 s to 90.
+
+**The drill left a pause out.** It measured from the first report of progress after one capture to the last before another, so n cycles could hold n - 1 pauses. A heavy job with one cycle lost 0.00%, although `status` gave 0.55 s for each capture.
+Cycles are now cut 10 s before their captures. The run at 84dceba7 has that fault, and so had the runs on separate machines, for the four jobs with a whole cycle.
+
+
+
+| CPU, by pair | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 5 MiB changed, s | 2.62, 1.65, 1.41 | Output lost, 1.16, 1.29 |
+| 150 MiB | 8.26, 6.25, 5.12 | Output lost, 2.63, 3.20 |
+| 2,000 MiB | Not done in 170 s, three times | Not done, 13.6, 15.7 |
+| An empty job, ms | 134, 104, 78 | 164, 107, 134 |
+| Of that, the agent's children | 57, 43, 34 | 80, 53, 62 |
+| An idle agent, % | | 0.54, 0.42, 0.45 |
+
+In the first pair the VM's cores waited 111 and 80 s for their host's, and in the last run 20 s. Otherwise they waited under 1 s. The idle agent had taken 0.29 to 0.31% on another VM.
+[The floors of a save](hashing-changed-pages.md#why-the-targets-are-missed) stand: two hops and three hashes already pass 2.5 s a GB. An empty job's extra is in starting its sandbox, which is now ready for snapshots. We did not profile it.
+
+## The simulator's costs
+
+They were fitted to [`drills.bench.hops`](figures-before-0.5.0.md#saves-and-drafts), before the runs above and not to them. In CPU seconds a GiB, the scan went from 0.095 to 0.125, copying from 0.3 to 0.55, each hash from 0.3 to 0.35,
+each end of the wire from 0.5 to 0.9, writing from 0.1 to 0.45, and reading back from 0.12 to 0.18. A changed GiB then costs 6.7 s, and the real ones cost 7.0 and 8.1.
+
+## The target pool
+
+Seed 52817, from 6:00 for 24 hours, with each campus in one piece after five hours of warm-up. The floor is 1.44%, with full lab links and no wait for a slot.
+
+
+
+- **The campus of 270 could not start its largest jobs.** Only 24 of its hosts have the 16 GB that they ask for. That is 2.3 of its 3.04 points, and the server meets it too. A broker would have sent them elsewhere, so running campuses alone overstates both.
+- **The campus of 1,000 has old drafts:** 749 s on average, against 318 on the campus of 500. It has the lab of 300 that stays open.
+- **One of its hosts wrote 861 GB.** The budget is planned as a campus's mean, and nothing holds one host to 150. We did not trace which writes those were.
+- **A campus's day varies by more than the gap to the server.** That of 500 lost 0.99% on seed 9101 and 1.80 now, and the server 1.45 and 1.49.
+
+## The other rows
+
+| Points | Hours | Lost | Pauses and CPU | Write-back | Redone | Restores | Slot | Floor |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `small-whole` | 20 | 15.67 | 0.58 | 5.78 | 8.71 | 0.20 | 0.29 | 0.87 |
+| Its server | 21 | 2.76 | 0.82 | 0 | 0.43 | 1.21 | 0.25 | |
+
+
+**Whole lacks memory.** Four jobs with 3 GB of files do not fit in 12 GB, so a directory stays on the disk. Its write-back is 6,538 of a host's 6,778 GB a day, which the server is spared by assumption.
+Peers refused 19,286 transfers as full, and the latest copy was 4,190 s old on average. The oldest save was 15 hours old. The floor assumes memory without end. Running three jobs on such a host is the likely cure, and is no small change.
+
+
+
+**A lab of 300 that loses power** was not run again: its median of 324 s is of 7035a488. Its 1,600 jobs have 1.9 TB, and the campus's other 20 labs may take 6.25 GB/s in all.
+If every job must be fetched, smallest first, the median's floor is 38 s and the last job's 300 s. So 20 s needs most jobs to resume where their drafts are. Drafts are instead saved to two disks first, over the same links. That cause was not isolated.
