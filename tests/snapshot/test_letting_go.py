@@ -1,12 +1,16 @@
-"""Processes may end while the agent lets go of a job after a snapshot. None is left waiting for that."""
+"""Processes may end, or be paused, while a snapshot holds a job. None is left waiting for that."""
 
 import asyncio
 import os
 import signal
 import time
 
+import pytest
+
 from tidepool import process_tree
+from tidepool.host.runtime.freezer.waking import wake
 from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.host.runtime.snapshot.run import SnapshotRun
 
 ORPHANING = """
 import mmap, os
@@ -79,3 +83,33 @@ async def test_a_process_that_is_killed_while_the_agent_holds_it_is_collected(st
         while state(sleeper) != "X":
             await asyncio.sleep(0.01)
         assert not (await job.finish()).outcome.is_success
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["where it ran", "restored"])
+async def test_a_job_ends_though_the_engine_woke_from_a_pause_before_its_reaper(
+    start, monkeypatch, is_restored
+):
+    def signal_init(run, number, usual=SnapshotRun._signal_init):
+        patch.setattr(SnapshotRun, "_signal_init", usual)
+        process_tree.stop_tree(init)
+        usual(run, number)
+        wake([command])
+        wake([init])
+
+    def complete_image(calls, usual=Calls.complete_image):
+        wake([reaper])
+        usual(calls)
+
+    job = await start(python="move(); print('done')")
+    assert await job.at_move()
+    init, reaper, command = process_tree.tree(job.sandbox._init())
+    with monkeypatch.context() as patch:
+        patch.setattr(SnapshotRun, "_signal_init", signal_init)
+        patch.setattr(Calls, "complete_image", complete_image)
+        saved = await job.save()
+    assert saved
+    if is_restored:
+        await job.restore(saved)
+    job.go_on()
+    result = await asyncio.wait_for(job.finish(), 60)
+    assert result.outcome.is_success and result.stdout == "done\n"

@@ -8,7 +8,7 @@ from operator import methodcaller
 
 from tidepool.host.runtime.init.supervision import signal
 from tidepool.host.runtime.snapshot import layout
-from tidepool.host.runtime.snapshot.init.job import Job, read
+from tidepool.host.runtime.snapshot.init.job import Job, fields, read
 from tidepool.host.runtime.snapshot.init.privileges import checked, hide
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -40,6 +40,17 @@ def _fork() -> int:
     repairs = map((python.PyOS_AfterFork_Child, python.PyOS_AfterFork_Parent).__getitem__, map(bool, copies))
     steps = iter(python.PyOS_BeforeFork, None), pids, map(methodcaller("__call__"), repairs)
     return checked(next(zip(*steps))[1])  # noqa: B905
+
+
+def _continue_reaper() -> None:
+    """CRIU puts back any stop that it finds, even one from a pause of the host that has since ended."""
+    status = f"/proc/{layout.REAPER_PID}/status"
+    try:  # in this order, as a pending stop may take effect between the looks
+        is_pending = int(fields(status)["ShdPnd"], 16) >> signal.SIGSTOP - 1 & 1
+        if is_pending or fields(status)["State"][0] == "T":
+            os.kill(layout.REAPER_PID, signal.SIGCONT)
+    except (FileNotFoundError, ProcessLookupError):
+        pass
 
 
 class Criu:
@@ -76,6 +87,7 @@ class Criu:
         end = f"signal {-code}" if code < 0 else f"exit code {code}"
         if has_job:
             raise Crashed(end)
+        _continue_reaper()
         if error or code:
             raise error or Failed((code > 0 and self._complaint()) or f"the engine ended with {end}")
 
