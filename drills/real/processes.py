@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from tidepool import process_tree
 from tidepool.host.runtime.freezer.waking import wake
 
 _DYING_SECONDS = 30.0
@@ -76,12 +77,14 @@ class NodeProcess:
 
 
 def _tree(root: int) -> Iterator[int]:
-    """Lists a process's children only after yielding it, so that one that was stopped can add none."""
-    yield root
-    with suppress(FileNotFoundError, ProcessLookupError):
-        for thread in os.listdir(f"/proc/{root}/task"):
-            for child in _read(f"/proc/{root}/task/{thread}/children").split():
-                yield from _tree(int(child))
+    """Lists a process's children only after yielding it, so that one that was stopped can add none.
+
+    Level by level, so that CRIU stops before a job and wakes after it, or it would keep the job's stop.
+    """
+    found = [root]
+    for pid in found:
+        yield pid
+        found.extend(process_tree.children(pid))
 
 
 def _state(pid: int) -> str:

@@ -10,6 +10,7 @@ import pytest
 from drills.bench.sandbox import OFFERING, OPENING, running
 from drills.real import processes
 from drills.real.processes import NodeProcess
+from tidepool import process_tree
 
 
 async def be_a_node(folder):
@@ -39,6 +40,19 @@ def test_a_thaw_leaves_alone_a_job_that_is_frozen_for_a_capture(tmp_path):
     (tmp_path / "thawed").touch()
     node.wait_until_gone()
     assert (tmp_path / "log").read_text() == "stayed frozen\n"
+
+
+def test_a_freeze_goes_level_by_level_as_local_pause_does(tmp_path, monkeypatch):
+    node = NodeProcess(["sh", "-c", "(sleep 600 & wait) & (sleep 600 & wait) & wait"], tmp_path / "log")
+    try:
+        until(lambda: len(process_tree.tree(node._process.pid)) == 5)
+        monkeypatch.setattr(processes, "wake", (woken := []).extend)
+        node.freeze()
+        node.thaw()
+        assert woken == process_tree.tree(node._process.pid)
+    finally:
+        node.kill()
+        node.wait_until_gone()
 
 
 def test_a_killed_node_is_gone_though_another_process_has_its_id(tmp_path, monkeypatch):
