@@ -82,7 +82,7 @@ The engine and the shim last changed in 010dcfb6, and 13289b3c added one guard. 
 | The 12 suites | 13289b3c | 10 | Two of Perl's `alarm.t`, as above. One of CPython's `test_logging`, which gives another thread 0.1 s: a pause or starvation is the likely cause, but was not isolated. |
 | 11 of the 18 habits; the rest were not run | 13289b3c | 10 | `monitor.sh` had the right answer, but ended after two restores. |
 | Composed seeds 2000 to 2099 and 2200 to 2299 | 010dcfb6 | 199 | In 2060 the run *outside* was wrong. The drill leaves out `exec`, and so ran a trap that `exec` drops. With that mended it passed. |
-| Seeds 2100 to 2199 | 13289b3c | 99 | **2124 was still running** 240 s after the last other job had ended, with no reason in `status`. It has spawned workers behind `sed`. [The cause is not known](bugs/2631-a-composed-job-never-ended.md). |
+| Seeds 2100 to 2199 | 13289b3c | 99 | **2124 was still running** 240 s after the last other job had ended, with no reason in `status`. It has spawned workers behind `sed`. [Its likely cause is fixed](bugs/2631-a-composed-job-never-ended.md). |
 
 A first run of seeds 2100 to 2199 ended with no verdict, as `local pause` could not stop a host within 30 s. Tests at a raised priority had its cores just then, which is the likely cause.
 At 8c2a07a3, IQ-TREE and MrBayes ended after nine restores, and IQ-TREE named another count of cores. Their runs outside had been made on other, busier cores, and were made again.

@@ -38,4 +38,4 @@ An agent that cannot see a stop of one process [takes no jobs](../safe-hosts.md)
 ## A pause during a snapshot
 
 We aimed 450 pauses, made as `local pause` and `local resume` make them, at the dumps of a job of five processes. 378 did no harm and 71 cost the instance. One left a process stopped a second later, with the instance
-not lost, and such a job would never end. The cause was not found. CRIU may have seen the stop, and repeated it as it let go. This was before any fix of [2631](2631-a-composed-job-never-ended.md).
+not lost, and such a job would never end. CRIU repeats a stop that it has seen, which is the likely cause: see [2631](2631-a-composed-job-never-ended.md).

@@ -1,6 +1,6 @@
 # 2631: a job never ended
 
-State: partly fixed. Of two sightings, one has a likely cause, which is fixed, and one has none.
+State: fixed. Each of two sightings has a likely cause, which was forced and then fixed.
 
 **Seen.**
 
@@ -30,7 +30,20 @@ Most of the paused instances were lost, safely, as the engine gave up in mid-dum
 
 **Wrong guesses.** We had blamed the [way to start programs](../snapshot-identity.md#starting-without-tracing), in which a reading found no race, and had blamed starvation for the pause's timeout.
 
-**Left.** The second job had no orphan. The second cause would need a kill, and none is known. Perhaps the engine took the stop of `local pause` for the job's own, and put it back after `local resume`: it is woken before the job.
-The third row sought that, and did not meet it. So there is no expected failure. Next, read `/proc/PID/status` and `syscall` of a job that stays.
+**A fourth cause.** CRIU takes any stop that it finds for the job's own. It repeats that stop as it lets go, and at each restore. So it must stop before the job does, and wake after it.
 
-**Tests.** `tests/snapshot/test_letting_go.py` and `tests/runtime/test_stopping_trees.py`.
+| Pause | Who could stay stopped | Fix |
+|---|---|---|
+| `local pause` goes level by level, and wakes in reverse | The reaper, which is the engine's elder sibling | When the engine ends, process 1 continues a reaper that has stopped or is about to. That mends stored snapshots too. |
+| The drills went depth first | Any process of the job | They go level by level. |
+
+We forced that order on the reaper. The program printed its result and became a zombie, more snapshots succeeded, and the job did not end, nor did a restored one. The second sighting looked so from outside.
+A stop that was forced on the command stayed too. Any SIGCONT but those of `wake` loses the instance ([202](202-pause-changes-a-call.md)), so only local pools and drills were exposed.
+Losing the instance at each pause that meets a dump would also do, but most such pauses are harmless.
+
+A first fix waited for SIGCHLD, and its test hung in a few runs of a hundred: after a restore, process 1 gets none for stops.
+With that one, none of 202 pauses that were aimed at dumps left a process stopped, and 45 cost the instance. That says little, as one of 450 did before.
+
+**Left.** Signals take time, so the engine might still see a process stop during its own last call. That was not seen.
+
+**Tests.** `tests/snapshot/test_letting_go.py`, `tests/drills/test_node_process.py` and `tests/runtime/test_stopping_trees.py`.
