@@ -113,3 +113,17 @@ async def test_a_job_ends_though_the_engine_woke_from_a_pause_before_its_reaper(
     job.go_on()
     result = await asyncio.wait_for(job.finish(), 60)
     assert result.outcome.is_success and result.stdout == "done\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/2931-pause-uses-up-a-timeout.md")
+async def test_a_long_pause_uses_up_none_of_a_programs_own_timeouts(start):
+    job = await start(python="began = time.monotonic(); move(); print(time.monotonic() - began)")
+    await job.at_move()
+    job.sandbox.set_due(True)
+    await job.sandbox.next_event()
+    await job.sandbox.freeze()
+    await asyncio.sleep(2)
+    job.sandbox.set_due(False)
+    await job.sandbox.resume()
+    job.go_on()
+    assert float((await job.finish()).stdout) < 2
