@@ -19,7 +19,18 @@ So the three pools of one large job now keep their hosts' folders on a tmpfs. Th
 **The drill left a pause out.** It measured from the first report of progress after one capture to the last before another, so n cycles could hold n - 1 pauses. A heavy job with one cycle lost 0.00%, although `status` gave 0.55 s for each capture.
 Cycles are now cut 10 s before their captures. The run at 84dceba7 has that fault, and so had the runs on separate machines, for the four jobs with a whole cycle.
 
+| `mix`, in the order run | Expected lost, % | Its jobs' range | Agents, % of a core | Restores that did not end in time |
+|---|--:|--:|--:|--:|
+| 84dceba7 | 3.92 | 1.7 to 6.0 | 5.9 to 9.2 | 2, in 70 s |
+| e6ae0a1 | 4.19 | 3.0 to 5.5 | 5.3 to 8.1 | 1, in 55 s |
+| b9668f1b, with steal | 6.82; 5.23 without it | 5.2 to 8.2 | 5.6 to 9.8 | 2, in 85 s |
+| e6ae0a1 | 3.86 | 2.9 to 4.6 | 5.1 to 5.7 | 1 |
+| b9668f1b | 3.26 | 1.9 to 4.6 | 4.2 to 5.6 | 2 |
 
+The first ran on another VM, and 0.4.0 had no third turn. So **no gain over 0.4.0 is shown here,** beyond needing no checkpoint code. A hold now saves first, which probably explains the late restores.
+
+**`mix` misses because of its start.** In the last run `status` still priced a capture at 7 to 18 s, and one job of eight had a whole cycle. The simulator agrees on that window's writes, 1,159 GB a day against 1,095, and on the agent, 4.3% against 4.8.
+Over four hours it gives 214 GB, 1.9% of a core and 1.64% lost, which still misses 1.2: with no free core, every second of a save's CPU is a job's. The other rows rise with time, to 0.32, 0.45, 0.50, 0.52 and 0.66%, as their checkpoints grow older.
 
 | CPU, by pair | 0.4.0 | 0.5.0 |
 |---|---|---|
@@ -31,7 +42,7 @@ Cycles are now cut 10 s before their captures. The run at 84dceba7 has that faul
 | An idle agent, % | | 0.54, 0.42, 0.45 |
 
 In the first pair the VM's cores waited 111 and 80 s for their host's, and in the last run 20 s. Otherwise they waited under 1 s. The idle agent had taken 0.29 to 0.31% on another VM.
-[The floors of a save](hashing-changed-pages.md#why-the-targets-are-missed) stand: two hops and three hashes already pass 2.5 s a GB. An empty job's extra is in starting its sandbox, which is now ready for snapshots. We did not profile it.
+[The floors of a save](hashing-changed-pages.md#why-the-targets-are-missed) stand: two hops and three hashes already pass 2.5 s a GB. An empty job's extra is mostly in the agent's children, probably as they prepare for snapshots. We did not profile it.
 
 ## The simulator's costs
 
@@ -42,9 +53,14 @@ each end of the wire from 0.5 to 0.9, writing from 0.1 to 0.45, and reading back
 
 Seed 52817, from 6:00 for 24 hours, with each campus in one piece after five hours of warm-up. The floor is 1.44%, with full lab links and no wait for a slot.
 
+| Points | Lost | Pauses | CPU | Redone | Restores | Slot | Before starting |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Tidepool | 1.70 | 0.07 | 0.18 | 0.96 | 0.10 | 0.20 | 0.15 |
+| The server | 2.17 | 0.05 | 0.19 | 1.31 | 0.08 | 0.39 | 0.11 |
 
+It is one day of one seed. The campus of one lab got no jobs, and neither the joined pool nor the policy of 0.4.0 was run. Joining had gained the server 0.19 points.
 
-- **The campus of 270 could not start its largest jobs.** Only 24 of its hosts have the 16 GB that they ask for. That is 2.3 of its 3.04 points, and the server meets it too. A broker would have sent them elsewhere, so running campuses alone overstates both.
+- **The campus of 270 was slow to start its largest jobs.** Only 24 of its hosts have the 16 GB that they ask for. Waiting to start is 2.3 of its 3.04 points, and 1.7 of the server's 2.78. A broker could have sent them elsewhere.
 - **The campus of 1,000 has old drafts:** 749 s on average, against 318 on the campus of 500. It has the lab of 300 that stays open.
 - **One of its hosts wrote 861 GB.** The budget is planned as a campus's mean, and nothing holds one host to 150. We did not trace which writes those were.
 - **A campus's day varies by more than the gap to the server.** That of 500 lost 0.99% on seed 9101 and 1.80 now, and the server 1.45 and 1.49.
@@ -55,12 +71,19 @@ Seed 52817, from 6:00 for 24 hours, with each campus in one piece after five hou
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | `small-whole` | 20 | 15.67 | 0.58 | 5.78 | 8.71 | 0.20 | 0.29 | 0.87 |
 | Its server | 21 | 2.76 | 0.82 | 0 | 0.43 | 1.21 | 0.25 | |
-
+| `small-full` | 24 | 3.35 | 0.19 | 0 | 0.26 | 0.17 | 1.95 | 1.05, at full size |
+| Its server | 24 | 2.36 | 0.15 | 0 | 0.17 | 0.21 | 1.77 | |
+| `reference`, 500 hosts | 24 | 0.43 | 0.18 | 0 | 0.15 | 0.03 | 0 | 0.36 |
+| `reboot`, likewise. The reboot counts under Slot. | 24 | 0.85 | 0.18 | 0 | 0.27 | 0.06 | 0.27 | 0.57 |
+| Its server | 24 | 0.79 | 0.15 | 0 | 0.22 | 0.15 | 0.21 | |
 
 **Whole lacks memory.** Four jobs with 3 GB of files do not fit in 12 GB, so a directory stays on the disk. Its write-back is 6,538 of a host's 6,778 GB a day, which the server is spared by assumption.
 Peers refused 19,286 transfers as full, and the latest copy was 4,190 s old on average. The oldest save was 15 hours old. The floor assumes memory without end. Running three jobs on such a host is the likely cure, and is no small change.
 
+**Full waits for slots.** A displaced job must wait for another to end: a median of 1,007 s after a class change, and 3,234 s after the closing. That alone passes the target, for the server too.
+Tidepool also lost 0.73 points before jobs started, while they were next in line and a slot stood free. We did not trace why.
 
+**Reboot** adds 0.42 points, of which its three minutes are 0.21. Redone work is 0.13: the median job lost 34 s, but the slowest had not made their last save, and lost 698 s at p99. Jobs ran again after a median of 230 s, and 529 at p99, against the server's 196.
 
 **A lab of 300 that loses power** was not run again: its median of 324 s is of 7035a488. Its 1,600 jobs have 1.9 TB, and the campus's other 20 labs may take 6.25 GB/s in all.
 If every job must be fetched, smallest first, the median's floor is 38 s and the last job's 300 s. So 20 s needs most jobs to resume where their drafts are. Drafts are instead saved to two disks first, over the same links. That cause was not isolated.
