@@ -5,9 +5,21 @@
 The tests had only been run as root, from a checkout, on many cores. Nobody had followed the changelog's steps, and the procedures had no upgrade from 0.4.0.
 All runs here were on one Debian 12 machine, each on two cores that it mostly shared with other runs.
 
-## The final code
+## The final code, `df1c768e`
 
-To come.
+| Run | Result |
+|---|---|
+| `drills.upgrade --old e6ae0a1`, beside two other pools | **Failed:** its jobs of 240 s ended after four of six labs. Steps took up to 55 s. |
+| The same on other cores, with no setting changed | All 48 jobs right |
+| With `--hosts-first` | All 26 jobs right |
+| `drills.procedures` | 22 of 23 passed. **`cold-start-without` failed** on seed 53480. |
+| The scripts of earlier bugs | 107 of 123 right. The other 16 are those in the last table, less 217 and 308. |
+| The demo from a clone, a wheel and a `git+file://` URL, as an ordinary user with no cached engine | Each verified its output. |
+| `scripts/test` as that user, with the files of the four tests that failed below, and the new files | 114 passed, and one failed as expected. The whole suite was not run again as that user. |
+
+`cold-start-without` met a race in the drill, which is still there. One thread runs `broker recover --without` whenever a broker asks for it, and repeats it until it succeeds.
+The other had meanwhile revoked that broker, so the command rightly said that it knew no such name. The pool had three ready brokers by then, but its jobs were never read back.
+It was not run again. It had passed at `84dceba7`. That thread should look at the brokers' state again before each repeat.
 
 ## The README's two commands, at `6d9794e7`
 
