@@ -28,15 +28,18 @@ def others_reads(folder: Path) -> tuple[int, list[str]] | None:
 
 def is_cached_as_on_disk(file: int, extents: Iterable[tuple[int, int]]) -> bool:
     """True also where the file system has no `O_DIRECT`, since nobody can then read past the cache."""
+    status = os.fstat(file)
+    # The kernel maps every page of the buffer, however short the file is.
+    size = min(_PIECE_BYTES, max(1 << status.st_size.bit_length(), status.st_blksize, mmap.PAGESIZE))
     try:
         direct = os.open(f"/proc/self/fd/{file}", os.O_RDONLY | os.O_DIRECT)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
         return True
-    with open(direct, "rb", buffering=0), mmap.mmap(-1, _PIECE_BYTES) as piece:
+    with open(direct, "rb", buffering=0), mmap.mmap(-1, size) as piece:
         for start, length in extents:
-            for at in range(start - start % _PIECE_BYTES, start + length, _PIECE_BYTES):
-                if piece[: os.preadv(direct, [piece], at)] != os.pread(file, _PIECE_BYTES, at):
+            for at in range(start - start % size, start + length, size):
+                if piece[: os.preadv(direct, [piece], at)] != os.pread(file, size, at):
                     return False
     return True
