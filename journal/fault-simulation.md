@@ -126,3 +126,31 @@ Whether a job would fit on an idle host was judged by the product's own sum. `ro
 A job could also be blamed on one lab's word if every other host had ever been unable to run it, or if it had failed elsewhere long before. A host is now excused only for 15 s after it changes, and failures only count since the job last ran well.
 
 With `--crowd --snapshots --dear-writes`, which is new, 5 of 550 seeds failed. Three led to fixes, and are in `tests/chaos/test_snapshot_faults.py`. The other two, 423013 and 426106, are traced in [2757](bugs/2757-seeds-that-still-fail.md).
+
+## Ten thousand seeds for 0.5.0
+
+Seeds 60000000 to 60009999 ran once each at df1c768e, in blocks of ten over these options. That was 851 hours of pool time, and 140 minutes of one core. **Eight failed.** None lost a checkpoint or committed output.
+
+| Options | Seeds | Failed |
+|---|---|---|
+| `--networks --snapshots --streams` | 2,000 | 0 |
+| Those, and `--crowd` | 500 | 5 |
+| Those, and `--workflows` | 1,000 | 2 |
+| Those, and `--restricted` | 1,000 | 1 |
+| Those, and `--workflows --restricted` | 500 | 0 |
+| Those, and `--damage`, `--upkeep` or `--dear-writes` | 1,000 each | 0 |
+| `--networks --streams`, with and without `--crowd` | 500 each | 0 |
+| `--snapshots --streams`, or no option | 500 each | 0 |
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 60001418, 60007013 | The duty to save | The pool's fault: [2758](bugs/2758-a-snapshot-outgrows-its-host.md) |
+| 60005211, 60006015, 60007813 | The duty to start, and no spinning | Open: [2760](bugs/2760-waits-after-failed-starts.md) |
+| 60000380, 60005188 | A child reads exactly its parents' results | This is a check of safety, and we judge it wrong here. The owner removed jobs of an array, and only then submitted its reader, which got the jobs that were left. The check still counted the removed ones. The manual spoke only of removing failed jobs, and now covers this. |
+| 60005636 | Nothing is left behind | The check's fault. A cancelled job was bound to a campus whose only host left was of 0.4.0, and could not export its snapshot. The copy was rightly kept. |
+
+Those two checks are not changed yet. Crowded pools with snapshots fail once in a hundred, so more seeds of that kind would find more.
+
+Before the last fixes, about 3,570 other fresh seeds found two faults, of which one broke rule 5. Both are in [2757](bugs/2757-seeds-that-still-fail.md).
+
+**A seed replays exactly.** Eighty seeds of eight mixes gave the same traces in two processes with different hash seeds, time zones and orders. Wrappers around the clock, the system's randomness and the count of cores saw no call. Only the watchdog is real: it allows 60 s of CPU, and the slowest seed in the tests took 17 s. All of this was on one machine and one Python.
