@@ -33,3 +33,5 @@ The disk is compared with the cache, unless a fact shows that the job cannot hav
 | Refuse or drop the flag | A filter cannot change an argument, or tell `/data` from `/work`. |
 
 **The price.** Where anything else reads a disk, a job pays one reading of its opened files at its first snapshot and its end. One that starts processes, or saves as `files`, pays at each capture.
+At first each file had a buffer of 1 MiB, and 1,501 small ones took 2.1 s of CPU. With a buffer of the file's size they take 0.2 to 0.3 s.
+A job with Go's toolchain of 15,000 files still waited 11 to 15 s for each such save, on a busy disk. Files are read one at a time.

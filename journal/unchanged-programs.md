@@ -99,6 +99,18 @@ Two failures were traced to the programs' own races, by making them happen with 
 
 PyTorch's first saves after its losses came 12 to 37 s after its last, on two cores. [The time](snapshots-under-faults.md#three-sightings-on-real-pools) goes to its software, which no host of this drill lives long enough to fetch ahead.
 
+## On the code of 0.5.0
+
+At df1c768e, three or four at once on three cores, 34 of 36 programs were identical, with 355 restores in all. Dask was among them.
+
+| The others | Why |
+|---|---|
+| GROMACS | It took 33 minutes, and so wrote its own checkpoint twice, by the wall clock. That left `md_prev.cpt`. Nothing else differed. It was not run again. |
+| Go | It went 150 s unsaved after four restores, and the drill gave up. Two runs with 8623e017's change stalled too, and the second was looked into: [2632](bugs/2632-dump-waits-for-a-dead-process.md). |
+
+Saves of Julia and PyTorch took over a minute at times. [Comparing their software with the disk](cached-data.md#the-disk) is the likely cause.
+Only six fresh composed jobs were run, with that same change. Seeds 3000 to 3005 were right, through 18 faults and 12 restores.
+
 ## The cases of other systems
 
 Each of these has defeated another system's snapshots. The tests are in `tests/snapshot/`.
