@@ -136,3 +136,12 @@ Two at a time on six cores, after the first few had shown that three are too man
 | delayed | 899832 | 75e0011a | 12 | 152 | 0 | 7,989 | Held |
 | large-campus | 550272 | 75e0011a | 4 | 112 | 0 | 7,357 | Held |
 | long-cut | 955322 | 75e0011a |  |  |  |  | Stopped after 30 s, to begin the repeat |
+
+## Two runs on 325 hosts
+
+These ran afterwards, at 325935da, on 18 cores. The stampede's twin did not fit, and nor did the three with `files`.
+
+| Scenario | Seed | Jobs | Restores | Lost time | Verdict |
+|---|---|--:|--:|--:|---|
+| `storm-snapshots` | 727927 | 160 | 9 | 2.9% | Every check held. |
+| `power-off-snapshots` | 721030 | 392 | 101 | 20.1% | Every answer was right, and P1 to P4 held. **Links failed:** one campus's uplink carried 104% of its budget for 10 s. We did not trace that. |

@@ -15,3 +15,26 @@ The rest of the job stays frozen, and the agent breaks a dump off only after 270
 | With the cure | 117 | Two took about 10 s, and the job went on. |
 
 With it, Go was identical after ten restores, in one run. No test forces the race.
+
+**The untested patch,** to our own header. It came too late for a run of the whole suite.
+
+```diff
+--- a/src/tidepool/engine/edits/calls.h
++++ b/src/tidepool/engine/edits/calls.h
+@@ -166,0 +167,12 @@ static void park_if_in_call(struct interrupted *it)
++/* The end of a process's first thread is told only once its tracer has collected the others. */
++static void collect_early_dead(void)
++{
++	for (struct interrupted *it = interrupted; it; it = it->next) {
++		siginfo_t news = {};
++
++		if (it->is_early && !waitid(P_PID, it->thread, &news, WEXITED | WNOHANG | WNOWAIT | __WALL) &&
++		    (news.si_code == CLD_EXITED || news.si_code == CLD_KILLED || news.si_code == CLD_DUMPED))
++			wait4(it->thread, NULL, __WALL, NULL), it->is_early = false;
++	}
++}
++
+@@ -179,0 +192,2 @@ static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *
++		if (it && !it->is_early)
++			collect_early_dead();
+```
