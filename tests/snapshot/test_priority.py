@@ -1,31 +1,64 @@
 """The engine works at the agent's priority while the job waits for it. The job always gives way."""
 
+import asyncio
+import threading
 from pathlib import Path
 
 import pytest
 
 from tidepool.host.runtime import autogroups
 
+pytestmark = pytest.mark.skipif(not autogroups.are_used(), reason="this kernel has no autogroups")
 
-@pytest.mark.skipif(not autogroups.are_used(), reason="this kernel has no autogroups")
-async def test_only_the_engine_leaves_the_lowest_priority_and_only_for_a_snapshot(start, monkeypatch):
+
+@pytest.fixture(autouse=True)
+def patient_changes(monkeypatch):
     def set_nice(pid, nice, once=autogroups.set_nice):
         while not once(pid, nice):  # an ordinary user's turn may go to another test
             pass
         return True
 
-    def nices():
-        init, *_, command = job.launch.use.pids()
-        return [int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1]) for pid in (init, command)]
-
     monkeypatch.setattr(autogroups, "set_nice", set_nice)
-    job = await start(python="move()", launch={"gives_way": True})
-    await job.at_move()
-    assert await job.until(lambda: nices() == [19, 19])
+
+
+def nices(job):
+    init, *_, command = job.launch.use.pids()
+    return [int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1]) for pid in (init, command)]
+
+
+async def freeze(job):
     job.sandbox.set_due(True)
     await job.sandbox.next_event()
     assert await job.sandbox.freeze()
-    assert nices() == [0, 19]
+
+
+async def test_only_the_engine_leaves_the_lowest_priority_and_only_for_a_snapshot(start):
+    job = await start(python="move()", launch={"gives_way": True})
+    await job.at_move()
+    assert await job.until(lambda: nices(job) == [19, 19])
+    await freeze(job)
+    assert nices(job) == [0, 19]
     job.sandbox.set_due(False)
     await job.sandbox.resume()
-    assert await job.until(lambda: nices() == [19, 19])
+    assert await job.until(lambda: nices(job) == [19, 19])
+
+
+async def test_a_look_that_began_before_the_snapshot_leaves_the_engine_alone(start, monkeypatch):
+    looks, is_frozen = [], threading.Event()
+
+    def slowly(pids, find=autogroups._one_of_each_session):
+        looks.append(pids)
+        is_frozen.wait(100 if pids else 0)
+        return find(pids)
+
+    monkeypatch.setattr(autogroups, "QUICK_SECONDS", 0)
+    monkeypatch.setattr(autogroups, "_one_of_each_session", slowly)
+    job = await start(python="move()", launch={"gives_way": True})
+    await job.at_move()
+    assert await job.until(lambda: any(looks))
+    await freeze(job)
+    before = len(looks)
+    is_frozen.set()
+    while len(looks) < before + 2:  # so one whole look has followed
+        await asyncio.sleep(0.01)
+    assert nices(job) == [0, 19]

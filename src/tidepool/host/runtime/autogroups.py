@@ -32,17 +32,20 @@ def set_nice(pid: int, nice: int) -> bool:
     return True
 
 
-async def keep_lowest(pids: Callable[[], list[int]]) -> None:
+async def keep_lowest(pids: Callable[[], list[int]], gives_way: Callable[[int], bool]) -> None:
     """Each `setsid` begins a session at the owner's priority, and nothing tells of it."""
 
-    def look() -> tuple[bool, float]:
+    def look() -> tuple[list[int], float]:
         began = time.monotonic()
-        return all(map(_lower, _one_of_each_session(pids()))), time.monotonic() - began
+        return list(filter(_is_raised, _one_of_each_session(pids()))), time.monotonic() - began
 
-    are_lowest, seconds = True, math.inf
+    seconds = math.inf
+    await asyncio.sleep(LOOK_SECONDS / 4)  # a start or a small restore is over by then
     while True:
+        raised, seconds = look() if seconds < QUICK_SECONDS else await asyncio.to_thread(look)
+        # Not in the thread, which could undo what the loop has raised since the look began.
+        are_lowest = all(set_nice(pid, LOWEST_NICE) for pid in raised if gives_way(pid))
         await (next_tick(LOOK_SECONDS) if are_lowest else asyncio.sleep(REST_SECONDS))
-        are_lowest, seconds = look() if seconds < QUICK_SECONDS else await asyncio.to_thread(look)
 
 
 def _one_of_each_session(pids: list[int]) -> Iterable[int]:
@@ -54,8 +57,7 @@ def _one_of_each_session(pids: list[int]) -> Iterable[int]:
     return found.values()
 
 
-def _lower(pid: int) -> bool:
+def _is_raised(pid: int) -> bool:
     with suppress(OSError):
-        if not process_tree.read(f"/proc/{pid}/autogroup").endswith(f" nice {LOWEST_NICE}\n"):
-            return set_nice(pid, LOWEST_NICE)
-    return True
+        return not process_tree.read(f"/proc/{pid}/autogroup").endswith(f" nice {LOWEST_NICE}\n")
+    return False

@@ -16,7 +16,6 @@ from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
-LOWEST_NICE = 19
 R = TypeVar("R", bound=Run)
 
 
@@ -132,12 +131,11 @@ class Life(ABC, Generic[R]):
 
     async def _watch(self, run: R) -> Outcome:
         ending = asyncio.create_task(run.wait())
-        limits, lowered = self._limits, not self._launch.gives_way
+        limits = self._limits
         assert limits is not None
         try:
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
                 if run.init and not limits.can_skip():
-                    lowered = lowered or run.set_session_nice(LOWEST_NICE)
                     self._end(await asyncio.to_thread(self._look_over, run, limits))
                     self._end(run.disturbance())
         finally:

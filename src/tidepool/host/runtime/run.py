@@ -118,13 +118,17 @@ class Run(ABC):
 
     async def _keep_giving_way(self) -> None:
         if self._gives_way_by_sessions():
-            await autogroups.keep_lowest(self._pids_that_give_way)
+            await autogroups.keep_lowest(self._pids_from_outside, self._gives_way_now)
 
     def _gives_way_by_sessions(self) -> bool:
         return self._launch.gives_way and not self._cgroup and autogroups.are_used()
 
-    def _pids_that_give_way(self) -> list[int]:
-        return [] if self._is_dying else self.pids()
+    def _pids_from_outside(self) -> list[int]:
+        """With bubblewrap first, as only root could lower their session through process 1."""
+        return [self._process.pid, *pids] if (pids := self.pids()) else []
+
+    def _gives_way_now(self, pid: int) -> bool:
+        return not self._is_dying
 
     @abstractmethod
     async def _before_start(self, init: int) -> None:

@@ -1,7 +1,6 @@
 """The agent's side of the talk with a snapshot sandbox's process 1."""
 
 import asyncio
-import os
 from contextlib import suppress
 
 from tidepool import linux
@@ -56,12 +55,9 @@ class SnapshotRun(Run):
             raise ProcessLookupError("the sandbox has ended")
         return linux.pidfd_getfd(self._init_handle, descriptor)
 
-    def _pids_that_give_way(self) -> list[int]:
-        """The engine is in process 1's session, which no process of the job is or can join."""
-        pids = super()._pids_that_give_way()
-        if self._is_dumping:
-            return [pid for pid in pids if _session(pid) != self._process.pid]
-        return [self._process.pid, *pids] if pids else []  # only root could lower it through process 1
+    def _gives_way_now(self, pid: int) -> bool:
+        """The engine is in bubblewrap's session, which no process of the job is or can join."""
+        return super()._gives_way_now(pid) and not (self._is_dumping and pid == self._process.pid)
 
     async def _before_start(self, init: int) -> None:
         pass
@@ -95,9 +91,3 @@ class SnapshotRun(Run):
         if kind == "engine_crashed":
             return Outcome(Cause.LOST, detail=f"the engine ended with {detail} in the middle of a snapshot")
         return super()._outcome(report, complaint)
-
-
-def _session(pid: int) -> int | None:
-    with suppress(ProcessLookupError):
-        return os.getsid(pid)
-    return None
