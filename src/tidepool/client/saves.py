@@ -4,6 +4,8 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from tidepool.client.calls import Caller
 from tidepool.model import routes
 from tidepool.model.errors import TidepoolError
@@ -18,6 +20,19 @@ OLD_OUTPUT_SECONDS = 600.0  # so readers cause no more saves than a `checkpoint_
 
 
 def begin_save(call: Caller, job: JobId, *, then_hold: bool = False) -> Callable[[], Saving]:
+    if then_hold or not (earlier := call(routes.SAVING, Nothing(), job)).pending:
+        return _ask(call, job, then_hold)
+
+    def ask_afterwards() -> Saving:
+        """A request would join the one in hand, whose snapshot may already have been taken."""
+        failed = awaited(call, job, earlier).failed - earlier.failed
+        saving = _ask(call, job, then_hold)()
+        return replace(saving, jobs=max(saving.jobs, failed), failed=max(saving.failed, failed))
+
+    return ask_afterwards
+
+
+def _ask(call: Caller, job: JobId, then_hold: bool) -> Callable[[], Saving]:
     asked = call(routes.SAVE, SaveJobs(then_hold), job)
 
     def finish() -> Saving:

@@ -1,0 +1,37 @@
+"""`save` vouches only for a snapshot that is later than the call."""
+
+import pytest
+
+from tidepool.client.saves import begin_save
+from tidepool.model import routes
+from tidepool.model.views import Saving
+
+
+class Broker:
+    """One job, with a request in hand. Each is settled at its third look, and a repeat joins it."""
+
+    def __init__(self, loses_the_host):
+        self.loses_the_host, self.is_running = loses_the_host, True
+        self.request, self.looks, self.failed, self.saved = "earlier", 0, 0, []
+
+    def __call__(self, route, request, job):
+        if route is routes.SAVE:
+            self.request, self.failed = self.request or ("later" if self.is_running else None), 0
+            return Saving(int(self.is_running), int(bool(self.request)))
+        self.looks += 1
+        if self.request and self.looks % 3 == 0:
+            if self.loses_the_host:
+                self.is_running, self.failed = False, 1
+            else:
+                self.saved.append(self.request)
+            self.request = None
+        return Saving(0, int(bool(self.request)), failed=self.failed)
+
+
+@pytest.mark.parametrize(
+    ("loses_the_host", "saved", "unsaved"), [(False, ["earlier", "later"], 0), (True, [], 1)]
+)
+def test_an_earlier_request_does_not_answer_a_later_one(loses_the_host, saved, unsaved):
+    broker = Broker(loses_the_host)
+    saving = begin_save(broker, "7")()
+    assert (broker.saved, saving.jobs, saving.unsaved) == (saved, 1, unsaved)
