@@ -23,6 +23,17 @@ Counting it as a failed start was tried next. That ended it after three tries, w
 **Gathering 10,000 results took a request for each.** In the sweep drill the gathering job had not started two minutes after its last parent ended, since its host was killed before each attempt finished, and the run was stopped.
 Small results now travel 200 to a request. An undisturbed host then needed 23 s to start the job, at a load of 77 on 32 cores. A profile put most of that in making and checking files on the host.
 
+**Part of an array passed for the whole.** A removed job stopped counting, so that its owner could let a held child go on. But a reader that was submitted after any removal, even of a success, silently got only what was left.
+Seeds 60000380 and 60005188 found it. We first blamed the check and reworded the manual, which left the wrong answer in place.
+
+| Removal | Now |
+|---|---|
+| Before the reader is submitted | The submission is refused, with the removed jobs' ids, unless a rerun stands for each. The ledger does not keep how a removed job ended, so this holds for failed ones too. |
+| While the reader waits or runs | As before, a success cannot be removed, and removing a failure lets the reader go on. |
+| Before the reader's rerun | It reads exactly what its first run read. If that run was cancelled while it waited, the rerun is treated as a new reader. |
+
+An input such as `job:17.{task}/PATH` is still taken, since a job whose own file is missing fails. So is `--after`, which reads nothing.
+
 ## Evidence
 
 `python -m drills.batches workflow` passes 1 GB from one job to four, and 1 GB from those to one. Each stage prints the hashes of what it read and wrote, and no two runs of a stage write the same bytes.

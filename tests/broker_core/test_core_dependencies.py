@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, SIGNER, Pool, refused
 from tidepool.broker.vault.questions import ListResults, ReadInputs
 from tidepool.model.errors import Code
-from tidepool.model.spec import FEATURES, Bundle
+from tidepool.model.spec import FEATURES, Bundle, Excerpt
 from tidepool.model.views import RerunRequest
 
 HOST = "north-a1"
@@ -95,6 +95,58 @@ def test_removing_an_arrays_failed_job_lets_the_child_go_on_without_it(pool):
     start(pool, child)
     [only] = ListResults(HOST, child, array, 0, 10).put_to(pool.core).results
     assert only.job == f"{array}.1"
+    assert not pool.end(child, code=1)
+    start(pool, rerun(pool, child))
+
+
+@pytest.mark.parametrize("code", [0, 1])
+def test_an_array_that_has_lost_a_job_cannot_be_read_as_a_whole(pool, code):
+    array = pool.submit(array=2)
+    finish(pool, gone := f"{array}.0", code)
+    finish(pool, left := f"{array}.1")
+    pool.core.control.remove("ada", gone)
+    fail_over(pool)
+    message = refused(Code.CONFLICT, pool.submit, job_data=(array,))
+    assert gone in message and f"job:{left}" in message
+    for path in ("", ".", "./", "{column}"):
+        refused(Code.CONFLICT, pool.submit, excerpts=(Excerpt(path, job=array),))
+    start(pool, pool.submit(job_data=(left,)))
+    start(pool, pool.submit(excerpts=(Excerpt(f"{left}/out", job=array),)))
+    start(pool, pool.submit(after=(array,)))
+
+
+def test_a_rerun_stands_for_a_removed_job_until_it_is_removed_too(pool):
+    array = pool.submit(array=2)
+    finish(pool, f"{array}.0", code=1)
+    finish(pool, f"{array}.1")
+    finish(pool, again := f"{rerun(pool, array)}.0")
+    pool.core.control.remove("ada", f"{array}.0")
+    start(pool, child := pool.submit(job_data=(array,)))
+    listing = ListResults(HOST, child, array, 0, 10).put_to(pool.core).results
+    assert [each.job for each in listing] == [again, f"{array}.1"]
+    assert not pool.end(child)
+    pool.core.control.remove("ada", again)
+    refused(Code.CONFLICT, pool.submit, job_data=(array,))
+
+
+def test_a_reader_that_was_cancelled_while_it_waited_is_not_rerun_on_what_is_left(pool):
+    child = pool.submit(job_data=(array := pool.submit(array=2),))
+    finish(pool, f"{array}.0")
+    refused(Code.CONFLICT, pool.core.control.remove, "ada", f"{array}.0")
+    pool.core.control.cancel("ada", child)
+    pool.core.control.remove("ada", f"{array}.0")
+    assert f"{array}.0" in refused(Code.CONFLICT, rerun, pool, child)
+
+
+def test_a_rerun_cannot_widen_its_inputs_to_an_array_that_has_lost_a_job(pool):
+    array = pool.submit(array=2)
+    finish(pool, f"{array}.0")
+    finish(pool, f"{array}.1")
+    pool.core.control.remove("ada", f"{array}.0")
+    finish(pool, child := pool.submit(excerpts=(Excerpt(f"{array}.1/out", job=array),)), code=1)
+    wider = RerunRequest(excerpts=(Excerpt("", job=array),))
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", child, wider)
+    start(pool, rerun(pool, child))
 
 
 def test_only_ones_own_earlier_jobs_can_be_parents(pool):

@@ -230,6 +230,7 @@ class Admission:
             if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed
                 spec = replace(spec, after=())
         self._dependencies.require_parents(user, spec)
+        self._dependencies.require_whole(spec, rerun_of)
         submission = replace(submission, spec=spec, is_waiting=bool(spec.parents))
         require_offered(demand, self._directory)
         for bundle, owner in submission.uploads.items():

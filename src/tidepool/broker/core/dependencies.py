@@ -59,6 +59,23 @@ class Dependencies:
                         )
                     self._jobs.owned(user, top)
 
+    def require_whole(self, spec: JobSpec, rerun_of: Family | None) -> None:
+        """What is left of an array must not pass for all of it. A rerun may read what its first run did."""
+        first = rerun_of.submission if rerun_of else None
+        accepted = _read_whole(first.spec) if first and first.gathered else set()
+        for name in sorted(_read_whole(spec) - accepted):
+            if "." in name or not self._jobs.numbered(int(name)).removed:
+                continue
+            parent = Parent(self._jobs, name)
+            runs = parent.runs()
+            if gone := [f"{name}.{task}" for task in parent.tasks if task not in runs]:
+                named = ", ".join(gone[:5]) + (f" and {len(gone) - 5:,} more" if gone[5:] else "")
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"The job would read only part of {name}, since you have removed {named}. Submit the "
+                    f"array again, or name each job to read, as in job:{next(iter(runs.values()))}.",
+                )
+
     def require_unchanged(self, gathered: dict[JobId, Bundle], spec: JobSpec) -> None:
         """A rerun sees what the first run saw, or is refused."""
         for name in spec.read_jobs:
@@ -179,3 +196,9 @@ class Dependencies:
             del self._part_of[number][name]
             if not self._part_of[number]:
                 del self._part_of[number]
+
+
+def _read_whole(spec: JobSpec) -> set[JobId]:
+    """Without the arrays of which it names single jobs, since it fails if one of those is missing."""
+    unnamed = (each.job for each in spec.excerpts if each.job and not each.path.startswith(f"{each.job}."))
+    return {*spec.job_data, *unnamed}

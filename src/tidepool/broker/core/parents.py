@@ -62,6 +62,10 @@ class Parent:
     def has_results_of(self, job: JobId) -> bool:
         return self.includes(task_of(job)) and self._decider(task_of(job)) == (job, JobState.SUCCEEDED)
 
+    def runs(self) -> dict[int, JobId]:
+        """The run that stands for each task that has any left."""
+        return {task: run[0] for task in self.tasks if (run := self._decider(task))}
+
     def results(self, first_task: int = 0) -> Iterator[JobResults]:
         """Only once it has succeeded."""
         for position in range(bisect_left(self.tasks, first_task) if self.is_array else 0, len(self.tasks)):
