@@ -3,12 +3,15 @@
 import asyncio
 import os
 import signal
+import subprocess
 import time
+from contextlib import suppress
 
 import pytest
 
 from tidepool import process_tree
 from tidepool.host.runtime.freezer.waking import wake
+from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot.calls import Calls
 from tidepool.host.runtime.snapshot.run import SnapshotRun
 
@@ -26,6 +29,17 @@ os.close(held)
 print("waiting", flush=True)
 os.read(awaited, 1)
 print("orphaned")
+"""
+# In vfork the first thread cannot stop, so the engine is still waiting for it when the process is killed.
+ENDING_ONCE_SEIZED = r"""
+#include <pthread.h>
+#include <unistd.h>
+int main(void) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, (void *)pause, NULL);
+    if (!vfork())
+        write(1, "ready\n", 6), read(0, &thread, 1), _exit(0);
+}
 """
 
 
@@ -83,6 +97,30 @@ async def test_a_process_that_is_killed_while_the_agent_holds_it_is_collected(st
         while state(sleeper) != "X":
             await asyncio.sleep(0.01)
         assert not (await job.finish()).outcome.is_success
+
+
+async def test_a_process_with_threads_that_ends_as_it_is_seized_holds_up_no_dump(start, tmp_path):
+    def is_seized():
+        return process_tree.read_fields(f"/proc/{threaded}/status")["TracerPid"] != "0"
+
+    compiler = ["gcc", "-w", "-pthread", "-xc", "-", "-o", tmp_path / "threaded"]
+    subprocess.run(compiler, input=ENDING_ONCE_SEIZED, text=True, check=True)
+    job = await start(
+        python="from subprocess import *; print(call('./threaded', stdin=PIPE)); move()",
+        inputs={"threaded": (tmp_path / "threaded").read_bytes()},
+    )
+    assert await job.until(lambda: job.launch.stdout.exists() and job.stdout)
+    threaded = process_tree.tree(job.sandbox._init())[-2]
+    saving = asyncio.create_task(job.save())
+    async with asyncio.timeout(60):
+        while not is_seized():
+            await asyncio.sleep(0.001)
+        os.kill(threaded, signal.SIGKILL)
+        with suppress(Declined):
+            await saving
+    assert await job.at_move()
+    job.go_on()
+    assert (await job.finish()).stdout == "ready\n-9\n"
 
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["where it ran", "restored"])

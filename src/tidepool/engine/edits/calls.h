@@ -164,11 +164,43 @@ static void park_if_in_call(struct interrupted *it)
 	park(it, regs, regs.rip - 2);
 }
 
+/* Of those interrupted early, but for one. Returns whether any still lives. */
+static bool collect_the_dead(pid_t spared)
+{
+	bool any_lives = false;
+
+	for (struct interrupted *it = interrupted; it; it = it->next) {
+		siginfo_t news = {};
+
+		if (!it->is_early || it->thread == spared)
+			continue;
+		waitid(P_PID, it->thread, &news, WEXITED | WNOHANG | WNOWAIT | __WALL);
+		if (news.si_code == CLD_EXITED || news.si_code == CLD_KILLED || news.si_code == CLD_DUMPED)
+			wait4(it->thread, NULL, __WALL, NULL), it->is_early = false;
+		any_lives |= it->is_early;
+	}
+	return any_lives;
+}
+
+/* The end of a process's first thread is told only once its tracer has collected the others. */
+static pid_t wait_for(pid_t thread, int *status, int flags, struct rusage *usage)
+{
+	pid_t got;
+
+	for (int nap = 10; !(got = wait4(thread, status, flags | WNOHANG, usage)); nap = min(2 * nap, 5000)) {
+		if (!collect_the_dead(thread))
+			return wait4(thread, status, flags, usage);
+		if (usleep(nap))
+			return -1;
+	}
+	return got;
+}
+
 /* Once a thread is interrupted it must be seen stopped, however late. Only a vfork or an exec may be given up on. */
 static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *usage)
 {
 	struct interrupted *it = interrupted_thread(thread);
-	pid_t got = wait4(thread, status, flags, usage);
+	pid_t got = wait_for(thread, status, flags, usage);
 	unsigned long arguments[2];
 
 	if (got < 0 && errno == EINTR) {
@@ -177,7 +209,7 @@ static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *
 		if (number == SYS_vfork || number == SYS_clone || number == SYS_clone3 || number == SYS_execve)
 			return errno = EINTR, -1;
 		alarm(0);
-		got = wait4(thread, status, flags, usage);
+		got = wait_for(thread, status, flags, usage);
 		alarm(opts.timeout);
 	}
 	if (it)
