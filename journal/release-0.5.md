@@ -17,9 +17,9 @@ All runs here were on one Debian 12 machine, each on two cores that it mostly sh
 | The demo from a clone, a wheel and a `git+file://` URL, as an ordinary user with no cached engine | Each verified its output. |
 | `scripts/test` as that user, with the files of the four tests that failed below, and the new files | 114 passed, and one failed as expected. The whole suite was not run again as that user. |
 
-`cold-start-without` met a race in the drill, which is still there. One thread runs `broker recover --without` whenever a broker asks for it, and repeats it until it succeeds.
+`cold-start-without` met a race in the drill. One thread ran `broker recover --without` whenever a broker asked for it, and repeated it until it succeeded.
 The other had meanwhile revoked that broker, so the command rightly said that it knew no such name. The pool had three ready brokers by then, but its jobs were never read back.
-It was not run again. It had passed at `84dceba7`. That thread should look at the brokers' state again before each repeat.
+It had passed at `84dceba7`. That thread now reads the brokers' state before each try, within the same 240 s. The same seed then met the same refusal, went on, and had all 17 jobs right.
 
 ## The README's two commands, at `6d9794e7`
 

@@ -199,14 +199,17 @@ class Machines:
     def _attend_to_cold_starts(self, over: threading.Event) -> None:
         """A kill while another broker is gone leaves no quorum, and `state` then says what to do."""
         while not over.wait(_LOOK_SECONDS):
-            gone = {folder.name for folder in self.folder.glob("aside/broker*")} - set(self.brokers)
-            for health in filter(
-                None, self.insist(lambda: self.new.json("brokers")).values() if gone else ()
-            ):
-                if (awaited := set(re.findall(r"--without (\w+)", health["state"]))) and awaited <= gone:
-                    without = (f"--without={name}" for name in awaited)
-                    self.step("broker", "recover", self.dir(health["name"]), *without)
-                    break
+            self.insist(self._recover_if_asked)
+
+    def _recover_if_asked(self) -> None:
+        """Each try reads `state` afresh, since the procedure may have revoked that broker meanwhile."""
+        gone = {folder.name for folder in self.folder.glob("aside/broker*")} - set(self.brokers)
+        for health in filter(None, self.new.json("brokers").values() if gone else ()):
+            if (awaited := set(re.findall(r"--without (\w+)", health["state"]))) and awaited <= gone:
+                without = [f"--without={name}" for name in awaited]
+                self.say(f"tidepool broker recover {health['name']} {' '.join(without)}")
+                self.new("broker", "recover", self.dir(health["name"]), *without)
+                return
 
     def _taken_out(self, names: tuple[str, ...]) -> list[Process]:
         self._new_and_running.difference_update(names)
