@@ -2,7 +2,7 @@
 
 import pytest
 
-from tidepool.client.saves import begin_save
+from tidepool.client import saves
 from tidepool.model import routes
 from tidepool.model.views import Saving
 
@@ -33,5 +33,16 @@ class Broker:
 )
 def test_an_earlier_request_does_not_answer_a_later_one(loses_the_host, saved, unsaved):
     broker = Broker(loses_the_host)
-    saving = begin_save(broker, "7")()
+    saving = saves.begin_save(broker, "7")()
     assert (broker.saved, saving.jobs, saving.unsaved) == (saved, 1, unsaved)
+
+
+def test_nor_does_one_that_outlasted_the_wait_for_it(monkeypatch):
+    def call(route, request, job):
+        if route is routes.SAVE:
+            monkeypatch.undo()  # the controller is back
+        return broker(route, request, job)
+
+    broker = Broker(loses_the_host=False)
+    monkeypatch.setattr(saves, "TROUBLE_SECONDS", 0)
+    assert (saves.begin_save(call, "7")().unsaved, broker.saved) == (1, ["earlier"])

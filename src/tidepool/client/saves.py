@@ -25,9 +25,10 @@ def begin_save(call: Caller, job: JobId, *, then_hold: bool = False) -> Callable
 
     def ask_afterwards() -> Saving:
         """A request would join the one in hand, whose snapshot may already have been taken."""
-        failed = awaited(call, job, earlier).failed - earlier.failed
+        missed = awaited(call, job, earlier).unsaved - earlier.failed
         saving = _ask(call, job, then_hold)()
-        return replace(saving, jobs=max(saving.jobs, failed), failed=max(saving.failed, failed))
+        failed = max(saving.failed, missed - saving.pending)
+        return replace(saving, jobs=max(saving.jobs, missed), failed=failed)
 
     return ask_afterwards
 
