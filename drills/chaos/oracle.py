@@ -376,7 +376,14 @@ class Oracle:
         if host.name == runner and record.needs.disk + self._captures[key][1].size > host.offer.total.disk:
             return
         is_wanted = any(self._may_want(other, host) for other in self.records.values() if other.id != job)
+        is_wanted |= any(self._lacks_disk(run) for run in self.runs.values() if run.machine.node == host.name)
         self._require(is_wanted, "rule 5", f"no job needs the disk that {job} takes on {host.name}")
+
+    def _lacks_disk(self, run: Run) -> bool:
+        """Whether it runs and its last snapshot found no room, as far as a controller may know."""
+        runner, lately = self.records[run.job].runner, self._world.clock.now - SHUNNED_SECONDS
+        is_runner = runner is not None and runner.ticket == run.ticket
+        return run.lacks_disk_until > lately and (is_runner or self._state_since[run.job] > lately)
 
     def _may_want(self, record: JobRecord, host: Desktop) -> bool:
         """Whether it suits that host, and waits or may have to move, as far as a controller may know."""

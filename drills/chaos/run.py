@@ -1,6 +1,7 @@
 """An instance, as the oracle knows it."""
 
 from dataclasses import dataclass
+from math import inf
 
 from drills.chaos.hardware import Hardware
 from drills.chaos.program import Lines, Program
@@ -25,3 +26,4 @@ class Run:
     mishap: str = ""  # what happened to it from outside
     platform: Platform | None = None  # its host's at its start, if it is saved as snapshots
     met_a_broken_host: bool = False
+    lacks_disk_until: float = -inf  # for its snapshots. It is infinite from a failure until the next success.

@@ -90,6 +90,24 @@ class SnapshotFaults:
     def mend(self) -> None:
         for machine in self._world.machines.values():
             machine.fails_restores = False
+        self._upgrade_for_exports()
+
+    def _upgrade_for_exports(self) -> None:
+        """An ended job's snapshot must be kept for as long as all the hosts that may have it are of 0.4.0."""
+        world = self._world
+        for record in world.oracle.records.values():
+            allowed = [
+                each
+                for each in world.machines.values()
+                if not each.is_revoked and world.oracle.lineage.admits(record.id, each.desktop.campus)
+            ]
+            keepers = [each for each in allowed if (record.id, record.checkpoint) in each.disk.written]
+            is_kept = keepers and not record.is_settled and record.saved and record.saved.platform
+            if is_kept and all(each.desktop.engine is Engine.OF_0_4 for each in allowed):
+                world.note("a host was upgraded to export a snapshot", record.id)
+                keepers[0].kill()
+                keepers[0].become(replace(keepers[0].desktop, engine=Engine.UNPROVEN))
+                keepers[0].start()
 
     def _change(self, machine: Machine, platform: Platform) -> None:
         engine = Engine.UNPROVEN if self._random.random() < 0.3 else Engine.PROVEN

@@ -1,6 +1,7 @@
 """Does what a host's core orders for one instance, and runs the imitated job."""
 
 from collections.abc import Callable, Coroutine
+from math import inf
 from typing import Any
 
 from msgspec.structs import replace
@@ -183,7 +184,10 @@ class Worker:
         if run.platform and agent.machine.declines and not order.end:
             self._world.note("a snapshot was declined")
             return agent.tell(events.CaptureFailed(*self._names, "It holds a device.", True, PAUSE_SECONDS))
-        if overtaken or not self._has_room_to_capture():
+        has_room = self._has_room_to_capture()
+        if self._order.spec.snapshots:
+            run.lacks_disk_until = min(run.lacks_disk_until, self._world.clock.now) if has_room else inf
+        if overtaken or not has_room:
             return agent.tell(events.CaptureFailed(*self._names))
         output, receipts = await self._upload(order.epoch, lines, order.committed)
         platform = (ANYWHERE if self._answers_at_once else None) if order.end else run.platform

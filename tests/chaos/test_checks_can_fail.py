@@ -218,6 +218,13 @@ def test_an_order_alone_does_not_make_a_copy_surplus(flaw):
         pool.oracle.overhear(other.node, News(job, record, pool.leader.stamp(), is_surplus=True))
 
 
+def test_a_runner_whose_snapshots_fit_needs_no_copy_to_leave():
+    pool = Pool(imitates_snapshots=True)
+    record = pool.oracle.records[job := pool.saved_job()]
+    with pytest.raises(Broken, match="no job needs"):
+        pool.oracle.overhear(pool.runner(job).node, News(job, record, pool.leader.stamp(), is_surplus=True))
+
+
 def test_a_hold_for_inputs_that_the_vault_refused_is_caught(monkeypatch):
     """No simulated fault loses inputs, so the pool itself has."""
 

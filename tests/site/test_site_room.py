@@ -250,3 +250,55 @@ def test_a_report_that_crosses_the_order_to_give_up_a_copy_makes_its_host_no_hol
     monkeypatch.setattr(Agent, "obey", report_first)
     pool.until(lambda: not third.disk.written, 600)
     assert len(pool.holders(job)) == 2 and third not in pool.holders(job)
+
+
+def test_a_new_controller_names_no_host_that_the_last_one_told_to_give_up_its_copy(monkeypatch):
+    def delay(agent, order):
+        if agent is third.agent and isinstance(order, News) and (order.is_surplus or delayed):
+            delayed.append(order)
+        else:
+            obey(agent, order)
+
+    pool = Pool((*desktops(2048, 2048), Desktop("far", "south", "south-a", architecture="none")))
+    third, obey, delayed = pool.machines["far"], Agent.obey, []
+    job = pool.saved_job()
+    assert third in pool.holders(job)
+    pool.call(lambda core: core.control.hold("ada", job))
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    monkeypatch.setattr(Agent, "obey", delay)
+    controller = pool.controllers["north-site"]
+    controller.core._campuses["north"].state.fleet.hosts["far"].cleared_for = "99"
+    pool.until(lambda: delayed, 600)
+    controller.process.kill()
+    controller.start()
+    pool.run(30)
+    obey(third.agent, delayed[0])
+    pool.until(lambda: not third.disk.written)
+    assert len(pool.holders(job)) == 2 and third not in pool.holders(job)
+
+
+@pytest.mark.parametrize("whose", ["its own", "another's"])
+def test_a_copy_leaves_a_host_where_it_takes_the_room_for_a_snapshot(whose):
+    stores = [Desktop(f"store{n}", "north", f"store{n}-lab", architecture="none") for n in range(2)]
+    pool = Pool((*desktops(2048, 100), *stores), imitates_snapshots=True)
+    roomy, small, _, last = pool.machines.values()
+    last.kill()
+    small.lend(False)
+    pool.run(5)
+    program = replace(LONG, size=48 * MIB)
+    pool.until_state(job := pool.submit(program), "running")
+    small.lend(True)
+    pool.until_saved(job)
+    pool.call(lambda core: core.control.hold("ada", job))
+    roomy.kill()
+    pool.run(30)
+    if whose == "its own":
+        pool.call(lambda core: core.control.release("ada", job))
+    else:
+        job = pool.submit(program)
+    pool.until(lambda: any(run.machine is small for run in pool.starts(job)))
+    grown(pool, job, 60)
+    pool.run(60)
+    assert pool.status(job).reason_code == "capture_failed"
+    last.start()
+    pool.until_saved(job)

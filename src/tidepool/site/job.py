@@ -274,6 +274,7 @@ class Job:
         self.asked_remote_at = -inf
         self.shed_at = -inf  # when a host was last told to give up a surplus copy
         self.shedding: dict[Host, Checkpoint] = {}  # who was told so, and has not yet said that it is gone
+        self.inherited: Checkpoint | None = None  # of which an earlier controller may have told any host so
         self.refused_export: set[Host] = set()
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
         self.greeted_by: tuple[Host, ...] = ()  # they are told its record when it is next looked at

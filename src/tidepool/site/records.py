@@ -41,9 +41,12 @@ class Records:
         ours = {news.record.id for news in everything}
         for job in [job for job in state.jobs.values() if job.id not in ours]:
             self._forget(job)
+        inherited = ours - state.jobs.keys()
         for news in everything:
             self.take(news)
         for job in state.jobs.values():
+            if job.id in inherited:
+                job.inherited, job.shed_at = job.record.checkpoint, state.clock.now
             job.changing = False
             self._reconciler.reconsider_move(job)
             state.invite(job)
@@ -112,6 +115,7 @@ class Records:
         state = self._state
         state.jobs[job.id] = job
         state.mark(job)
+        state.health.note_failed_restores(job)
         self._watch_named(job)
         for host in list(state.present.get(job.id, ())):
             state.unbook(host, job.id)
@@ -137,6 +141,7 @@ class Records:
             run.runner_changed(started_at if record.runner else None)
             job.save.runner_changed(started_at)
             self._pacer.runner_changed(job)
+            state.health.note_failed_restores(job)
         if record.runner != old.runner or record.state is JobState.HELD:
             run.ended_by_host = record.state is not JobState.HELD and record.reason_code in _OF_HOSTS
         if record.trial != old.trial:

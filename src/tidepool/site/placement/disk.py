@@ -28,6 +28,12 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
     return any(not host.has_base(job.id) and disk_for(job, host, state) < job.stored_size for host in others)
 
 
+def lacks_disk_to_capture(job: Job, runner: Host) -> bool:
+    """Its snapshots fail, and its host has set aside for them all the disk that copies leave."""
+    instance = job.instance_on(runner) if runner.room.free.disk == 0 else None
+    return bool(instance and instance.trouble and not instance.is_declined and job.spec.snapshots)
+
+
 def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:
     """For its directory and its copy together."""
     copy = _copy_bytes(job, host, holders)

@@ -184,12 +184,17 @@ class Candidates:
     ) -> Host | None:
         state, record, runner = self._state, job.record, self._state.runner_of(job)
         barred = [runner] if runner and job.instance_on(runner) else []
+        is_move = runner is not None and runner.in_touch and bool(barred)
         barred += state.named(job.run.reserved)
         if record.faults and state.health.bars_faults(job):
             barred += state.named(record.faults)
-        return self._placement.runner(
-            job, holders, patience, lambda host: host in barred or (no_better is not None and no_better(host))
-        )
+
+        def is_barred(host: Host) -> bool:
+            if host in barred or (is_move and state.health.bars_move(job, host)):
+                return True
+            return no_better is not None and no_better(host)
+
+        return self._placement.runner(job, holders, patience, is_barred)
 
     def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
         job.run.candidate = Candidate(host, job.record.checkpoint)

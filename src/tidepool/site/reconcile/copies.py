@@ -13,6 +13,7 @@ from tidepool.site.links.transfers import Shipping, Transfers
 from tidepool.site.placement.disk import (
     disk_shared_with_copy,
     disk_that_no_host_lends,
+    lacks_disk_to_capture,
 )
 from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile.holders import HOLDERS, Holders
@@ -154,7 +155,8 @@ class Copies:
         surplus = [host for host in holders if host.is_in_the_way(job.id) and host not in needed]
         is_running = runner is state.runner_of(job) and record.state is JobState.RUNNING
         if runner and is_running and runner in holders and runner.name not in record.holders:
-            surplus += [runner] if disk_shared_with_copy(job, runner, holders) else []
+            is_cramped = disk_shared_with_copy(job, runner, holders) or lacks_disk_to_capture(job, runner)
+            surplus += [runner] if is_cramped else []
         named = [host for host in holders if host.name in record.holders and host is not runner]
         if (
             surplus
@@ -173,8 +175,12 @@ class Copies:
                 state.order(host, Ask(job.id))
 
     def _may_have_shed(self, job: Job, checkpoint: Checkpoint, host: Host) -> bool:
-        """Its report may have crossed the order. One that is needed again is believed after a while."""
-        if job.shedding.get(host) != checkpoint:
+        """Its report may have crossed the order. One that is needed again is believed after a while.
+
+        An earlier controller's order can still be on its way only to a host of another campus.
+        """
+        is_doubted = not host.local and job.inherited == checkpoint and host.name not in job.record.holders
+        if job.shedding.get(host) != checkpoint and not is_doubted:
             return False
         answered_by = job.shed_at + self._state.tuning.recheck_seconds
         return not (host in job.save.holders and self._state.clock.reached(answered_by))

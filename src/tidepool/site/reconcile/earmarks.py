@@ -49,6 +49,7 @@ class Earmarks:
         self._state = state
         self._hosts: dict[JobId, list[Host]] = {}  # that are kept or being cleared
         self._guests: dict[tuple[JobId, Host], tuple[Resources, float]] = {}  # and until when
+        self._cramped: dict[JobId, Host] = {}
 
     @property
     def slots(self) -> int:
@@ -59,7 +60,7 @@ class Earmarks:
     def afresh(self) -> Iterator[None]:
         """Call `keep` within this, for the most urgent job first."""
         before = {host: (host.earmarks, host.cleared_for) for host in self._all()}
-        self._hosts = {}
+        self._hosts = {job: [host] for job, host in self._cramped.items()}
         for host in before:
             host.earmarks, host.guests, host.misfits = {}, set(), set()
         yield
@@ -129,6 +130,13 @@ class Earmarks:
             if nearest not in before:
                 self._state.mark(job)
         return hosts
+
+    def clear_for_snapshot(self, job: JobId, runner: Host | None) -> None:
+        """Other jobs' copies are to leave its runner. With None, they may stay again."""
+        if runner:
+            self._cramped[job] = runner
+        else:
+            self._cramped.pop(job, None)
 
     def keep_for_guests(self) -> None:
         state = self._state

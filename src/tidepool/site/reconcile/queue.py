@@ -10,6 +10,7 @@ from tidepool.model.job import Cause
 from tidepool.model.site_messages import MOST_MISFITS
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.placement.scoring import labs_for
 from tidepool.site.reconcile.earmarks import Earmarks
 from tidepool.site.reconcile.far_earmarks import gather_afar
 from tidepool.site.reconcile.moves import Move
@@ -220,5 +221,9 @@ class SlotQueue:
         state = self._state
         if not (job.is_restore or state.health.last_failure(job)):
             return 0.0
+        likeliest_first = labs_for(state, job.platform, state.fleet.home_labs) + state.fleet.home_labs
+        hosts = (host for lab in likeliest_first for host in lab.hosts if not host.is_revoked)
+        if job.platform and not any(map(job.could_run_on, hosts)):  # even one that is away or drained
+            return inf
         waited = state.clock.now - self._waiters[job].since if job in self._waiters else 0.0
         return max(self.wait_of_last(len(self._waiters) + 1), waited, state.tuning.quick_move_seconds)

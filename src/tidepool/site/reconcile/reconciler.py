@@ -9,6 +9,7 @@ from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.prefetch import Prefetch
 from tidepool.site.links.results import Results
 from tidepool.site.links.transfers import Transfers
+from tidepool.site.placement.disk import lacks_disk_to_capture
 from tidepool.site.placement.holders import HolderPlacement
 from tidepool.site.placement.runners import RunnerPlacement
 from tidepool.site.reconcile.candidates import Candidates
@@ -72,6 +73,7 @@ class Reconciler:
 
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
+        self.queue.earmarks.clear_for_snapshot(job.id, None)
         for part in (
             self._results,
             self.exports,
@@ -86,6 +88,8 @@ class Reconciler:
         record, runner = job.record, self._state.runner_of(job)
         self._candidates.discard_strays(job)
         self._results.step(job, runner)
+        is_cramped = runner is not None and lacks_disk_to_capture(job, runner)
+        self.queue.earmarks.clear_for_snapshot(job.id, runner if is_cramped else None)
         if record.runner and runner:
             self._running.step(job, record.runner, runner)
         elif record.state is JobState.HELD or record.state in FINAL_STATES or record.awaits_turn:

@@ -48,7 +48,8 @@ class Admission:
         young = state.clock.now - 1.5 * state.tuning.first_save_seconds  # an older one may need no link
         owed = unknown = 0
         for job in state.jobs.values():
-            if not job.size and job.save.safe_at > young:
+            awaits_retry = job.record.faults and not job.record.runner  # and will likely save nothing
+            if not job.size and job.save.safe_at > young and not awaits_retry:
                 unknown += 1
             elif self._weighed.get(job) is not (job.size > 0) and (job.size or job.record.runner):
                 self._weigh(job)

@@ -13,7 +13,7 @@ from math import inf
 from typing import NamedTuple
 
 from tidepool.model.host_messages import InstanceReport, TransferFault
-from tidepool.model.ids import JobId, Ticket, UserName, submission_of
+from tidepool.model.ids import HostName, JobId, Ticket, UserName, submission_of
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.reasons import HostReason
 from tidepool.policy.tuning import Tuning
@@ -25,6 +25,7 @@ REPEATED = 3  # so many failures with no success between them are a pattern
 PERSISTENT = 6  # and so many will not go away
 MOST_DOUBLINGS = 20
 START_SECONDS = 1.0
+LONGEST_BACKOFF_AFTER_SAVE = 60.0  # seconds. A job that saves between its failures is getting somewhere.
 _SOURCES_FAULTS = (TransferFault.BAD_SOURCE, TransferFault.NO_BASE)
 FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
 
@@ -119,6 +120,7 @@ class Health:
         self._labs: dict[Lab, _LabHealth] = {}
         self._quarantined: dict[Host, _Quarantine] = {}
         self._changed: dict[Host, None] = {}
+        self._no_moves_until: dict[tuple[JobId, HostName], float] = {}  # kept when the job leaves the campus
 
     # Hosts and labs
 
@@ -140,6 +142,7 @@ class Health:
         """The next job that a released host gets is its probe."""
         for host in [host for host, each in self._quarantined.items() if each.until <= self._clock.now]:
             self._release(host)
+        self._no_moves_until = {key: at for key, at in self._no_moves_until.items() if at > self._clock.now}
         stale = self._clock.now - self._tuning.longest_quarantine_seconds
         for job in [job for job, known in self._jobs.items() if known.touched_at < stale]:
             del self._jobs[job]
@@ -155,6 +158,14 @@ class Health:
             known is not None
             and max(known.until.get(host, -inf), known.until.get(host.lab, -inf)) > self._clock.now
         )
+
+    def note_failed_restores(self, job: Job) -> None:
+        """Call it when the job gets a runner, whose first save will take them out of the record."""
+        for name in job.record.failed_restores:
+            self._no_moves_until[job.id, name] = self._clock.now + self._tuning.stay_seconds
+
+    def bars_move(self, job: Job, host: Host) -> bool:
+        return self._no_moves_until.get((job.id, host.name), -inf) > self._clock.now
 
     def retry_at(self, job: Job) -> float:
         """When it next stops avoiding a host."""
@@ -236,7 +247,7 @@ class Health:
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
         known.recent_exits += kind is Kind.EXIT
-        self._count(known, host)
+        self._count(known, host, LONGEST_BACKOFF_AFTER_SAVE if own_save else inf)
         if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not own_save:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
             if kind is not Kind.SET_UP:
@@ -435,9 +446,9 @@ class Health:
         labs = {each.host.lab for each in failures} - started
         return {lab for lab in labs if self._jobs[job.id].counts[lab] >= REPEATED}
 
-    def _count(self, known: _JobHealth, host: Host) -> None:
+    def _count(self, known: _JobHealth, host: Host, most_seconds: float = inf) -> None:
         """The job backs off from the host at once, and from the lab once failures there are a pattern."""
-        first, longest = self._tuning.backoff_seconds, self._tuning.longest_backoff_seconds
+        first, longest = self._tuning.backoff_seconds, min(most_seconds, self._tuning.longest_backoff_seconds)
         on_host = known.counts[host] = known.counts.get(host, 0) + 1
         in_lab = known.counts[host.lab] = known.counts.get(host.lab, 0) + 1
         known.until[host] = self._clock.now + doubled(first, on_host, longest)
