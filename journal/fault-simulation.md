@@ -144,10 +144,10 @@ Seeds 60000000 to 60009999 ran once each at df1c768e, in blocks of ten over thes
 
 | Seeds | Check | Finding |
 |---|---|---|
-| 60001418, 60007013 | The duty to save | The pool's fault: [2758](bugs/2758-a-snapshot-outgrows-its-host.md) |
-| 60005211, 60006015, 60007813 | The duty to start, and no spinning | Open: [2760](bugs/2760-waits-after-failed-starts.md) |
+| 60001418, 60007013 | The duty to save | Copies took a snapshot's room, which is since fixed: [2758](bugs/2758-a-snapshot-outgrows-its-host.md) |
+| 60005211, 60006015, 60007813 | The duty to start, and no spinning | Since fixed: [2760](bugs/2760-waits-after-failed-starts.md) |
 | 60000380, 60005188 | A child reads exactly its parents' results | A wrong answer, which we first took for the check's fault. The owner removed jobs of an array, and then submitted its reader, which got only those that were left. Such a submission is [now refused](workflows.md#what-failed). |
-| 60005636 | Nothing is left behind | The check's fault. A cancelled job was bound to a campus whose only host left was of 0.4.0, and could not export its snapshot. The copy was rightly kept. |
+| 60005636 | Nothing is left behind | The check's fault. A cancelled job was bound to a campus whose only host left was of 0.4.0, and could not export its snapshot. The copy was rightly kept. Excusing it would have hidden real leaks, so the run now upgrades one holder, and still asks that nothing is left. |
 
 Crowded pools with snapshots fail once in a hundred, so more seeds of that kind would find more.
 

@@ -13,7 +13,10 @@ The tables also have 423013 and 426106, which ran without `--networks`, and 303,
 | 426106 | `--snapshots --crowd --dear-writes` | A campus of two labs takes jobs no faster than its uplink carries first copies. It also counted those that stayed at home. | It does not. |
 | 303 | `--snapshots --restricted` | An ended job's snapshot lay on two hosts of 0.4.0, which cannot export it. The only able hosts were in the second holder's lab. The first holder was swapped for itself each time, so the second's turn never came. | Both are tried, and only for a host that can export. |
 | 50000015 | `--snapshots --crowd` | A job failed with a delta in hand whose base, a draft, was gone. To rescue it, the controller sent a holder the saved checkpoint that it had, 200 times a turn. | Such a rescue is given up, and no host is sent what it has. |
-| 50003162 | `--snapshots --dear-writes` | **Against rule 5.** A third copy was ordered off a disk. An earlier report from that host crossed the order, so the ledger named it as a holder again, just as it deleted the copy. Two other labs had theirs. | Such a host is not named until it reports the copy gone, or is needed as a holder and has had time to answer. A new controller does not know of the order. |
+| 50003162 | `--snapshots --dear-writes` | **Against rule 5.** A third copy was ordered off a disk. An earlier report from that host crossed the order, so the ledger named it as a holder again, just as it deleted the copy. Two other labs had theirs. | Such a host is not named until it reports the copy gone, or is needed as a holder and has had time to answer. |
+
+A new controller does not know of such an order, and a scripted failover broke rule 5 again. Its own hosts have dropped their old connections, but an order to another campus may still be on its way. So, until the job next saves, it treats every unnamed holder there as if it had been told.
+This is still a matter of time, and no proof: a host that is needed again is believed after 10 s, and a job that changes campus takes no word of the order along. A proof would need the ledger to record each order.
 
 **The checks' faults.** Each has a test in `tests/chaos/test_checks_are_fair.py`.
 

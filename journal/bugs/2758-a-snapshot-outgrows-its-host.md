@@ -12,6 +12,8 @@ Without it, 414028 failed, of seeds 414020 to 414059 with `--streams --crowd --s
 **The simulation** again holds no snapshot in memory. It excuses an unsaved job only if its `disk` and its state together are all that the host lends. So it still objects if copies or other jobs take the room.
 
 It did, in 2 of 500 fresh seeds with `--networks --snapshots --streams --crowd`. Both had a state of 60 MiB, on a host with 80 beyond the job's `disk`. In 60001418 a held job's copy took 32 of those, and in 60007013 the copy that the job was restored from took 60.
-Copies are moved for a job that waits to start, and not for one that cannot be captured. That is the part to fix first.
 
-**Test.** An expected failure in `tests/site/test_site_open_bugs.py`. Its state would not fit with the 128 MiB either.
+**That part is fixed.** If a snapshot fails on a host that reports no free disk, other jobs' copies leave, as they do for a job that waits to start. So does the job's own. Each goes only once two other labs have it, so one with nowhere to go stays.
+The controller cannot tell why a snapshot failed, so it may move copies in vain. The simulation's check of surplus copies now accepts this reason, but only where a snapshot really found no room.
+
+**Tests.** That part's are in `tests/site/test_site_room.py`. The rest is an expected failure in `tests/site/test_site_open_bugs.py`, whose state would not fit with the 128 MiB either.
