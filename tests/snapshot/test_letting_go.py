@@ -14,6 +14,7 @@ from tidepool.host.runtime.freezer.waking import wake
 from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot.calls import Calls
 from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.model.job import Cause
 
 ORPHANING = """
 import mmap, os
@@ -151,6 +152,22 @@ async def test_a_job_ends_though_the_engine_woke_from_a_pause_before_its_reaper(
     job.go_on()
     result = await asyncio.wait_for(job.finish(), 60)
     assert result.outcome.is_success and result.stdout == "done\n"
+
+
+async def test_a_restore_that_fails_after_a_pause_is_not_blamed_on_the_snapshot(start, monkeypatch):
+    async def pause(run, init):
+        process_tree.stop_tree(init)
+        wake([init])
+
+    job = await start(python="move()")
+    assert await job.at_move()
+    saved = await job.save()
+    (saved.directory / "image" / "inventory.img").unlink()
+    await job.restore(saved)
+    assert (await job.sandbox.next_event()).cause is Cause.CANNOT_RESTORE
+    monkeypatch.setattr(SnapshotRun, "_before_start", pause)
+    await job.restore(saved)
+    assert (await job.sandbox.next_event()).cause is Cause.LOST
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/2931-pause-uses-up-a-timeout.md")

@@ -119,12 +119,18 @@ def main(
             init.withdraw()
             snapshots.restore(traps.listen(identity.shim, identity.places, watchers, exits))
     except criu.Crashed as error:
-        init.end(f"cannot_restore the engine ended with {error}")
+        _give_up(f"cannot_restore the engine ended with {error}")
     except Exception as error:
-        init.end(f"{failure} {_describe(error)}")
+        _give_up(f"{failure} {_describe(error)}")
     init.report("started")
     exits.command, reads = str(snapshots.command), DiskReads()
     init.end(init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads)))
+
+
+def _give_up(report: str) -> None:
+    """The engine takes a stop of its children for a failure, so that says nothing of the snapshot."""
+    was_paused = init.signal.SIGCONT in init.signal.sigpending()
+    init.end(f"signalled {init.signal.SIGCONT}" if was_paused else report)
 
 
 def _has_ended(command: int) -> bool:
