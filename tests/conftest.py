@@ -1,3 +1,5 @@
+import asyncio
+import gc
 import os
 import subprocess
 import sys
@@ -23,6 +25,10 @@ def pytest_asyncio_loop_factories(config, item):
 def pytest_collection_modifyitems(items):
     """The slowest go first, or the other workers would end up waiting for them."""
     items.sort(key=lambda item: (item.path.name != "test_vm_pool.py", item.path.parent.name != "vm"))
+
+
+def pytest_collection_finish():
+    gc.freeze()  # or each full collection would stop some test for 0.2 s
 
 
 @pytest.fixture
@@ -65,6 +71,7 @@ def pacers_clock(monkeypatch):
 
         async def sleep(self, seconds):
             self.now += seconds + 0.001
+            await asyncio.sleep(0)
 
     clock = Clock()
     monkeypatch.setattr(pacer, "time", clock)

@@ -1,12 +1,12 @@
 """A real broker with no hosts, so that every job stays in the queue."""
 
 import itertools
-import socket
 import subprocess
 import sys
 
 import pytest
 
+from tests.addresses import free_address
 from tidepool.client import Client
 from tidepool.client.deployment import ADMIN_FILE, init_pool
 from tidepool.config.node_file import BrokerSettings, NodeFile
@@ -18,9 +18,7 @@ _numbers = itertools.count()
 @pytest.fixture(scope="session")
 def admin(tmp_path_factory):
     path = tmp_path_factory.mktemp("api") / "broker"
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    init_pool(path, "broker", "north", NodeFile(address, broker=BrokerSettings(max_queued=MAX_QUEUED)))
+    init_pool(path, "broker", "north", NodeFile(free_address(), broker=BrokerSettings(max_queued=MAX_QUEUED)))
     with subprocess.Popen([sys.executable, "-m", "tidepool.cli", "broker", "run", path]) as broker:
         try:
             with Client(path / ADMIN_FILE) as client:

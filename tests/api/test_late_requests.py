@@ -4,7 +4,6 @@ import http.client
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +11,7 @@ from contextlib import closing
 
 import pytest
 
+from tests.addresses import free_address
 from tidepool.client import Client, Code, JobSpec, JobState, TidepoolError
 from tidepool.client.deployment import ADMIN_FILE, init_pool
 from tidepool.client.transport import Transport
@@ -168,8 +168,7 @@ def test_a_plain_caller_follows_the_manual(ada):
 
 
 def test_an_unnamed_change_is_dropped_if_its_caller_left_while_the_broker_was_paused(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        init_pool(tmp_path / "b", "broker", "north", NodeFile(f"127.0.0.1:{probe.getsockname()[1]}"))
+    init_pool(tmp_path / "b", "broker", "north", NodeFile(free_address()))
     with subprocess.Popen([sys.executable, "-m", "tidepool.cli", "broker", "run", tmp_path / "b"]) as broker:
         try:
             with Client(tmp_path / "b" / ADMIN_FILE) as admin:

@@ -53,8 +53,9 @@ def test_a_pool_comes_back_with_its_jobs_and_can_grow_to_three_brokers(tidepool,
     ]
     with Client(folder / "client.toml") as client:
         job = client.wait(client.submit(JobSpec(("echo", "kept")))).id
+    processes = [Process.find(node["pid"]) for node in before.values()]
     tidepool("local", "down", folder)
-    assert not any(Process.find(node["pid"]) for node in before.values())
+    assert not any(process.is_alive for process in processes)
 
     tidepool("local", "up", folder, "--brokers", 3)
     after = nodes(tidepool, folder)

@@ -23,9 +23,9 @@ for _ in range(4):
     os.write(file, b"x" * (6 << 20))
     libc.mmap(None, ctypes.c_size_t(6 << 20), 1, 1, file, ctypes.c_long(0))
     os.close(file)
-time.sleep(8)
+time.sleep(60)
 """
-OPEN = "file = tempfile.TemporaryFile(); file.write(b'x' * (24 << 20)); file.flush(); time.sleep(8)"
+OPEN = "file = tempfile.TemporaryFile(); file.write(b'x' * (24 << 20)); file.flush(); time.sleep(60)"
 AFTER_MAIN = """
 def work():
     time.sleep(0.2); {}; os._exit(0)
@@ -52,7 +52,7 @@ def refusing(monkeypatch, name, ending_with):
 
 @pytest.mark.parametrize(
     ("work", "cause"),
-    [("x = b'x' * (200 << 20); time.sleep(8)", Cause.MEMORY_LIMIT), (OPEN, Cause.DISK_LIMIT)],
+    [("x = b'x' * (200 << 20); time.sleep(60)", Cause.MEMORY_LIMIT), (OPEN, Cause.DISK_LIMIT)],
 )
 async def test_a_job_whose_first_thread_has_ended_is_held_to_its_limits(start, work, cause):
     assert (await ending(start, AFTER_MAIN.format(work), memory=64 * MIB, disk=16 * MIB)).cause is cause
@@ -88,7 +88,7 @@ for _ in range(12):
     address = libc.shmat(libc.shmget(0, 8 << 20, 0o600), None, 0)
     ctypes.memset(address, 1, 8 << 20)
     libc.shmdt(ctypes.c_void_p(address))
-time.sleep(2)
+time.sleep(60)
 """
     assert (await ending(start, source, memory=64 * MIB)).cause is Cause.MEMORY_LIMIT
 

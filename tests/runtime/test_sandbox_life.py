@@ -16,6 +16,7 @@ from tidepool.host.runtime.freezer import calls
 from tidepool.host.runtime.freezer.calls import IS_X86_64
 from tidepool.host.runtime.freezer.waking import wake
 from tidepool.host.runtime.interface import OutputPositions, SafePoint
+from tidepool.local.processes import Process
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
 
@@ -33,8 +34,13 @@ def processes(job):
     return job.sandbox._run.pids()
 
 
-def is_alive(pid):
-    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "Z")[0] not in "ZX"
+def living(pids):
+    """Each with its start time, as a stranger may have its pid within seconds of its end."""
+    return list(filter(None, map(Process.find, pids)))
+
+
+def have_ended(family):
+    return not any(each.is_alive for each in family)
 
 
 async def until(condition):
@@ -210,10 +216,10 @@ async def test_exit_85_empties_the_sandbox_and_starts_again_in_place(start):
         "echo run; [ -e again ] && exit; touch again; setsid sleep 600 & " + OFFER + "; exit 85"
     )
     await job.reach_safe_point()
-    before = processes(job)
+    before = living(processes(job))
     await job.sandbox.resume()
     assert await job.sandbox.next_event() == SafePoint(exited=True)
-    assert not any(map(is_alive, before))
+    assert before and have_ended(before)
     assert await job.sandbox.freeze() == OutputPositions(4, 0)
     assert await job.sandbox.stayed_frozen()
     assert await job.finish() == SUCCESS
@@ -250,11 +256,11 @@ async def test_a_job_that_floods_its_descriptors_can_still_be_frozen_and_killed(
     job = await start("yes >&$TIDEPOOL_FD & cat /dev/zero")
     await job.reach_safe_point()
     assert (await job.sandbox.freeze()).stdout == job.launch.stdout.stat().st_size
-    before = processes(job)
+    before = living(processes(job))
     await job.sandbox.kill()
     assert (await job.sandbox.next_event()).cause is Cause.LOST
     assert await job.sandbox.freeze() is None
-    assert not any(map(is_alive, before))
+    assert before and have_ended(before)
     assert not job.launch.scratch.exists()
 
 
@@ -348,13 +354,13 @@ async def test_sandboxes_die_with_the_agent(tmp_path, paused):
     with subprocess.Popen([sys.executable, "-c", AGENT, tmp_path], stdout=subprocess.PIPE) as agent:
         try:
             assert b"SafePoint" in agent.stdout.readline()
-            family = process_tree.tree(agent.pid)
+            family = living(process_tree.tree(agent.pid))
             if paused:
-                assert set(process_tree.stop_tree(agent.pid)) >= set(family)
+                assert set(process_tree.stop_tree(agent.pid)) >= {each.pid for each in family}
         finally:
             agent.kill()
     assert len(family) >= 5
-    await until(lambda: not any(map(is_alive, family)))
+    await until(lambda: have_ended(family))
 
 
 async def test_a_probe_passes_and_leaves_nothing(tmp_path):

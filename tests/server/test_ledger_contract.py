@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
+from tests.addresses import free_address
 from tidepool.broker.ledger import etcd, spare
 from tidepool.broker.ledger.etcd import EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway, put
@@ -30,15 +31,10 @@ from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.upkeep import Upkeep
 from tidepool.broker.tasks import first_of, until
 from tidepool.config.node_file import NodeFile
-from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.http import client_session
 from tidepool.net.tls import client_context
 from tidepool.node.create import found_pool
-
-
-def free_address():
-    return new_plan(regular_fleet(1, 0)).nodes()[0].settings.listen
 
 
 @asynccontextmanager

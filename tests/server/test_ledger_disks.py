@@ -14,7 +14,8 @@ from contextlib import closing, suppress
 import pytest
 
 from tests.acceptance import test_file_systems
-from tests.server.test_ledger_contract import free_address, one_member
+from tests.addresses import free_address
+from tests.server.test_ledger_contract import one_member
 from tidepool.broker.ledger import spare
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.etcd import barrier

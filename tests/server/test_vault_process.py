@@ -9,6 +9,7 @@ from contextlib import closing, contextmanager
 
 import pytest
 
+from tests.addresses import free_address
 from tidepool import process_tree
 from tidepool.client import Client
 from tidepool.client.deployment import ADMIN_FILE, init_pool
@@ -25,9 +26,7 @@ COMMAND = "import runpy; runpy.run_module('tidepool.cli', run_name='__main__')"
 
 @contextmanager
 def running(path, before="pass"):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    init_pool(path, "broker", "north", NodeFile(address))
+    init_pool(path, "broker", "north", NodeFile(free_address()))
     command = [sys.executable, "-c", f"{before}; {COMMAND}", "broker", "run", path]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as broker:
         try:

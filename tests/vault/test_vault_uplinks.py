@@ -175,7 +175,7 @@ async def test_downloads_that_wait_for_an_uplink_hold_up_no_user(one, gate, monk
     await download
 
 
-async def test_a_small_blob_passes_a_queue_of_large_ones():
+async def test_a_small_blob_passes_a_queue_of_large_ones(pacers_clock):
     links, passed = uplinks.Uplinks("b1"), []
     links.take(Shares(tuple((way, 1 << 28) for way in WAYS), {"b1": "north"}))
 
