@@ -114,10 +114,13 @@ def test_a_forgotten_change_is_never_taken_for_a_new_one(why, restarts, monkeypa
     assert [each for each in desk.done if each[0] == "a"] == [("a", 1), ("a", 2)]
 
 
-@pytest.mark.xfail(strict=True, raises=NeedsPositionError, reason="2991")
-def test_a_new_leader_takes_a_plain_change_to_what_nobody_has_touched():
+def test_a_new_leader_names_the_least_position_that_a_plain_change_needs():
     desk = Desk()
     position = desk.position
     desk.change("a", 1, ("other", ""))
     desk.restart()
-    assert desk.core.callers.in_order(position, b"new", [THING], lambda: True)
+    with pytest.raises(NeedsPositionError) as refusal:
+        desk.core.callers.in_order(position, b"new", [THING], lambda: True)
+    with pytest.raises(NeedsPositionError):
+        desk.core.callers.in_order(refusal.value.least - 1, b"new", [THING], lambda: True)
+    assert desk.core.callers.in_order(refusal.value.least, b"new", [THING], lambda: True)

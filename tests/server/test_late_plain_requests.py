@@ -85,3 +85,26 @@ def test_changes_in_turn_and_copies_need_no_repeat_and_an_idle_connection_needs_
                         assert post(config, f"/v1/jobs/{job}/{verb}", line=line) == 200
                 client.hold(job)
                 assert [post(config, f"/v1/jobs/{job}/release", line=kept) for _ in range(2)] == [503, 200]
+
+
+def test_a_client_that_keeps_many_connections_is_refused_once_by_each_broker(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+
+    def kept(config, program):
+        line = stack.enter_context(connect(config))
+        line.request("GET", "/v1/broker", headers={"Authorization": f"Bearer {config.token}", **program})
+        line.getresponse().read()
+        return line
+
+    def release(config, line):
+        return post(config, f"/v1/jobs/{job}/release", line=line)
+
+    with pool.client() as client, ExitStack() as stack:
+        job = client.submit(JobSpec(("true",)))
+        for config in map(pool.config, pool.names):
+            lines, bystander = [kept(config, {}) for _ in range(10)], kept(config, {"User-Agent": "another"})
+            client.hold(job)
+            first = lines.pop(0)
+            assert [release(config, line) for line in (first, bystander, first)] == [503, 503, 200]
+            assert [line.sock.recv(1) for line in lines] == [b""] * len(lines)

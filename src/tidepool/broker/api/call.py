@@ -8,6 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from tidepool.broker.api.access import audited
+from tidepool.broker.api.dates import LEAST_POSITION_HEADER
 from tidepool.broker.api.subjects import subject_of_key, subjects_of
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.callers import ChangeId, ForgottenError, NeedsPositionError
@@ -75,6 +76,8 @@ class Call:
             except ForgottenError as error:
                 return error, FORGOTTEN
             except NeedsPositionError as error:
+                if self.change_id is None:
+                    self.answer_headers[LEAST_POSITION_HEADER] = str(error.least)
                 return error, str(core.callers.position)
             if isinstance(outcome, Problem):
                 return outcome.error(), str(core.callers.position)

@@ -4,8 +4,10 @@ A caller sends a request only after the TLS handshake, and after the answer to i
 after any position that this broker knew of by then. See journal/bugs/102-late-requests-are-carried-out.md.
 """
 
+import asyncio
 import ssl
 from collections.abc import Callable
+from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 from aiohttp import web
@@ -14,12 +16,22 @@ from aiohttp.typedefs import Handler
 from tidepool.broker.api.requests import position_shown
 from tidepool.model.routes import CHANGE_HEADER, POSITION_HEADER
 
+LEAST_POSITION_HEADER = "Tidepool-Least-Position"  # with the refusal of a change that was dated too early
+FEW_CONNECTIONS = 4  # cost few repeats, and their client may be too simple to notice that one has closed
+
+
+class _Idle(NamedTuple):
+    client: int  # a hash of its address, token and program
+    date: int
+    transport: asyncio.Transport
+
 
 class ConnectionDates:
     def __init__(self, tls: ssl.SSLContext, known_position: Callable[[], int]) -> None:
         self._known_position = known_position
         self._last_answered = 0  # on a follower, this is often the later
         self._dates: WeakKeyDictionary[object, int] = WeakKeyDictionary()
+        self._idle: dict[asyncio.Task[None], _Idle | None] = {}  # by each connection's task; None while busy
         # At the client's hello, since the handshake's last message can be delayed along with the request.
         tls.sni_callback = lambda connection, _name, _context: self._date(connection)
 
@@ -32,12 +44,36 @@ class ConnectionDates:
 
     @web.middleware
     async def renew(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.task not in self._idle:
+            request.task.add_done_callback(self._idle.pop)
+        self._idle[request.task] = None
         response = await handler(request)
         if (position := response.headers.get(POSITION_HEADER, "")).isdecimal():
             self._last_answered = int(position)
         if not response.prepared and (connection := request.get_extra_info("ssl_object")):
             self._date(connection)
+            if request.transport and request.task in self._idle:
+                self._idle[request.task] = _Idle(_client(request), self._dates[connection], request.transport)
+        if least := response.headers.get(LEAST_POSITION_HEADER):
+            self._close_outdated(request, int(least))
         return response
+
+    def _close_outdated(self, refused: web.Request, least: int) -> None:
+        """Or each repeat could take another of its client's kept connections, and be refused again."""
+        if POSITION_HEADER in refused.headers:  # as from a follower, whose connections date nothing
+            return
+        client = _client(refused)
+        outdated = [
+            each.transport
+            for task, each in self._idle.items()
+            if each and each.client == client and each.date < least and task is not refused.task
+        ]
+        for transport in outdated if len(outdated) > FEW_CONNECTIONS else ():
+            transport.close()
 
     def _date(self, connection: object) -> None:
         self._dates[connection] = max(self._known_position(), self._last_answered)
+
+
+def _client(request: web.Request) -> int:
+    return hash((request.remote, request.headers.get("Authorization"), request.headers.get("User-Agent")))

@@ -40,10 +40,11 @@ class ChangeId(NamedTuple):
 
 
 class NeedsPositionError(TidepoolError):
-    def __init__(self) -> None:
+    def __init__(self, least: int) -> None:
         super().__init__(
             Code.UNAVAILABLE, "Nothing was changed. Repeat the request, best with the position given."
         )
+        self.least = least  # position that would have done
 
 
 class ForgottenError(TidepoolError):
@@ -140,7 +141,7 @@ class Callers:
         if since is None or not changed <= since <= self.position:
             if changed > self.position:  # by a request that wrote nothing
                 self._outbox.touch()
-            raise NeedsPositionError
+            raise NeedsPositionError(changed)
 
     def _record(self, user: UserName, caller: str, last: LastChange) -> None:
         """With no boundary, so that it is in the same write as what comes before it."""
