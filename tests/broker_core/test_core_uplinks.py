@@ -54,3 +54,33 @@ def test_a_ledger_s_catch_up_is_booked_at_both_ends_until_it_is_no_longer_renewe
     pool.wait(CATCH_UP_LEASE_SECONDS + 1)
     rates(pool, "one")
     assert reserved()["north"] == (0, 0)
+
+
+def forward(pool, seconds, counts, leader="one"):
+    """Counts so many bytes a second. Returns what north's controller is then told to keep free."""
+    for _ in range(10 * seconds):
+        pool.wait(0.1)
+        pool.core.uplinks.book_forwarded(
+            leader, {name: (a // 10, b // 10) for name, (a, b) in counts.items()}
+        )
+    assignments = pool.core.uplinks._assignments
+    (controller, *_) = assignments.connected.values()
+    return next(each.reserved for each in assignments._roster(controller).postings if each.campus == "north")
+
+
+def test_forwarded_requests_and_their_answers_are_booked_at_both_ends_while_they_last(pool):
+    assert forward(pool, 6, {"two": (150, 280)}) == (250, 125)
+    assert forward(pool, 2, {}) == (250, 125)
+    assert forward(pool, 10, {}) == (0, 0)
+    assert forward(pool, 6, {"one": (150, 280)}, leader="two") == (125, 250)
+
+
+def test_nothing_is_booked_for_a_few_requests_or_for_those_that_cross_no_uplink(pool):
+    pool.core.members.add(Member("near", Role.BROKER, "north", address="near:1"))
+    assert forward(pool, 6, {"two": (30, 30), "near": (900, 900), "nobody": (900, 900)}) == (0, 0)
+
+
+def test_a_flood_of_requests_and_a_catch_up_together_leave_room_for_saves(pool):
+    assert forward(pool, 1, {"two": (9000, 9000)}) == (375, 375)
+    pool.core.uplinks.book_catch_up("two")
+    assert forward(pool, 1, {"two": (9000, 9000)}) == (875, 375)

@@ -1,10 +1,11 @@
 import asyncio
 
 import pytest
+from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
 from tidepool.broker import forwarding
-from tidepool.broker.forwarding import Forwarder
+from tidepool.broker.forwarding import ForwardedTraffic, Forwarder
 from tidepool.net.http import FORWARDED
 
 
@@ -22,7 +23,7 @@ async def is_held(forwarder, query, headers=None):
 @pytest.fixture
 def forwarder(monkeypatch):
     monkeypatch.setattr(forwarding, "ELECTION_SECONDS", 3600)
-    return Forwarder("here:1", None, str)
+    return Forwarder("here", "here:1", None, str)
 
 
 async def test_a_request_that_asked_to_wait_is_held_only_while_nobody_leads(forwarder):
@@ -35,3 +36,18 @@ async def test_a_request_that_asked_to_wait_is_held_only_while_nobody_leads(forw
 @pytest.mark.parametrize("query", ["", "?wait=0", "?wait=-1", "?wait=nan", "?wait=soon"])
 async def test_no_other_is_held(forwarder, query):
     assert not await is_held(forwarder, query)
+
+
+async def test_the_leader_counts_what_a_follower_passes_on_under_its_name(forwarder, monkeypatch):
+    traffic, request = ForwardedTraffic(), make_mocked_request("GET", "/v1/jobs", {"Long": "x" * 1000})
+
+    async def leader(method, path, headers, body):
+        response = web.Response(body=bytes(5000))
+        await traffic.count(make_mocked_request(method, path, headers), response)
+        return response
+
+    monkeypatch.setattr(forwarder, "_send", leader)
+    forwarder.follow("there:1")
+    await traffic.count(request, await forwarder.forward(request, None))  # which came from no follower
+    assert traffic.take() == {"here": (pytest.approx(1200, abs=200), pytest.approx(5200, abs=200))}
+    assert traffic.take() == {}

@@ -1,7 +1,7 @@
 """Lets any broker's address work for a client, by passing its requests to the leader."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import nullcontext, suppress
 
 import aiohttp
@@ -21,6 +21,7 @@ FORWARD_SECONDS = 45.0  # beyond the longest poll
 FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
 CROWD_WAIT_SECONDS = 1.0
 ELECTION_SECONDS = 1.5  # with the wait itself, less than a client allows a silent broker
+FRAMING_BYTES = 150  # each way: HTTP's, TLS's and TCP's own, and an acknowledgement
 _ONE_HOP_HEADERS = frozenset(
     {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
     | {LINGER_HEADER.lower()}  # since the leader's signs of life would end here
@@ -34,12 +35,34 @@ def is_for_the_leader(request: web.Request) -> bool:
     return path.startswith("/v1/") and path != HEALTH_PATH
 
 
+class ForwardedTraffic:
+    """Counts, at the leader, the bytes of the requests that each follower passes on, and of their answers."""
+
+    def __init__(self) -> None:
+        self._counts: dict[str, tuple[int, int]] = {}
+
+    async def count(self, request: web.Request, response: web.StreamResponse) -> None:
+        if follower := request.headers.get(FORWARDED):
+            asked, answered = self._counts.get(follower, (0, 0))
+            self._counts[follower] = (
+                asked + len(request.raw_path) + _head_bytes(request.headers) + request.content.total_bytes,
+                answered + _head_bytes(response.headers) + (response.content_length or 0),
+            )
+
+    def take(self) -> dict[str, tuple[int, int]]:
+        counts, self._counts = self._counts, {}
+        return counts
+
+
 class Forwarder:
-    def __init__(self, me: Address, session: aiohttp.ClientSession, excuse: Callable[[], str]) -> None:
+    def __init__(
+        self, name: str, me: Address, session: aiohttp.ClientSession, excuse: Callable[[], str]
+    ) -> None:
         """`session` must show no certificate, so that it has no authority to lend.
 
         `excuse` says why there is no leader, or is empty if that is only a passing thing.
         """
+        self._mark = {FORWARDED: name}
         self._me = me
         self._session = session
         self._excuse = excuse
@@ -87,7 +110,7 @@ class Forwarder:
                 try:
                     async with nullcontext() if is_long else self._turns:
                         refuse_if_abandoned(request)
-                        return await self._send(request.method, path, {**headers, FORWARDED: "1"}, body)
+                        return await self._send(request.method, path, headers | self._mark, body)
                 finally:
                     self._deadlines.remove(deadline)
         except (OSError, aiohttp.ClientError):
@@ -110,6 +133,10 @@ class Forwarder:
         return TidepoolError(
             Code.UNAVAILABLE, self._excuse() or "The brokers are choosing a leader. Try again."
         )
+
+
+def _head_bytes(headers: Mapping[str, str]) -> int:
+    return FRAMING_BYTES + sum(len(name) + len(value) + 4 for name, value in headers.items())
 
 
 def _may_wait(request: web.Request) -> bool:

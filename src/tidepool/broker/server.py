@@ -16,7 +16,7 @@ from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core import BrokerCore, Settings
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.enrolment import hand_over_rescue_token, renew_own, seed_new_pool
-from tidepool.broker.forwarding import Forwarder
+from tidepool.broker.forwarding import ForwardedTraffic, Forwarder
 from tidepool.broker.health import Health
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import Record
@@ -61,6 +61,10 @@ def _witness(stamp: Stamp, core: BrokerCore) -> None:
     core.sites.witness(stamp)
 
 
+def _book_forwarded(leader: str, counts: dict[str, tuple[int, int]], core: BrokerCore) -> None:
+    core.uplinks.book_forwarded(leader, counts)
+
+
 class Broker:
     def __init__(
         self,
@@ -77,7 +81,8 @@ class Broker:
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
         self._ledger = LedgerService(folder, session, self._peers, self._leadership, vault)
         self._health = Health(folder, self._peers, self._leadership, self._ledger, vault)
-        self._forwarder = Forwarder(folder.address, anonymous, self._health.excuse)
+        self._forwarder = Forwarder(folder.name, folder.address, anonymous, self._health.excuse)
+        self._forwarded = ForwardedTraffic()
         self._local_core = LocalCore(self._leadership.call_when_leading, self._ledger.voters)
         self._rescue_token = ""  # the last that it has handed over
 
@@ -85,6 +90,7 @@ class Broker:
         dates = ConnectionDates(tls.server, self._known_position)
         routes = Routes(self._folder, self._peers, self._leadership, self._ledger, self._forwarder, dates)
         application = routes.application(self._session, self._vault, self._local_core, self._health)
+        application.on_response_prepare.append(self._forwarded.count)
         async with serve(application, self._folder.listen, tls.server, self._vault.handover):
             await first_of(
                 self._ledger.run(self._forwarder.follow),
@@ -129,10 +135,14 @@ class Broker:
             self._forwarder.note_led(self._health.is_led())
             if self._health.is_led():
                 self._ledger.why_not_leading = ""
+            forwarded = self._forwarded.take()
             if self._leadership.leading:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
                     self._leadership.commit_loop().apply(self._measure_disk)
+                    self._leadership.commit_loop().apply(
+                        partial(_book_forwarded, self._folder.name, forwarded)
+                    )
                     self._compare_stamps()
                     await self._announce()
                 with suppress(TidepoolError, OSError):

@@ -1,7 +1,7 @@
 """The links of a pool, one direction each, and how much of each is spoken for."""
 
 from collections.abc import Iterable
-from math import sqrt
+from math import ceil, sqrt
 from typing import Protocol
 
 from tidepool.model.fleet import CampusPlan, LabPlan
@@ -18,6 +18,7 @@ from tidepool.policy.tuning import (
 
 USUAL_BACKLOG_SECONDS = 100.0
 MOST_SLOWING = 3.0
+FORWARDING_STEP, MOST_FORWARDING_STEPS = 0.05, 6  # of a budget. With a ledger's catch-up, some is still left.
 
 
 class Link:
@@ -104,6 +105,13 @@ def left_for_vaults(plan: CampusPlan, granted: float) -> float:
 
 def rate_for_ledger(plan: CampusPlan) -> int:
     return int(plan.uplink * plan.share * LEDGER_SHARE)
+
+
+def rate_for_forwarding(plan: CampusPlan, measured: float) -> int:
+    """To book for requests that pass between brokers. It moves in steps, as each change is a message."""
+    budget = plan.uplink * plan.share
+    steps = ceil((measured / budget - MESSAGES_SHARES[0]) / FORWARDING_STEP)
+    return round(min(steps, MOST_FORWARDING_STEPS) * FORWARDING_STEP * budget)
 
 
 class Plans:

@@ -1,4 +1,4 @@
-"""Shares the uplink with the brokers: books a rate for their ledger, and tells what is left for vaults."""
+"""Shares the uplink with the brokers: books the rate that they ask, and tells what is left for vaults."""
 
 from math import ceil, inf
 
