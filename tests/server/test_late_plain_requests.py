@@ -103,6 +103,7 @@ def test_a_client_that_keeps_many_connections_is_refused_once_by_each_broker(bro
     with pool.client() as client, ExitStack() as stack:
         job = client.submit(JobSpec(("true",)))
         for config in map(pool.config, pool.names):
+            pool.eventually(lambda config=config: post(config, f"/v1/jobs/{job}/hold") == 200)
             lines, bystander = [kept(config, {}) for _ in range(10)], kept(config, {"User-Agent": "another"})
             client.hold(job)
             first = lines.pop(0)
