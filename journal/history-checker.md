@@ -533,6 +533,9 @@ Other names are under `tests/`, and were matched to promises by their names and 
 | | P2: the latest save, whole | History, all; chaos; damaged copies by `decay` and `acceptance/test_lost_hosts` |
 | | P3: one instance commits, each byte once | History, all; chaos |
 | | P4: durable before acknowledged; queued or refused; nothing evicted | History, all; with a queue for the same slots, `backlog`; `acceptance/test_short_of_room` |
+| | Reads never go back, whichever broker answers | History, all |
+| | `status` shows the work at risk to within 5 s | History, all |
+| | Every job finishes, and no instance is stopped without a listed reason | History, all |
 | | A snapshot has memory, files and output of one instant | History, `false-deaths`, `savers`, `backlog`, `requests` and the full hosts; any scenario with `checkpoint = "snapshot"` |
 | | A restored job notices only the listed differences; all else is declined, and the job runs on | `snapshot/`, `acceptance/test_snapshots_in_trouble`, `drills.unchanged`, `drills.composed`. History's jobs are plain Python and shell. |
 | | A snapshot resumes only on a host of its CPU class and release | `acceptance/test_unlike_hosts`, `drills.platforms`; chaos with `--snapshots` |
@@ -564,7 +567,7 @@ Other names are under `tests/`, and were matched to promises by their names and 
 | | A draft's work is shown as at risk | History, all; `site/test_site_drafts` |
 | | So is the work of a save that was held up on its way | History, `frozen` and `delayed`; `site/test_site_outages`. The listing's and the metrics' figures are not read. |
 | | Moves before a lab closes; a replica outlives its campus; no job starves; fair shares | Chaos and the simulator; `site/test_site_replicas`, `site/test_site_turns`, `simulator/test_fair_shares` |
-| | `save` and `hold` keep all the work before the request, or say that they could not | History, `requests`; `site/test_site_planned_stops` |
+| | `save` and `hold` keep all the work before the request, or say that they could not | History, `requests`; `site/test_site_planned_stops`; behind an older request, `client/test_saves` alone |
 | | An agent's stop and a time limit save first | `acceptance/test_planned_stops`, `acceptance/test_time_limits`; chaos |
 | | Links stay within their budgets | History, wherever bytes are counted, and pressed by `paced`, `rescues` and `drafts`; `policy/test_policy_bandwidth`, `vault/test_vault_uplinks` |
 | copy-store | A version keeps files, links, modes and times; a crash leaves it whole or absent | `checkpoint/`; History for one plain file |
@@ -572,11 +575,13 @@ Other names are under `tests/`, and were matched to promises by their names and 
 | | A relay may break at any point | History, `relays`; chaos with `--streams` |
 | saving | A directory in memory keeps P1 to P4 | History, `memory`; moves and cleaners by `acceptance/test_directories_in_memory` |
 | batches | A job starts after its parents or their reruns, is held meanwhile, and reads exactly their results, which cannot be removed | History, `workflows`; chaos with `--workflows` |
+| | What is left of an array is never read as the whole | `broker_core/test_core_dependencies`; chaos with `--workflows` |
 | | A sweep's rows, an `Executor`'s calls and Snakemake's jobs each have one outcome | `drills.batches`, `cli/test_executor`, `cli/test_snakemake` |
 | networks | Only the servers' ports are needed; a relay's death only delays | History, the full hosts, and any scenario with `--nat`; chaos with `--networks`; `deploy/test_firewalls` |
 | users | A revoked token stays revoked, and the audit log has each acknowledged act once | History, `requests`, for users and tokens; other acts and expiry by `broker_core/` |
 | brokers | A deputy controller takes a large campus over | History, `large-campus`; `site/test_site_deputy` |
 | | Growing, replacing and cold starts lose nothing | `server/test_broker_faults`, `server/test_cold_start_choice` |
+| | Of two brokers, both have each write unless the second is away | `server/test_two_disks`, `server/test_mirror_level`, `drills.procedures` |
 | administering | A drained lab empties, gets nothing new, and stays drained | History, `upkeep`; chaos; `site/test_site_drains` |
 | | A backup has the ledger and its files; an interrupted one leaves the last whole | History, `upkeep`; `acceptance/test_looking_after` |
 | | A restore reuses no id, and takes hosts back | `drills.procedures restore`; `acceptance/test_looking_after`, `server/test_restore` |
@@ -587,16 +592,19 @@ Other names are under `tests/`, and were matched to promises by their names and 
 | owners | Limits are kept, and drop no copy | `host/test_host_limits`, `drills.bench.owners`. History, `upkeep`, shows only that P1 to P4 hold on limited hosts. |
 | | A reclaim or the owner's return kills jobs; `leave` removes everything | History, `hosts`; `host/test_host_owners`, `deploy/test_owner_commands` |
 | commands, api | A key gives one job; a cancel is final; a follower sees each byte once | History, all |
+| | A change takes effect once, and never after a later one | `api/test_late_requests`, `server/test_late_plain_requests`; History for submissions and tokens |
 | | `rerun`, `remove`, a release with larger limits; a refusal changes nothing; limits | `api/`, `broker_core/`, `acceptance/test_failing_jobs` |
 | | An input's outward link is sent as a copy; a declared result's link brings its target | `files/test_bundles` |
 | | Broken uploads and downloads resume | `client/test_cut_transfers` |
 | jobs | The sandbox; limits on memory and disk; exit 85 | `runtime/`, `acceptance/test_boundaries`, `drills.programs` |
+| | A missing result fails the job, and so does a leftover process that was still at work | `files/test_bundles`, `runtime/test_leftovers` |
 | | Any of five signals from outside, to any process, is a kill and uses no retry | History, `signals`; other ways of taking them by `runtime/test_outside_signals` |
 | | Calls that tracing or a freeze cuts short are carried on, with the listed exceptions | `runtime/test_interrupted_calls` alone |
 | saving | Exit 85, restart files and background saves keep P1 to P3 | History, `savers` |
 | vms | The same promises for a guest | History, `vms`; `vm/`, `drills.bench.vms`. Never under KVM. |
 | monitoring | Any broker shows the leader's figures; a user sees only totals of others' jobs | `web/`, `api/`; never under faults |
 | deploy | Users see only their own; a host speaks only for itself; revocation; a server's token admits one machine | `api/`, `broker_core/test_core_members`, `acceptance/test_boundaries`, `deploy/test_real_deployment` |
+| | A login on a host that runs as a service sees nothing of jobs | `runtime/test_command_lines`, `drills.desktop` |
 
 ### What no record checks
 
@@ -611,7 +619,6 @@ Nobody checks these at all:
 
 - That a relay can read nothing. No run looks into its memory.
 - KVM, arm64, WSL2, and desktops that really suspend.
-- A second `save` that joins one in hand. By the code it is met by a capture that may be older than itself.
 
 ## Jobs that print no sign of a restore
 
