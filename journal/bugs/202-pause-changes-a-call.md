@@ -35,6 +35,9 @@ An agent that cannot see a stop of one process [takes no jobs](../safe-hosts.md)
 
 **Still open.** A plain SIGSTOP and SIGCONT of a whole sandbox costs its instance.
 
+With no sandbox, a stop of 0.1 s changed four of eight waiting calls. A long `write` returned 65,536, and `epoll_wait`, `sigtimedwait` and a `recv` with a timeout failed. `sleep`, `read`, `poll` and `select` went on.
+Process 1 is stopped too, and by the time it hears of the pause the job's threads have run on, so it cannot tell which kind they were in. Sparing the job would bring the wrong answers back.
+
 ## A pause during a snapshot
 
 We aimed 450 pauses, made as `local pause` and `local resume` make them, at the dumps of a job of five processes. 378 did no harm and 71 cost the instance. One left a process stopped a second later, with the instance

@@ -1,6 +1,6 @@
 # 221: a restart file that is renamed before it is closed is never saved
 
-State: partly fixed. Since [the guesses were deleted](../deleting-the-guesses.md) no restart file needs noticing, and `io_uring` fails as on an older kernel. The engine declines a 32-bit program, and `status` says so. The expected failure is in `tests/snapshot/test_ordinary_scripts.py`.
+State: partly fixed. Only 32-bit programs still go unsaved.
 
 **Found by.** Independent testing of the runtime. A program wrote a temporary file, synced it, renamed it and then closed it. It was never
 saved, and `status` called the file open.
@@ -14,9 +14,17 @@ same path.
 
 **Cost.** That thread stops at each system call between the rename and the close, up to 20,000 stops.
 
-**Still open.** Files of 32-bit programs and of `io_uring` are not noticed, so such a job is never saved, though its answer is right. The
+**Left open in 0.4.0.** Files of 32-bit programs and of `io_uring` are not noticed, so such a job is never saved, though its answer is right. The
 first needs a second table of calls, and seccomp cannot see the second. By reading, a `close` that a signal calls off before the host has
 taken it up leaves the file open. None of these was attempted.
 
-**Test.** The way "by renaming before it closes" in `tests/runtime/test_restart_files.py`. What is open is in
-`tests/runtime/test_unnoticed_restart_files.py`.
+## In 0.5.0
+
+Since [the guesses were deleted](../deleting-the-guesses.md) no restart file needs noticing, and `io_uring` fails as on an older kernel.
+
+**Still open.** A snapshot is declined while a 32-bit program runs, and `status` says so. With our guard taken out, the engine itself refused: "Can't dump task running in 32-bit mode". It is built without that mode.
+
+Building it in was not tried, since the restore would not be exact. [The filter and the shim](../snapshot-identity.md) know only 64-bit calls, so the program would see other inode numbers, and lose its place in a half-read folder.
+Its timed waits would also begin anew at every dump. That needs a second shim and a second table of calls.
+
+**Tests.** `tests/snapshot/test_ordinary_scripts.py` has the renamed file, and an expected failure for the 32-bit program.

@@ -10,6 +10,7 @@ That happened under `seq 100 | python3 ...`, under `python3 - <<END >log`, and w
 **Weighed.** Letting such jobs succeed would widen [2550](2550-slow-filter-is-killed.md), which is worse. Watching whether the process ever reads is the guess that [was deleted](../deleting-the-guesses.md).
 
 **No look at the end can tell.** `echo line > >(sleep 700; cat)` must not succeed, and leaves what the first case leaves: an orphan that sleeps, with unread input and the job's stdout.
+We ran one of each, and looked just after the command's end. Both orphans had the same three descriptors, unread input and no CPU time, and were in `clock_nanosleep`. One later printed its line.
 Only history differs, in who made that pipe its stdin. Handing every `dup2` to process 1 would show it, but a signal [can fail such a call](../hidden-exits.md).
 A pipe's access time is too coarse, and a restore loses it. So the job fails, which is the safe side, and the message names the process.
 

@@ -31,6 +31,7 @@ SCRIPTS = {
         """env -i perl -e 'print "line\\n"; open F, ">state"; close F; open F, ">waiting"; 1 while -e "waiting"'""",
         "line",
     ),
+    "221 renamed while open": (f"(echo 1; mv new state; {MOVE}; echo 2) >new; cat state", "1 2"),
     "222 other arguments": (
         f"export TIDEPOOL_OWN_85=1; {STEP} a || {{ {MOVE}; {STEP} a --resume; }}",
         "a --resume",
