@@ -97,6 +97,20 @@ class Brokers:
     def wait_until_it_says(self, name, words):
         self.eventually(lambda: words in self.status(name)["state"])
 
+    def wait_until_halted(self, name):
+        """For good. Its status shows a halt at once, but it refuses a client only once that is written."""
+
+        def is_refused():
+            try:
+                client.pool()
+            except TidepoolError as error:
+                return "lost writes" in error.message
+            return False
+
+        self.wait_until_it_says(name, "lost writes")
+        with self.client(name, patience=0) as client:
+            self.eventually(is_refused)
+
     def photograph(self, name):
         """A copy of a broker's whole folder as it is now."""
         self.pool.pause(name)

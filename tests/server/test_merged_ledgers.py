@@ -117,7 +117,7 @@ def test_on_a_real_pool_results_can_be_fetched_and_queued_jobs_run(brokers, tmp_
         roll_back_whole_disks(pool, old)
         start_without(pool.folder("broker2"), {"broker1"})
         pool.pool.start("broker2")
-        pool.wait_until_it_says("broker2", "lost writes")
+        pool.wait_until_halted("broker2")
         recover(pool.folder("broker2"))
         pool.submit(1, "broker2")
         pool.pool.start("broker1")

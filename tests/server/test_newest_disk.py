@@ -86,7 +86,7 @@ def test_a_disk_that_returns_after_its_loss_was_accepted_brings_its_jobs_and_und
     pool = brokers(2)
     lose_the_newest_disk(pool, ["broker2"])
     pool.pool.start("broker2")
-    pool.wait_until_it_says("broker2", "lost writes")
+    pool.wait_until_halted("broker2")
     recover(pool.folder("broker2"))
     pool.eventually(lambda: not (pool.folder("broker2").data / "recover").exists())
     pool.submit(1, "broker2")
@@ -298,7 +298,7 @@ def test_a_saved_job_is_stopped_while_its_broker_is_given_up_and_then_resumes(br
     pool.pool.kill("broker1")
     start_without(pool.folder("broker2"), ["broker1"])
     pool.pool.start("broker2")
-    pool.wait_until_it_says("broker2", "lost writes")
+    pool.wait_until_halted("broker2")
     recover(pool.folder("broker2"))
     pool.submit(1, "broker2")
     with pool.client("broker2") as client:

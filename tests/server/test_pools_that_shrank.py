@@ -65,7 +65,7 @@ def test_the_only_broker_recovers_from_a_wipe(brokers):
     pool.pool.start("broker2")
     pool.wait_until_it_says("broker2", "disk is empty")
     recover(pool.folder("broker2"))
-    pool.wait_until_it_says("broker2", "lost writes")
+    pool.wait_until_halted("broker2")
     recover(pool.folder("broker2"))
     pool.wait_until_ready()
     with Client(ClientConfig.load(pool.folder("broker2").path / "admin.toml")) as client:

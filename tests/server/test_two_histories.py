@@ -61,7 +61,7 @@ def test_brokers_that_were_given_up_while_cut_off_share_no_id_halt_the_pool_and_
     pool.submit(1, "broker1")
     assert len(set(pool.acknowledged.values())) == 3
     pool.pool.resume("broker2", "broker3")
-    pool.eventually(lambda: any("lost writes" in pool.status(name)["state"] for name in pool.names))
+    pool.wait_until_halted("broker1")  # the old leader may halt first, when there is nothing to recover
     recover(pool.folder("broker1"))
     wait_for_every_job(pool)
 
