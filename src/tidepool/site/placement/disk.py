@@ -30,7 +30,9 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
 
 def lacks_disk_to_capture(job: Job, runner: Host) -> bool:
     """Its snapshots fail, and its host has set aside for them all the disk that copies leave."""
-    instance = job.instance_on(runner) if runner.room.free.disk == 0 else None
+    if runner.room.free.disk or runner.offer is None or runner.offer.predates_snapshots:
+        return False
+    instance = job.instance_on(runner)
     return bool(instance and instance.trouble and not instance.is_declined and job.spec.snapshots)
 
 

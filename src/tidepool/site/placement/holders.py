@@ -55,7 +55,7 @@ class HolderPlacement:
         """As `holder`, but one that may also write the checkpoint out."""
 
         def will_do(host: Host) -> bool:
-            return job.may_export(host) and takes_copy(self._state, job, host, runner)
+            return job.may_export(host) and takes_copy_slowly(self._state, job, host, runner)
 
         tiers = tiers_of_labs(self._state, job, runner, {host.lab for host in beside}, Place.NOWHERE)
         return self._best_holder(job, runner, beside, tiers, will_do)

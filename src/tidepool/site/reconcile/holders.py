@@ -37,7 +37,7 @@ class Holders:
             if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
                 kept.append(host)
         del kept[HOLDERS:]
-        if state.speeds.has_doubts:
+        if state.speeds.has_doubts and not state.lacks_exporter(job):
             self._replace_slow(job, runner, kept)
         while len(kept) < HOLDERS and (chosen := self._next_holder(job, runner, kept)):
             kept.append(chosen)
@@ -135,7 +135,8 @@ class Holders:
                 and self._transfers.is_far_off(job, host, shipment.legs[0].flow.size)
             ):
                 state.clock.again_in(state.tuning.retry_seconds)
-                kept[index] = self._placement.holder(job, runner, others, better_than=Place.REMOTE) or host
+                near = self._placement.holder(job, runner, others, better_than=Place.REMOTE)
+                kept[index] = near if near and not state.health.was_full(job, near) else host
             if kept[index] is host and not (shipment.rate or host.has_base(job.id)):
                 queue = shipment.bottleneck.backlog_seconds if shipment.bottleneck else 0.0
                 state.clock.again_in(max(state.tuning.retry_seconds, queue / LOOKS_IN_A_QUEUE))

@@ -68,6 +68,7 @@ class _JobHealth:
     breaks: int = 0  # of its transfers, since one arrived
     broke_at: dict[tuple[Host, Host], float] = field(default_factory=dict)  # by source and target
     unreachable: dict[Host, Host] = field(default_factory=dict)  # and who dialled each, since its last save
+    full: set[Host] = field(default_factory=set)  # they had no room for its copy, since its last save
 
 
 @dataclass(slots=True)
@@ -369,7 +370,9 @@ class Health:
                 return  # it may only be the way between these two
         suspect, other = (source, target) if fault in _SOURCES_FAULTS else (target, source)
         self.back_off(job, suspect, seconds)
-        if fault is not TransferFault.FULL:  # either end may be to blame, so try others for both
+        if fault is TransferFault.FULL:
+            known.full.add(target)
+        else:  # either end may be to blame, so try others for both
             self.back_off(job, other, self._tuning.backoff_seconds)
         if fault is TransferFault.UNREACHABLE:
             dialled, dialler = (target, source) if target.address else (source, target)
@@ -391,6 +394,10 @@ class Health:
     def saved(self, job: Job) -> None:
         if known := self._jobs.get(job.id):
             known.unreachable.clear()
+            known.full.clear()
+
+    def was_full(self, job: Job, host: Host) -> bool:
+        return job.id in self._jobs and host in self._jobs[job.id].full
 
     def unreachable(self, job: Job) -> dict[Host, Host]:
         """The hosts that are in touch with us but did not answer a peer, and that peer."""
