@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -6,7 +7,10 @@ from aiohttp.test_utils import make_mocked_request
 
 from tidepool.broker import forwarding
 from tidepool.broker.forwarding import ForwardedTraffic, Forwarder
+from tidepool.broker.signer import Signer
 from tidepool.net.http import FORWARDED
+
+SIGNER = Signer(bytes(32))
 
 
 async def is_held(forwarder, query, headers=None):
@@ -23,7 +27,7 @@ async def is_held(forwarder, query, headers=None):
 @pytest.fixture
 def forwarder(monkeypatch):
     monkeypatch.setattr(forwarding, "ELECTION_SECONDS", 3600)
-    return Forwarder("here", "here:1", None, str)
+    return Forwarder(SIGNER.forwarding_mark("here"), "here:1", None, str)
 
 
 async def test_a_request_that_asked_to_wait_is_held_only_while_nobody_leads(forwarder):
@@ -39,7 +43,7 @@ async def test_no_other_is_held(forwarder, query):
 
 
 async def test_the_leader_counts_what_a_follower_passes_on_under_its_name(forwarder, monkeypatch):
-    traffic, request = ForwardedTraffic(), make_mocked_request("GET", "/v1/jobs", {"Long": "x" * 1000})
+    traffic, request = ForwardedTraffic(SIGNER), make_mocked_request("GET", "/v1/jobs", {"Long": "x" * 1000})
 
     async def leader(method, path, headers, body):
         response = web.Response(body=bytes(5000))
@@ -50,4 +54,11 @@ async def test_the_leader_counts_what_a_follower_passes_on_under_its_name(forwar
     forwarder.follow("there:1")
     await traffic.count(request, await forwarder.forward(request, None))  # which came from no follower
     assert traffic.take() == {"here": (pytest.approx(1200, abs=200), pytest.approx(5200, abs=200))}
+    assert traffic.take() == {}
+
+
+@pytest.mark.parametrize("mark", ["1", "here", "\udcff/", Signer(b"x" * 32).forwarding_mark("here")])
+async def test_nobody_else_can_have_an_uplink_booked(mark):
+    traffic = ForwardedTraffic(SIGNER)
+    await traffic.count(SimpleNamespace(headers={FORWARDED: mark}), web.Response(body=bytes(5000)))
     assert traffic.take() == {}

@@ -9,6 +9,7 @@ from aiohttp import web
 from yarl import URL
 
 from tidepool.broker.api.requests import read_body, refuse_if_abandoned
+from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.model.routes import LINGER_HEADER, POSITION_HEADER
@@ -38,11 +39,13 @@ def is_for_the_leader(request: web.Request) -> bool:
 class ForwardedTraffic:
     """Counts, at the leader, the bytes of the requests that each follower passes on, and of their answers."""
 
-    def __init__(self) -> None:
+    def __init__(self, signer: Signer) -> None:
+        self._signer = signer
         self._counts: dict[str, tuple[int, int]] = {}
 
     async def count(self, request: web.Request, response: web.StreamResponse) -> None:
-        if follower := request.headers.get(FORWARDED):
+        if (mark := request.headers.get(FORWARDED)) and self._signer.made_forwarding_mark(mark):
+            follower = mark.partition("/")[0]
             asked, answered = self._counts.get(follower, (0, 0))
             self._counts[follower] = (
                 asked + len(request.raw_path) + _head_bytes(request.headers) + request.content.total_bytes,
@@ -56,13 +59,13 @@ class ForwardedTraffic:
 
 class Forwarder:
     def __init__(
-        self, name: str, me: Address, session: aiohttp.ClientSession, excuse: Callable[[], str]
+        self, mark: str, me: Address, session: aiohttp.ClientSession, excuse: Callable[[], str]
     ) -> None:
         """`session` must show no certificate, so that it has no authority to lend.
 
         `excuse` says why there is no leader, or is empty if that is only a passing thing.
         """
-        self._mark = {FORWARDED: name}
+        self._mark = {FORWARDED: mark}
         self._me = me
         self._session = session
         self._excuse = excuse

@@ -81,8 +81,9 @@ class Broker:
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
         self._ledger = LedgerService(folder, session, self._peers, self._leadership, vault)
         self._health = Health(folder, self._peers, self._leadership, self._ledger, vault)
-        self._forwarder = Forwarder(folder.name, folder.address, anonymous, self._health.excuse)
-        self._forwarded = ForwardedTraffic()
+        mark = self._signer.forwarding_mark(folder.name)
+        self._forwarder = Forwarder(mark, folder.address, anonymous, self._health.excuse)
+        self._forwarded = ForwardedTraffic(self._signer)
         self._local_core = LocalCore(self._leadership.call_when_leading, self._ledger.voters)
         self._rescue_token = ""  # the last that it has handed over
 

@@ -61,6 +61,12 @@ class Signer:
     def ping_secret(self, host: str) -> str:
         return self._mac("ping", host)
 
+    def forwarding_mark(self, follower: str) -> str:
+        return f"{follower}/{self._mac('forwarding', follower)}"
+
+    def made_forwarding_mark(self, mark: str) -> bool:
+        return mark.isascii() and _same(mark, self.forwarding_mark(mark.partition("/")[0]))
+
     def made_withdrawal(self, shown: Withdrawal) -> bool:
         return _same(
             shown.mac, self._withdrawal_mac(shown.number, shown.kind, shown.name, shown.named_before)

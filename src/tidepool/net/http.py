@@ -21,7 +21,7 @@ from tidepool.net.addresses import split_address
 from tidepool.net.dialling import Connector, watched_socket
 from tidepool.net.identity import Identity, Role, identity_in
 
-FORWARDED = "Tidepool-Forwarded"  # a follower's name, on each request that it passes to the leader
+FORWARDED = "Tidepool-Forwarded"  # a follower's mark, on each request that it passes to the leader
 KEEP_ALIVE_SECONDS = 600.0  # longer than between a job's saves, or each would cost a handshake
 IDLE_SECONDS = KEEP_ALIVE_SECONDS + 30  # then the dialler has vanished, or it would have closed first
 CONNECT_SECONDS = 10.0
