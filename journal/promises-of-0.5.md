@@ -8,7 +8,7 @@ Most `promises-*` drills had not run since snapshots became the default, and dra
 
 1. **A job never ended.** Its program had written its result, and it was saved 135 more times. This was the second sighting of [2631](bugs/2631-a-composed-job-never-ended.md). A likely cause was forced, and fixed in fca4e86d. The later passes say little, as it was met only once.
 2. **`save` succeeded for a job whose host had just died,** and 9 s of work was lost. No run had checked that promise before. [2990](bugs/2990-lost-job-called-saved.md) is fixed.
-3. **After a leader's pause, plain HTTP submissions were refused for 5.1, 8.0, 10.3, 12.4 and 13.2 s.** This is [2991](bugs/2991-old-connections-are-refused-after-a-failover.md), which is open. In the first, 7 to 24% of the cores were idle, and the new leader was ready after 2.7 s. The drill's own client took 8.7 s then, which was not traced.
+3. **After a leader's pause, plain HTTP submissions were refused for 5.1, 8.0, 10.3, 12.4 and 13.2 s.** This is [2991](bugs/2991-old-connections-are-refused-after-a-failover.md), fixed since. In the first, 7 to 24% of the cores were idle, and the new leader was ready after 2.7 s. The drill's own client took 8.7 s then, which was not traced.
 4. **Four runs were starved** by others on the same cores, whose idle time was logged every 2 s. This is the condition of [419](bugs/419-five-seconds-missed.md).
    - In `workflows` it was 0% nearly throughout, and snapshots of 1 MB took up to 4 s. One late child exited 0.2 s before its user gave up. The other had started 4 s before.
    - In `frozen` two saves took 5.2 and 5.3 s, at 0 to 8% idle.
@@ -144,4 +144,4 @@ These ran afterwards, at 325935da, on 18 cores. The stampede's twin did not fit,
 | Scenario | Seed | Jobs | Restores | Lost time | Verdict |
 |---|---|--:|--:|--:|---|
 | `storm-snapshots` | 727927 | 160 | 9 | 2.9% | Every check held. |
-| `power-off-snapshots` | 721030 | 392 | 101 | 20.1% | Every answer was right, and P1 to P4 held. **Links failed:** one campus's uplink carried 104% of its budget for 10 s. We did not trace that. |
+| `power-off-snapshots` | 721030 | 392 | 101 | 20.1% | Every answer was right, and P1 to P4 held. **Links failed:** one campus's uplink carried 104% of its budget for 10 s. [Forwarded requests were not booked](uplinks.md#forwarded-requests). |

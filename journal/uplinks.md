@@ -126,3 +126,32 @@ Pieces had been given up once, since an upload that makes way would outlast the 
 Reading slowly at the vault needs no second request, but sockets and TLS buffer up to a megabyte ahead of the reader. The history checker no longer allows a thin uplink two blobs' excess.
 
 Not covered: hosts of 0.4.0, users' own traffic, and an outage of over 10 s of every controller, in which uploads take their slots' parts of the lab beside transfers that were already granted.
+
+## Forwarded requests
+
+`promises-power-off-snapshots`, with seed 721030, took beacon's way in to 104%. The leader was on beacon, and the checker asks a broker at random, so two thirds of its reads crossed the uplink.
+In the record's lulls, each read added 360 bytes inward and 605 outward (r = 0.92 and 0.91), over 130 to 160 kB/s of other messages. At that window's 1,000 to 1,300 reads a second, that is 16 to 19% of the budget.
+With checkpoints' 75%, the vaults' floor and headers, the link stood at about 100% for 25 s. Three single seconds of 120% did the rest. They look like the vaults' late news, but the record does not split bytes by sender.
+
+**The 600 kB/s were a guess at something that users decide.** Now the leader counts the bytes of each follower's requests and of their answers, and has both campuses' controllers book them, as for a ledger's catch-up.
+A booking moves in twentieths of the budget, rises at once and falls after 3 s. Followers sign their mark, so no other caller is counted as one.
+
+| Option | Verdict |
+|---|---|
+| Set more aside | It costs every thin uplink all day, and more readers would pass it again. |
+| Pace forwarded requests | `status` and submissions would wait behind each other, just when hosts fail. |
+| Redirect the client | It may not reach the leader, and plain clients would break. |
+| Book what is measured, less a part of the 600 kB/s | Cheaper, but by the sums above that window would have had only 1 to 6% to spare. |
+| **Book all that is measured over 3%** | Chosen. What is set aside is left for other messages and late news. |
+
+A twin had six hosts, five jobs whose saves fill those uplinks, and 540 to 590 reads a second at the followers on the campus without the leader. Three alternate runs each, on two cores:
+
+| | Busiest 10 s | Saves | The leader's campus |
+|---|--:|--:|---|
+| bb86206a | 92, 105, 104% | 67, 59, 64 | beacon, beacon, anchor |
+| dd9364ad | 80, 82, 86% | 41, 43, 44 | anchor |
+| 4e16c72d, once, at 660 reads a second | 84% | 39 | beacon |
+
+So under such reading a third of the saves across a full uplink give way. The product's own client soon moves to the leader, and then books nothing.
+
+**Left.** No more than three tenths are booked, so that readers cannot stop saves. Forwarded bytes of over a third to a half of a budget can still pass it. They are users' own traffic.

@@ -19,5 +19,13 @@ So the repeat comes on the connection that was just answered, or on a new one. A
 | Close the refused client's | Chosen. No rule about which changes are carried out is touched. |
 
 **Left.** Each broker still refuses such a client once, or up to five times, as the manual allows. The checker's client is as it was.
+The drill's own client is plain too, and moves to the next broker at every 503, which may be the dead one. That is the likely reason why it still took 7.1 s once in `servers`.
+
+| One run each, at dd9364ad | Slowest submission after a leader's fault | Undecided attempts | Verdict |
+|---|--:|--:|---|
+| `servers`, seed 832926, on two cores | 2.2 s, from 5.1 | 815, from 2,154 | Every check held. |
+| `frozen`, seed 708456, on three | 6.0 s, from 10.3 | 538, from 1,886 | **The 5 s failed** after four faults, for saves too. |
+
+The second was starved: a read took 1 s before any fault, and up to 55 s later. Its worst submission took 17 s, with no failover and no refusal. So `frozen` has yet to be seen to pass, on enough cores.
 
 **Test.** `tests/server/test_late_plain_requests.py`, at a leader and a follower. The expected failure in `test_core_callers.py` had asked for the first option, and now tests the position that a new leader names.
