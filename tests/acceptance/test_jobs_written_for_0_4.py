@@ -15,7 +15,7 @@ for step in range(int(state.read_text()) if state.exists() else 0, {STEPS}):
     elif way == "restart": write()
     elif way == "offers": write(); guest.safe_point()
     elif told or guest.due(): write(); sys.exit(int(way))
-write()
+state.write_text("{STEPS}")  # it may have been saved at its last step, and have taken none since
 """
 WRAPPER = (
     f"trap 'kill $!' TERM; {{}} 0 >>log & wait $! || wait $! || exit; [ $(cat state) = {STEPS} ] || exit 85"
