@@ -120,6 +120,20 @@ async def test_an_exit_in_answer_to_a_shutdown_is_a_loss_whatever_its_code(start
     assert (await job.finish()).cause is Cause.LOST
 
 
+async def test_so_it_is_if_the_shutdown_comes_during_a_look_at_its_limits(start, monkeypatch):
+    def shut_down(run, limits):
+        patch.undo()
+        os.kill(run._process.pid, signal.SIGTERM)
+        while run.init:
+            time.sleep(0.001)
+
+    job = await start(POLITE)
+    await job.reach_safe_point()
+    with monkeypatch.context() as patch:
+        patch.setattr(job.sandbox, "_look_over", shut_down)
+        assert (await job.finish()).cause is Cause.LOST
+
+
 async def test_a_job_gets_its_own_signals_and_can_be_frozen(start):
     source = (
         "import os, signal, threading, time, tidepool.guest as g\n"

@@ -16,6 +16,7 @@ from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
+OWN_END_SECONDS = 1.0  # for a run that was signalled, as only its own end tells a shutdown from a kill
 R = TypeVar("R", bound=Run)
 
 
@@ -137,7 +138,8 @@ class Life(ABC, Generic[R]):
             while not (await asyncio.wait([ending], timeout=limits.gap))[0]:
                 if run.init and not limits.can_skip():
                     self._end(await asyncio.to_thread(self._look_over, run, limits))
-                    self._end(run.disturbance())
+                    if run.disturbance() and not (await asyncio.wait([ending], timeout=OWN_END_SECONDS))[0]:
+                        self._end(run.disturbance())
         finally:
             run.kill()
             self._thaw()
