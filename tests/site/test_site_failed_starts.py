@@ -39,6 +39,13 @@ def test_a_job_that_saves_between_its_failures_is_not_put_off_for_ever_longer():
         pool.until_saved(job)
 
 
+def test_a_job_whose_failures_are_its_own_waits_no_more_than_a_minute_for_a_retry():
+    pool = Pool(grid("north", 1, 1))
+    job = pool.submit(Program(fail_chance=1.0), retries=20)
+    for count in range(12):
+        pool.until(lambda count=count: len(pool.starts(job)) > count, 80)
+
+
 def test_jobs_that_wait_after_failed_starts_do_not_close_a_small_campus_to_others():
     pool = Pool((Desktop("north-a1", "north", "north-a", 2), *grid("south", 1, 1)), plans(MIB))
     drain(pool, "north-a")

@@ -25,7 +25,7 @@ REPEATED = 3  # so many failures with no success between them are a pattern
 PERSISTENT = 6  # and so many will not go away
 MOST_DOUBLINGS = 20
 START_SECONDS = 1.0
-LONGEST_BACKOFF_AFTER_SAVE = 60.0  # seconds. A job that saves between its failures is getting somewhere.
+MILD_BACKOFF_SECONDS = 60.0  # at most, for a job that saved before it failed, or whose failure was its own
 _SOURCES_FAULTS = (TransferFault.BAD_SOURCE, TransferFault.NO_BASE)
 FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
 
@@ -248,7 +248,7 @@ class Health:
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
         known.recent_exits += kind is Kind.EXIT
-        self._count(known, host, LONGEST_BACKOFF_AFTER_SAVE if own_save else inf)
+        self._count(known, host, MILD_BACKOFF_SECONDS if own_save else inf)
         if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not own_save:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
             if kind is not Kind.SET_UP:
@@ -346,9 +346,12 @@ class Health:
         self.forget(job)
 
     def retried(self, job: Job) -> None:
-        """Failed starts that have cost it a retry were its own, so it need not keep away from those hosts."""
+        """Failures that have cost it a retry were its own, so it need not keep away from those hosts."""
         if (last := self.last_failure(job)) and last.kind is Kind.START:
             self.forget(job)
+        elif known := self._jobs.get(job.id):
+            for place in known.counts:
+                known.until[place] = min(known.until.get(place, -inf), self._clock.now + MILD_BACKOFF_SECONDS)
 
     def forget(self, job: Job) -> None:
         self._jobs.pop(job.id, None)
