@@ -107,14 +107,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
     async def _dump(self) -> Frozen | None:
         if not (self._init() and (channels := self._channels)):
             return None
-        try:
-            await asyncio.to_thread(self._begin_image)
-        except OSError as error:
-            kind, text = "failed", str(error)
-        else:
+        kind, text = await self._hold()
+        if kind == "failed" and text.startswith(_WAS_ENDING):
             kind, text = await self._hold()
-            if kind == "failed" and text.startswith(_WAS_ENDING):
-                kind, text = await self._hold()
         output = await asyncio.to_thread(channels.drain)
         self._check_host()
         if self._verdict or not (kind and output):
@@ -131,6 +126,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
         )
 
     async def _hold(self) -> tuple[str, str]:
+        try:
+            await asyncio.to_thread(self._begin_image)
+        except OSError as error:
+            return "failed", str(error)
         await self._with_calls(Calls.before_dump)
         kind, text = await self._ask("dump")
         self._is_held = kind == "held"

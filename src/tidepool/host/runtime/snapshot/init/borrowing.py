@@ -6,7 +6,7 @@ import os
 import struct
 
 from tidepool.host.runtime.init.seccomp import libc
-from tidepool.host.runtime.snapshot.init.job import Descriptor
+from tidepool.host.runtime.snapshot.init.job import Descriptor, Job
 from tidepool.host.runtime.snapshot.init.privileges import checked
 
 _PIDFD_GETFD, _FIONREAD = 438, 0x541B
@@ -29,8 +29,28 @@ class Borrowed:
         os.close(self.number)
 
 
-def borrow_socket(descriptor: Descriptor) -> _socket.socket:
-    return _socket.socket(fileno=Borrowed(descriptor).number)
+class BorrowedSockets:
+    """Each of the job's once, with the name of a process that has it."""
+
+    def __init__(self, job: Job) -> None:
+        self._job = job
+        self._sockets: list[tuple[str, _socket.socket]] = []
+
+    def __enter__(self) -> "list[tuple[str, _socket.socket]]":
+        found = {each.target: (owner.name, each) for owner in self._job.living for each in owner.descriptors}
+        try:
+            for name, each in found.values():
+                if each.target.startswith("socket:"):
+                    self._sockets.append((name, _socket.socket(fileno=Borrowed(each).number)))
+        except BaseException:
+            self.__exit__()
+            raise
+        return self._sockets
+
+    def __exit__(self, *_: object) -> None:
+        """A traceback could keep them, and then a peer would not see the job close one."""
+        for _name, each in self._sockets:
+            each.close()
 
 
 def unread(number: int) -> int:

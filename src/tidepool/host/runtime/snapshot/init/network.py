@@ -6,7 +6,7 @@ import os
 import select
 
 from tidepool.host.runtime.snapshot.init import datagrams, socket_options
-from tidepool.host.runtime.snapshot.init.borrowing import borrow_socket, unread
+from tidepool.host.runtime.snapshot.init.borrowing import BorrowedSockets, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
 from tidepool.host.runtime.snapshot.init.nameless import DELETED, nearest_folder, note_times, put_times_back
@@ -41,7 +41,11 @@ class Network(Part):
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
-        self._folders, self._queues, sockets = set(), {}, _sockets(job)
+        with BorrowedSockets(job) as sockets:
+            self._check(job, sockets)
+
+    def _check(self, job: Job, sockets: "list[tuple[str, _socket.socket]]") -> None:
+        self._folders, self._queues = set(), {}
         self._is_connected = any(_state(each) not in (0, _CLOSED, _LISTENING) for _, each in sockets)
         if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
             self._loopback.hold()
@@ -108,24 +112,23 @@ class Network(Part):
         for path, usual in self._usual_buffers.items():
             write(path, usual)
         self._loopback.release()
-        senders = _senders(sockets := _sockets(job))
-        for name, queue in record["queues"].items():
-            datagrams.drain(senders[name])
-            datagrams.fill(senders[name], queue, senders)
-        for (name, each), options in zip(sockets, record["options"], strict=True):
-            _check_kind(name, each)
-            socket_options.put_back(each, options)
-            if _state(each) == _ESTABLISHED:  # leaving repair asks for the peer's window, which was dropped
-                reuses = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR)
-                each.setsockopt(_TCP, _TCP_REPAIR, 1)
-                each.setsockopt(_TCP, _TCP_REPAIR, 0)
-                each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
+        with BorrowedSockets(job) as sockets:
+            _put_back(sockets, record)
 
 
-def _sockets(job: Job) -> "list[tuple[str, _socket.socket]]":
-    """Each once, with the name of a process that has it. Ours are closed when the list is dropped."""
-    found = {each.target: (process.name, each) for process in job.living for each in process.descriptors}
-    return [(name, borrow_socket(each)) for name, each in found.values() if each.target.startswith("socket:")]
+def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, Any]") -> None:
+    senders = _senders(sockets)
+    for name, queue in record["queues"].items():
+        datagrams.drain(senders[name])
+        datagrams.fill(senders[name], queue, senders)
+    for (name, each), options in zip(sockets, record["options"], strict=True):
+        _check_kind(name, each)
+        socket_options.put_back(each, options)
+        if _state(each) == _ESTABLISHED:  # leaving repair asks for the peer's window, which was dropped
+            reuses = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR)
+            each.setsockopt(_TCP, _TCP_REPAIR, 1)
+            each.setsockopt(_TCP, _TCP_REPAIR, 0)
+            each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
 
 
 def _state(each: _socket.socket) -> int:
