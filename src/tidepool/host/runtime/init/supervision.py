@@ -33,6 +33,7 @@ FIRST_VICTIM = 1000  # the highest oom_score_adj
 SEGMENTS = "/proc/sysvipc/shm"
 PR_SET_DUMPABLE = 4
 THIS_THREADS = 0x20000000  # or a wait would hear of what another thread traces
+LOOKING = os.WEXITED | os.WNOHANG | os.WNOWAIT | THIS_THREADS
 MOST_DESCRIPTORS = os.sysconf("SC_OPEN_MAX")
 KEYCTL_JOIN_SESSION_KEYRING = 1
 IOPRIO_WHO_PROCESS = 1
@@ -143,10 +144,27 @@ def start(become: "Callable[[], object]", oom_score: int) -> int:
 
 def reap(job: int) -> int | None:
     """The job's exit code, once it has ended. Orphans end here too."""
-    while (ended := os.waitpid(-1, os.WNOHANG | THIS_THREADS))[0]:
-        if ended[0] == job:
-            return os.waitstatus_to_exitcode(ended[1])
+    while news := os.waitid(os.P_ALL, 0, LOOKING):
+        if not (ended := next(filter(has_ended, _children()), 0) if _is_stop(news) else news.si_pid):
+            break
+        status = os.waitpid(ended, 0)[1]
+        if ended == job:
+            return os.waitstatus_to_exitcode(status)
     return None
+
+
+def has_ended(child: int) -> bool:
+    return bool((news := os.waitid(os.P_PID, child, LOOKING)) and not _is_stop(news))
+
+
+def _is_stop(news: "os.waitid_result") -> bool:
+    """Any wait is told of a child that our other thread has stopped, and must leave the news for that one."""
+    return news.si_code == os.CLD_TRAPPED
+
+
+def _children() -> "list[int]":
+    with open("/proc/thread-self/children", "rb") as listed:
+        return [int(each) for each in listed.read().split()]
 
 
 def has_children() -> bool:

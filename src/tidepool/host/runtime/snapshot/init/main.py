@@ -135,7 +135,7 @@ def _give_up(report: str) -> None:
 
 def _has_ended(command: int) -> bool:
     try:
-        return bool(os.waitid(os.P_PID, command, os.WEXITED | os.WNOHANG | os.WNOWAIT | init.THIS_THREADS))
+        return init.has_ended(command)
     except ChildProcessError:  # it is still the reaper's
         return False
 
