@@ -67,6 +67,17 @@ def test_a_host_that_has_written_its_budget_for_other_reasons_is_given_less():
     assert written_by_holder(30e9) < written_by_holder(0) / 2
 
 
+def test_saves_are_not_put_off_to_spare_disks_that_write_far_more_for_other_reasons():
+    def interval(before):
+        pool, jobs = run(with_writes(with_links(NORTH, 600 * MB), 19e9), 1700)
+        for desktop in pool.desktops.values():
+            desktop.hardware.written += before
+        pool.run(2 * 3600)
+        return fmean(job.pace.interval for job in jobs)
+
+    assert interval(300e9) < 1.5 * interval(0)
+
+
 def test_a_host_of_one_core_saves_its_job_less_often():
     intervals = [
         fmean(job.pace.draft_interval or job.pace.interval for job in run(scenario, 1800)[1])

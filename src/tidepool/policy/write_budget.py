@@ -30,6 +30,10 @@ class WriteBudget:
         self.saves.budget = left / LOG_UPKEEP
 
     def for_saves_on(self, written: int) -> float:
-        """Bytes a second, on a host that has written so much in the last day."""
-        left = (self.most_daily - written) / (self.most_daily - self.daily)
-        return self.daily / DAY * min(1.0, max(LEAST_SAVES_SHARE, left))
+        """Bytes a second, on a host that has written so much in the last day.
+
+        Saves keep their share of any excess, since rarer ones cannot spare a disk that its own jobs wear out.
+        """
+        excess = written - self.most_daily
+        left = -excess / (self.most_daily - self.daily)
+        return self.daily / DAY * min(1.0, max(LEAST_SAVES_SHARE * max(1.0, excess / self.daily), left))
