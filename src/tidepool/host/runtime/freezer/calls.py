@@ -169,8 +169,12 @@ def words(thread: int, address: int, count: int) -> tuple[int, ...]:
 
 
 def put_words(thread: int, address: int, *values: int) -> None:
+    put_memory(thread, address, _layout(thread, len(values)).pack(*values))
+
+
+def put_memory(thread: int, address: int, content: bytes) -> None:
     with open(f"/proc/{thread}/mem", "r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), _layout(thread, len(values)).pack(*values), address)
+        os.pwrite(file.fileno(), content, address)
 
 
 def word_size(thread: int) -> int:

@@ -39,7 +39,10 @@ class Transfer:
         """Sets up the next call, if any data is left."""
         self._step = None
         with suppress(*GONE):
-            self._step = self.cut.rest(self.registers[RESULT])
+            if (done := self.cut.close_gaps(self.registers[RESULT])) != self.registers[RESULT]:
+                self.registers[RESULT] = done
+                self.end()  # in case nothing is left
+            self._step = self.cut.rest(done)
         if self._step:
             self._make(self._step)
         return self._step is not None

@@ -3,6 +3,7 @@
 Such a count may also have been short by nature, so that next call never waits where the first would not have.
 """
 
+import io
 import os
 import socket
 import stat
@@ -39,6 +40,30 @@ class Cut:
     call: Call
     stack: int
     control_room: int | None  # of a recvmsg, if it was read before the kernel wrote over it
+
+    def close_gaps(self, done: int) -> int:
+        """Gives the new count. Having cut one message short, a `recvmmsg` puts what comes into the next."""
+        descriptor, first = self.call.arguments[:2]
+        fills_each = (
+            self.call.name == "recvmmsg" and self.call.flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL
+        )
+        if not (fills_each and done > 1 and self._is_stream(descriptor)):
+            return done
+        size = calls.word_size(self.thread)
+        headers = range(first, first + done * 8 * size, 8 * size)
+        fields = [calls.words(self.thread, header, 8) for header in headers]
+        messages = [(self._vector(*each[_IOV:_CONTROL]), each[_LENGTH] & 0xFFFFFFFF) for each in fields]
+        if any(each[_CONTROL_LENGTH] for each in fields) or not any(_left(*each) for each in messages[:-1]):
+            return done  # control data belongs to its own message, and may end it by nature
+        stream = io.BytesIO(b"".join(self._content(*each) for each in messages))
+        for count, (header, (buffers, _)) in enumerate(zip(headers, messages, strict=True)):
+            began = stream.tell()
+            for address, length in buffers:
+                calls.put_memory(self.thread, address, stream.read(length))
+            if stream.tell() == began:
+                return count or done
+            calls.put_words(self.thread, header + _LENGTH * size, stream.tell() - began)
+        return done
 
     def rest(self, done: int) -> Step | None:
         first, second, third, fourth, fifth, sixth = self.call.arguments
@@ -155,6 +180,12 @@ class Cut:
                 return True
             control += max(size, -(-calls.words(self.thread, control, 1)[0] // size) * size)
         return False
+
+    def _content(self, buffers: Buffers, length: int) -> bytearray:
+        content = bytearray()
+        for address, room in buffers:
+            content += calls.memory(self.thread, address, min(room, length - len(content)))
+        return content
 
     def _message(self, header: int) -> Buffers:
         return self._vector(*calls.words(self.thread, header, 4)[_IOV:])

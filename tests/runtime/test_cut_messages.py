@@ -1,0 +1,32 @@
+"""A `recvmmsg` that was cut short in one message may have gone on to the next."""
+
+import ctypes
+import os
+import socket
+
+import pytest
+
+from tidepool.host.runtime.freezer.calls import MSG_WAITALL, Call
+from tidepool.host.runtime.freezer.transfers import Cut
+
+
+@pytest.mark.parametrize(
+    ("kind", "flags", "received", "mended"),
+    [
+        (socket.SOCK_STREAM, MSG_WAITALL, b"ab cdef ghi", b"abcd efgh i"),
+        (socket.SOCK_STREAM, MSG_WAITALL, b"abcd e f", b"abcd ef"),
+        (socket.SOCK_STREAM, MSG_WAITALL, b"abcd e", b"abcd e"),
+        (socket.SOCK_STREAM, 0, b"a b", b"a b"),
+        (socket.SOCK_DGRAM, MSG_WAITALL, b"a b", b"a b"),
+    ],
+)
+def test_messages_that_should_be_full_are_filled_from_the_later_ones(kind, flags, received, mended):
+    buffers = [ctypes.create_string_buffer(each, 4) for each in received.split()]
+    vectors = [(ctypes.c_long * 2)(ctypes.addressof(each), 4) for each in buffers]
+    headers = (ctypes.c_long * 8 * len(buffers))()
+    for header, vector, content in zip(headers, vectors, received.split(), strict=True):
+        header[2], header[3], header[7] = ctypes.addressof(vector), 1, len(content)
+    with socket.socket(socket.AF_UNIX, kind) as ours:
+        call = Call("recvmmsg", (ours.fileno(), ctypes.addressof(headers), 3, flags, 0, 0))
+        count = Cut(os.getpid(), call, 0, None).close_gaps(len(buffers))
+    assert [buffers[at].raw[: headers[at][7]] for at in range(count)] == mended.split()
