@@ -30,7 +30,8 @@ A host is *worn* when its last day's writes, or the forecast for its copies, pas
 | | B | 4.94 | 609 | 101; 271 |
 | | C | 4.39 | 600 | 99; 221 |
 
-**None was kept,** since each makes drafts older, and none meets 150 on Strained. The small lab's link is a tenth of that pool's, and sparing its disk gives the link up. C is the one to try on the whole campus, where that link is 6%.
+**C was kept, and it is not free.** On Strained it cuts the worst host's writes by two thirds, for drafts that are 2 to 4% older and up to 4% more lost time. Owners' disks are worth that. B is in `experiments/worn_hosts.patch`.
+The small lab's link is a tenth of that pool's, and sparing its disk gives the link up. On the whole campus it is 6%. That campus's day was not run again.
 
 **The floor is near the target.** The large lab's link lets its hosts write only 22 to 29 GB. So the other hosts of Strained must average 130. Restores and overflows, which no choice of holders moves, were up to 120 GB on one host.
 **Our wrong guess** was that a cure on Tiny would carry over. On Strained most usable hosts are past 1.25, and B's moves only add whole copies.

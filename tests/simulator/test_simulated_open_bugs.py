@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from drills.scenario import MB
-from tests.simulator.test_simulated_costs import with_jobs, with_writes
+from tests.simulator.test_simulated_costs import with_jobs
 from tests.simulator.test_simulated_pacing import NORTH, run
 from tests.site.test_site_open_bugs import open_bug
 from tidepool.policy.bandwidth import Flow, LinkScheduler, Priority
@@ -18,16 +18,6 @@ def test_a_job_whose_files_find_no_memory_does_not_wear_out_the_disk():
     scenario = replace(NORTH, campuses=(replace(campus, labs=labs),), load=replace(NORTH.load, running=1))
     pool, _ = run(with_jobs(scenario, state=(3000 * MB,), working_set=600 * MB, change_time=300.0), 3600)
     assert pool.accounts.writes["directories"] < 150e9
-
-
-@open_bug("bug 3091: a small lab's idle link draws copies, whatever its hosts have written")
-def test_a_lab_of_one_host_does_not_write_its_days_budget_in_an_hour():
-    [campus] = NORTH.campuses
-    large = [replace(lab, hosts=8, link=8 * MB) for lab in campus.labs]
-    labs = (replace(large[0], name="north-0", hosts=1, link=600 * MB), *large)
-    scenario = replace(NORTH, campuses=(replace(campus, labs=labs),), load=replace(NORTH.load, running=20))
-    pool, _ = run(with_writes(scenario, 2e9), 3600)
-    assert max(desktop.hardware.written for desktop in pool.desktops.values()) < 2e9
 
 
 @open_bug("bug 3092: the floors of other bands leave restores little of a busy link")

@@ -1,6 +1,7 @@
 """Chooses the hosts whose copies make a checkpoint count as saved."""
 
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 
 from tidepool.policy.cadence import weight_of
 from tidepool.policy.links import Link
@@ -93,7 +94,7 @@ class HolderPlacement:
             taken.update(self._strained_labs(job), self._needlessly_alike(job, runner, beside))
 
         def will_do(host: Host) -> bool:
-            return self._could_restore(job, host, runner) and takes_copy(self._state, job, host, runner)
+            return self._could_restore(job, host, runner) and self._takes_unworn(job, runner, host)
 
         return self._best_holder(
             job, runner, beside, tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER), will_do
@@ -111,9 +112,7 @@ class HolderPlacement:
             and not self._state.detector.may_be_off(lab)
         ]
         tiers = ([lab] for lab in sorted(sooner, key=lambda lab: lab.link.inward.backlog_seconds))
-        return self._best_holder(
-            job, runner, beside, tiers, lambda host: takes_copy(self._state, job, host, runner)
-        )
+        return self._best_holder(job, runner, beside, tiers, partial(self._takes_unworn, job, runner))
 
     def _best_holder(
         self,
@@ -146,10 +145,30 @@ class HolderPlacement:
                 for lab, loss in zip(labs, map(loss_in, labs), strict=True)
                 for is_unable, test in enumerate(tests)
             ]
-            for _, lab, test in sorted(choices, key=lambda each: each[0]):
+            best: tuple[float, Host] | None = None
+            for loss, lab, test in sorted(choices, key=lambda each: each[0]):
+                if best and loss >= best[0]:
+                    break
                 if drawn := draw(state, lab.hosts, test):
-                    return min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
+                    host = min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
+                    # No disk is spared by putting both copies on one supply of power.
+                    if self._is_worn(host) or (best and self._may_go_too(lab, beside)):
+                        loss += state.tuning.failure_loss_seconds
+                    if best is None or loss < best[0]:
+                        best = loss, host
+            if best:
+                return best[1]
         return None
+
+    def _is_worn(self, host: Host) -> bool:
+        """By what it wrote in the last day, or by what the copies that it holds will bring in the next."""
+        return max(host.written, host.copies.weight * DAY) > self._state.fleet.writes.most_daily
+
+    def _takes_unworn(self, job: Job, runner: Host | None, host: Host) -> bool:
+        return not self._is_worn(host) and takes_copy(self._state, job, host, runner)
+
+    def _may_go_too(self, lab: Lab, beside: Sequence[Host]) -> bool:
+        return self._state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
 
     def _loss_holding_in(self, job: Job, lab: Lab, beside: Sequence[Host]) -> float:
         """A restore redoes the work since the saved checkpoint, whose age the lab's links decide."""
@@ -161,8 +180,7 @@ class HolderPlacement:
         each_host = lab.copies.weight / max(1, lab.in_touch) * DAY
         age += self._overused(job, each_host / state.fleet.writes.daily)
         age += self._overused(job, lab.copies.weight / lab.link.inward.budget / tuning.spare_share)
-        may_go_too = state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
-        loss = tuning.power_off_loss_seconds * may_go_too
+        loss = tuning.power_off_loss_seconds * self._may_go_too(lab, beside)
         loss += tuning.hoarding_loss_seconds * self._hoarding(lab)
         if lab.campus != state.fleet.campus:
             age += self._age_behind(job, lab.uplink.inward)
