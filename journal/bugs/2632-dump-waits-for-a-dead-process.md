@@ -7,8 +7,8 @@ State: fixed.
 **Cause.** The engine seizes a process's other threads before the first, and then waits for the first. If the process exits in between, the kernel tells of the first thread's end only once the tracer has collected the others.
 The rest of the job stayed frozen until the agent broke the dump off, after 270 s.
 
-**Fix.** While it traces such threads, the engine polls, and collects those that have died. A thread that has stopped already costs no nap, and a process of one thread is waited for as before.
-A first cure collected them only once the wait had timed out.
+**Fix.** The engine collects such threads as they die, in a handler of SIGCHLD.
+A first cure collected them once the wait had timed out. A second polled, but left [an `exec`](3011-exec-in-a-thread-meets-a-dump.md) to hang.
 
 | Without a pool, four loops that each start a process of 31 threads for 2 ms | Dumps | Outcome |
 |---|--:|---|

@@ -42,6 +42,26 @@ int main(void) {
         write(1, "ready\n", 6), read(0, &thread, 1), _exit(0);
 }
 """
+# So many arguments keep its second thread in exec for most of the time.
+EXECUTING = r"""
+#include <pthread.h>
+#include <unistd.h>
+char *words[100000];
+void *again(void *unused) {
+    for (int i = 0; i < 99999; i++) words[i] = "";
+    _exit(execv("./threaded", words));
+}
+int main(void) {
+    pthread_t thread;
+    if (access("enough", F_OK)) pthread_create(&thread, NULL, again, NULL), pause();
+}
+"""
+
+
+def compiled(source, folder):
+    command = ["gcc", "-w", "-pthread", "-xc", "-", "-o", folder / "threaded"]
+    subprocess.run(command, input=source, text=True, check=True)
+    return {"threaded": (folder / "threaded").read_bytes()}
 
 
 def state(pid):
@@ -104,11 +124,9 @@ async def test_a_process_with_threads_that_ends_as_it_is_seized_holds_up_no_dump
     def is_seized():
         return process_tree.read_fields(f"/proc/{threaded}/status")["TracerPid"] != "0"
 
-    compiler = ["gcc", "-w", "-pthread", "-xc", "-", "-o", tmp_path / "threaded"]
-    subprocess.run(compiler, input=ENDING_ONCE_SEIZED, text=True, check=True)
     job = await start(
         python="from subprocess import *; print(call('./threaded', stdin=PIPE)); move()",
-        inputs={"threaded": (tmp_path / "threaded").read_bytes()},
+        inputs=compiled(ENDING_ONCE_SEIZED, tmp_path),
     )
     assert await job.until(lambda: job.launch.stdout.exists() and job.stdout)
     threaded = process_tree.tree(job.sandbox._init())[-2]
@@ -122,6 +140,16 @@ async def test_a_process_with_threads_that_ends_as_it_is_seized_holds_up_no_dump
     assert await job.at_move()
     job.go_on()
     assert (await job.finish()).stdout == "ready\n-9\n"
+
+
+async def test_a_program_that_a_second_thread_executes_as_it_is_seized_is_unharmed(start, tmp_path):
+    job = await start(["./threaded"], inputs=compiled(EXECUTING, tmp_path))
+    for _ in range(8):
+        with suppress(Declined):
+            await job.save()
+        await asyncio.sleep(0.02)  # to meet another exec
+    (job.work / "enough").touch()
+    assert (await job.finish()).outcome.is_success and job.saves
 
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["where it ran", "restored"])

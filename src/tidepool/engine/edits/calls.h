@@ -7,13 +7,16 @@
 #include <sys/syscall.h>
 #include <sys/user.h>
 #include "servicefd.h"
+#include "tidepool/identity.h"
 #include "tidepool/vdso.h"
 
 #define PARKED_FILE   "calls"
 #define SYSCALL	      0x050f
 #define INT_80	      0x80cd
 #define PAUSE_ON_I386 29
+#define MOST_SEIZURES 60 /* of a thread that refuses, over 0.1 s */
 #define RESTART_FROM_BLOCK -516
+#define BLOCKED_IF_PARKED (1UL << 31) /* signal 32, which the C library lets no program block */
 
 struct parked {
 	long thread; /* 0 until it is parked */
@@ -31,6 +34,7 @@ static struct interrupted {
 	unsigned long message;	/* to which control_room belongs */
 	unsigned long pause_at; /* a syscall instruction */
 	bool is_early; /* interrupted before CRIU came to it, and not yet seen stopped */
+	bool is_unlisted; /* by CRIU, which must not find a thread gone once it has listed it */
 } *interrupted;
 static int parked_file = -1;
 
@@ -88,6 +92,7 @@ static int note_call(int thread)
 		if (!(it = xmalloc(sizeof(*it))))
 			return -1;
 		*it = (struct interrupted){ interrupted, { 0, 0, -1, -1 }, thread, length };
+		barrier(); /* a handler reads the list */
 		interrupted = it, length += sizeof(it->record);
 	}
 	if (it->record.thread)
@@ -103,21 +108,59 @@ static int note_call(int thread)
 	return -1;
 }
 
-/* A process's other threads go first, or one of them would take a signal that Linux gives to the first. */
-static int before_interrupt(int thread)
+/* An exec that ends other threads can make the kernel forget that its own was interrupted. */
+static bool interrupt_after_exec(int thread)
 {
-	struct interrupted *it = interrupted_thread(thread);
+	return wait4(thread, NULL, WNOHANG | __WALL, NULL) > 0 && !ptrace(PTRACE_INTERRUPT, thread, 0, 0) &&
+	       !ptrace(PTRACE_CONT, thread, 0, 0);
+}
+
+/*
+ * Interrupts those that are not yet ours, and returns whether any has yet to stop.
+ * The first goes last, or another would take a signal that Linux gives to the first.
+ */
+static bool interrupt_threads(int first, bool tries_again)
+{
 	struct pid *all = NULL;
+	bool any_runs = false;
 	int count = 0;
 
-	if (it && it->is_early)
-		return 1;
-	if (!it && !syscall(SYS_tgkill, thread, thread, 0) && !parse_threads(thread, &all, &count))
-		while (--count > 0 && !note_call(all[count].real))
-			if (!ptrace(PTRACE_SEIZE, all[count].real, 0, 0))
-				interrupted_thread(all[count].real)->is_early = !ptrace(PTRACE_INTERRUPT, all[count].real, 0, 0);
+	for (parse_threads(first, &all, &count); count--;) {
+		int thread = all[count].real;
+		siginfo_t news = {};
+
+		if (!waitid(P_PID, thread, &news, WEXITED | WSTOPPED | WNOHANG | WNOWAIT | __WALL)) {
+			any_runs |= !news.si_pid || (news.si_status >> 8 == PTRACE_EVENT_EXEC && interrupt_after_exec(thread));
+			continue;
+		}
+		if (note_call(thread))
+			break;
+		interrupted_thread(thread)->is_unlisted = thread != first;
+		if (ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACEEXEC)) {
+			any_runs |= tries_again && (errno == ESRCH || may_be_held_by_init(thread));
+			continue;
+		}
+		any_runs = true;
+		if (!(interrupted_thread(thread)->is_early = !ptrace(PTRACE_INTERRUPT, thread, 0, 0)))
+			ptrace(PTRACE_INTERRUPT, first, 0, 0); /* an exec has just given it that id */
+	}
 	xfree(all);
-	return note_call(thread);
+	return any_runs;
+}
+
+/*
+ * All of a process's threads stop before any is parked, since one that is in exec would take the first's place.
+ * This polls, as nothing wakes a wait for an id that an exec has given up. One look can miss a new thread.
+ */
+static int before_interrupt(int thread)
+{
+	struct interrupted *it;
+
+	if (!interrupted_thread(thread) && !syscall(SYS_tgkill, thread, thread, 0))
+		for (int still = 0, nap = 10, looks = 0; still < 2 && !alarm_timeouted(); looks++)
+			if (!(still = interrupt_threads(thread, looks < MOST_SEIZURES) ? 0 : still + 1))
+				usleep(nap = min(2 * nap, 2000));
+	return (it = interrupted_thread(thread)) && it->is_early ? 1 : note_call(thread);
 }
 
 static void park(struct interrupted *it, struct user_regs_struct regs, unsigned long pause_at)
@@ -164,43 +207,29 @@ static void park_if_in_call(struct interrupted *it)
 	park(it, regs, regs.rip - 2);
 }
 
-/* Of those interrupted early, but for one. Returns whether any still lives. */
-static bool collect_the_dead(pid_t spared)
+/*
+ * Neither a process's end nor its exec completes until the tracer has collected its other threads.
+ * This is a handler, since the engine may meanwhile wait for that process, or to seize it.
+ */
+static void collect_dead_siblings(int number)
 {
-	bool any_lives = false;
+	int error = errno;
 
 	for (struct interrupted *it = interrupted; it; it = it->next) {
 		siginfo_t news = {};
 
-		if (!it->is_early || it->thread == spared)
-			continue;
-		waitid(P_PID, it->thread, &news, WEXITED | WNOHANG | WNOWAIT | __WALL);
-		if (news.si_code == CLD_EXITED || news.si_code == CLD_KILLED || news.si_code == CLD_DUMPED)
-			wait4(it->thread, NULL, __WALL, NULL), it->is_early = false;
-		any_lives |= it->is_early;
+		if (it->is_unlisted && !waitid(P_PID, it->thread, &news, WEXITED | WNOHANG | WNOWAIT | __WALL) &&
+		    (news.si_code == CLD_EXITED || news.si_code == CLD_KILLED || news.si_code == CLD_DUMPED))
+			wait4(it->thread, NULL, WNOHANG | __WALL, NULL);
 	}
-	return any_lives;
-}
-
-/* The end of a process's first thread is told only once its tracer has collected the others. */
-static pid_t wait_for(pid_t thread, int *status, int flags, struct rusage *usage)
-{
-	pid_t got;
-
-	for (int nap = 10; !(got = wait4(thread, status, flags | WNOHANG, usage)); nap = min(2 * nap, 5000)) {
-		if (!collect_the_dead(thread))
-			return wait4(thread, status, flags, usage);
-		if (usleep(nap))
-			return -1;
-	}
-	return got;
+	errno = error;
 }
 
 /* Once a thread is interrupted it must be seen stopped, however late. Only a vfork or an exec may be given up on. */
 static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *usage)
 {
 	struct interrupted *it = interrupted_thread(thread);
-	pid_t got = wait_for(thread, status, flags, usage);
+	pid_t got = wait4(thread, status, flags, usage);
 	unsigned long arguments[2];
 
 	if (got < 0 && errno == EINTR) {
@@ -209,11 +238,11 @@ static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *
 		if (number == SYS_vfork || number == SYS_clone || number == SYS_clone3 || number == SYS_execve)
 			return errno = EINTR, -1;
 		alarm(0);
-		got = wait_for(thread, status, flags, usage);
+		got = wait4(thread, status, flags, usage);
 		alarm(opts.timeout);
 	}
 	if (it)
-		it->is_early = false;
+		it->is_early = it->is_unlisted = false;
 	if (got > 0 && WIFSTOPPED(*status) && *status >> 16 == PTRACE_EVENT_STOP)
 		park_if_in_call(it);
 	return got;
@@ -222,6 +251,7 @@ static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *
 static int begin_parking(void)
 {
 	compel_before_interrupt = before_interrupt, compel_wait = wait_and_park;
+	sigaction(SIGCHLD, &(struct sigaction){ .sa_handler = collect_dead_siblings, .sa_flags = SA_RESTART | SA_NOCLDSTOP }, NULL);
 	parked_file = openat(get_service_fd(IMG_FD_OFF), PARKED_FILE, O_WRONLY | O_CREAT | O_TRUNC, 0600);
 	if (parked_file < 0)
 		pr_perror("The image cannot be written");
@@ -236,6 +266,7 @@ static void park_early_ones(void)
 		for (bool waits = it->is_early; waits;)
 			waits = wait_and_park(it->thread, &status, __WALL, NULL) > 0 && WIFSTOPPED(status) &&
 				!(status >> 16) && !ptrace(PTRACE_CONT, it->thread, 0, WSTOPSIG(status));
+	signal(SIGCHLD, SIG_DFL);
 }
 
 /* As the kernel would, had the thread gone on from where it was. */
@@ -255,8 +286,14 @@ static void abort_restartable_sequence(int thread, struct user_regs_struct *regs
 static int finish_parking(struct pstree_item *process)
 {
 	struct user_regs_struct regs;
-	unsigned long pause_at = 0;
+	unsigned long pause_at = 0, mask;
 
+	/* A thread that was too new to be stopped first may have executed a program. */
+	if (interrupted_thread(process->pid->real)->record.thread &&
+	    (ptrace(PTRACE_GETSIGMASK, process->pid->real, sizeof(mask), &mask) || !(mask & BLOCKED_IF_PARKED))) {
+		pr_err("Process %d has ended or begun another program\n", process->pid->real);
+		return -1;
+	}
 	for (int i = 0; i < process->nr_threads; i++)
 		pause_at = pause_at ?: interrupted_thread(process->threads[i].real)->pause_at;
 	for (int i = 0; i < process->nr_threads; i++) {

@@ -24,6 +24,7 @@ from tidepool.host.runtime.snapshot import image_files
 
 _FILE, _LAYOUT = "calls", struct.Struct("qQqq27q")
 _PAUSE, _NARROW_PAUSE, _ALL_SIGNALS = 34, 29, (1 << 64) - 1
+_BLOCKED_IF_PARKED = 1 << 31  # signal 32, which the C library lets no program block
 _RESTART_FROM_BLOCK = -516  # what the kernel keeps for that does not outlast a dump
 _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, mending.RESTART_UNLESS_HANDLED)
 # In the upper half of a call's number, which the kernel ignores. It tells a restarted call from a new one.
@@ -217,6 +218,9 @@ class Calls:
         self._parked, self._is_dumping = {}, False
 
     def _let_go_of(self, thread: int, status: int, parked: _Parked, earlier: _Wait | None) -> None:
+        if self._is_dumping and not ptrace.signal_mask(thread) & _BLOCKED_IF_PARKED:
+            self._mender.let_go_of(thread, status)  # another thread's exec has taken its id
+            return
         registers = parked.registers
         if timeout := _timeout(thread, registers):
             self._keep_time(thread, registers, timeout, earlier)
