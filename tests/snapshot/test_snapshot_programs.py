@@ -142,7 +142,9 @@ async def test_java_starts_programs_without_the_helper_that_an_update_replaces(s
 
 async def test_a_socket_cluster_of_r(exact):
     needs("Rscript")
-    assert (await exact(["Rscript", "-e", CLUSTER], gap=0.3, may_decline=True)).stdout.startswith("[1] ")
+    # R warns if it is restored while it reads that file, which the guarantees allow.
+    script = 'set -o pipefail; Rscript -e "$0" 2>&1 | sed "/^WARNING: Error parsing .proc.self.maps!$/d"'
+    assert (await exact(["bash", "-c", script, CLUSTER], gap=0.3, may_decline=True)).stdout.startswith("[1] ")
 
 
 async def test_a_loop_on_the_cpu_clock(exact):
