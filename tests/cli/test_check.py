@@ -8,7 +8,7 @@ from tidepool.host import memory_folders
 
 OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"
-WITHIN = "--within=24s"  # of the clock, in which a busy machine must fit four starts and three saves
+WITHIN = "--within=60s"  # of the clock. A resumed run gets an eighth, which must outlast a busy disk's stall.
 WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
 
 
