@@ -111,6 +111,30 @@ At df1c768e, three or four at once on three cores, 34 of 36 programs were identi
 Saves of Julia and PyTorch took over a minute at times. [Comparing their software with the disk](cached-data.md#the-disk) is the likely cause.
 Only six fresh composed jobs were run, with that same change. Seeds 3000 to 3005 were right, through 18 faults and 12 restores.
 
+## After the fix of 2632
+
+Each run had two cores, and no case was run twice on one commit.
+
+| Drill | Commit | Right | Restores |
+|---|---|--:|--:|
+| Programs, one or two at once | 626b0c61 | 36 of 36 | 361 |
+| Suites, with about 110,000 verdicts | 626b0c61 | **10 of 12** | 120 |
+| Habits | ad1259d9 | 18 of 18 | 54 |
+| Composed seeds 4000 to 4299, through 900 faults | ad1259d9 | 300 of 300 | 434 |
+
+With two cores to itself GROMACS took 68 s, against 33 minutes on shared ones.
+
+Four verdicts differed. The guarantees allow both causes.
+
+| Test | Cause | With no pool |
+|---|---|---|
+| Three of Perl's `alarm.t` | It times an alarm of 3 s by the wall clock, and saw 8 and 23 s. An alarm does not count the time without a host. | A SIGSTOP of 5 s fails one of them too. |
+| CPython's `test_get_server_certificate_timeout` | A `poll` of 0.1 s must end before another thread's sleep of 0.2 s. The kernel does not tell how long a `poll` has waited, so its first dump starts it afresh. | It failed 9 times in 40 under 17 dumps, and never under SIGSTOPs of 0.06 or 0.2 s. So this one is ours. |
+
+**Not built.** `se.exec_start` in `/proc/PID/sched` says when a thread last ran. But that clock differs between CPUs, and a wrong reading would end a wait early, which is worse than late.
+
+[A dump could still crash a program that a thread executes](bugs/3011-exec-in-a-thread-meets-a-dump.md), which none of these runs met. Its fix changed how every dump begins.
+
 ## The cases of other systems
 
 Each of these has defeated another system's snapshots. The tests are in `tests/snapshot/`.
