@@ -17,3 +17,34 @@
 It then failed once more, with the right output from all three jobs, and its message was not kept. They had started in turn, ten seconds apart, so the second had probably ended before its first dump. Each is now disturbed from its own start.
 
 **Left.** An emulated guest runs at idle priority, so its self-test fails if other work fills every core for a minute.
+
+## Making the rest likelier
+
+About one run in three still failed, and a plain loop found one failure in half an hour. So the tests ran on four cores under a throwaway `sitecustomize`, which reached every node too.
+
+| Change | Tests run | Found |
+|---|--:|---|
+| Delays of up to 0.4 s around threads' work, sleeps, `fsync` and each line of a test. Rare places were delayed most. | 3,600 | The pacer, the halt and 3031, below |
+| Delays of up to 1.6 s, and each sandbox's pids about to wrap | 830 | Only jobs of a second that ended before enough snapshots |
+| Periodic looks fifteen times as often | 1,120 | 3030 |
+| Quick tests up to 40 times each, shuffled | 24,000 | Nothing |
+| Tests of freezes, signals and dumps 14 times each, unchanged | 4,700 | 3004, twice |
+| Two hash seeds, comparing the time of every simulated event | 1,060 twice | No difference |
+
+Each cause, with those that the plain loop found:
+
+| Test | Cause | At fault |
+|---|---|---|
+| The engine's priority | [3000](bugs/3000-engine-lowered-in-a-dump.md) | The product |
+| Receiving under freezes and dumps | [3004](bugs/3004-recvmmsg-left-a-message-short.md). It hangs the test just as in the first table, so that sighting may have been this too. | The product |
+| An exit in answer to a shutdown | [3030](bugs/3030-shutdown-during-a-look-counts-as-a-kill.md) | The product |
+| Exit 85 empties the sandbox | It asked after a pid 30 s after its end. The suite uses up 32,768 pids in about that time. Processes now go by their start time too. | The test |
+| Jobs written for 0.4 | The job used its loop's variable after a save at its last step, and so after no step at all | The test |
+| Brokers given up while cut off | `recover` found no halt, and the halt came after it. Either another broker had halted first, or the halt was not yet written; no log was kept. Five tests now wait for both. | The test |
+| A small blob passes large ones | A real clock, in a queue of 0.1 s | The test |
+
+Three more were changed without a failure. Brokers took a port of 127.0.0.1 that had been free a moment before. A full collection of pytest's 300,000 objects stopped some test for 0.19 s. And jobs over a limit slept for only 2 or 8 s, though one slow look at the disk puts off the next by fifty times as long.
+
+**A wrong guess** was that many tests assert what they have not waited for. Delays found two. Repeating the tests that disturb a job at random moments, and looking more often, found faults of the product.
+
+**Left.** Some tests need a job to get on within seconds: those of time limits, of `check --within`, and of calls under constant snapshots. Five such failed under the longer delays, and one on starved cores, where the longest test also ran out of time. Jobs have the idle class on the disk too, which `mq-deadline` may keep waiting for 10 s.
