@@ -4,7 +4,7 @@
 a machine's death. Without output they should hold 64,000 on 8,000 hosts. [Only the first rush](leader-at-scale.md#32000-jobs-with-output-not-shown) had been measured.
 
 All figures are emulated, unless they are of the simulator. "Quiet" is a 32-core EPYC VM that ran two benchmarks side by side. "Busy" is 3 or 11 cores of a machine at a load of 25 to 100, where the same work varies by a half.
-[The manual](figures-before-0.5.0.md#job-turnover) has the result. **The 70% is met in one run of three, the failover is missed, and 64,000 is not shown.**
+[The manual](figures-before-0.5.0.md#job-turnover) has the result. **The 70% is met in one run of three, and the failover is missed.** [64,000 jobs hold](#64000-jobs-in-steady-state).
 
 ## The first steady state
 One quiet run of bf4ae8b4, 200 s after the jobs were submitted, beside a run of 64,000:
@@ -85,6 +85,32 @@ The last runs were of 46b7c6ce and e6ae0a1, side by side and not in turn, for wa
 - **64,000.** There were two runs, and both were cut off at 335 s, before the steady window and the final check. All jobs started in 196 and 123 s, and 63,993 and 64,000 had saved by 325 s.
   0.4.0 never started them all, and had saved 43,407 and 39,169. Twice the 40% of 32,000 jobs would put the biggest controller near 80%.
 - The first run's users probably never finished because an imitator had crashed. A later one did, when a new leader refused it a job's inputs. It now asks again.
+
+## 64,000 jobs in steady state
+`python -m drills.bench.emulated --hosts 8000 --slots 16 --interval 120 --queued 0 --imitators 10 steady`, quiet. bb86206a and e6ae0a1 ran side by side on 16 cores each, and swapped halves each time.
+
+| Run | All started, s | Saves a second | The two busiest controllers, % of a core | The leader; its etcd | Saves checked |
+|---|--:|--:|--:|--:|--:|
+| 1 | 114 | 682 | 53, 53 | 27; 44 | 271,752 |
+| 2 | 121 | 641 | 49, 44 | 22; 31 | 286,647 |
+| 3 | 120 | 653 | 46, 45 | 22; 14 | 286,698 |
+
+No job started twice, no controller lost the leader, and no server's process that was sampled passed 540 MiB. 0.4.0 had not started every job after 300 s, in any run. Our guess of 80% was wrong.
+The 8,000 hosts said 12,278 to 14,140 hellos, so many connected twice. We did not trace when.
+
+## A failover, second by second
+One more quiet run of 32,000 jobs, of bb86206a on 20 cores. The leader had taken 74% and its vault 76. On the dead controller's campus a save waited 5.3 s at the median and 12.4 at worst, and elsewhere 1.1 and 8.3.
+
+| Seconds after the kill | What happened | Who was full |
+|---|---|---|
+| 0.3 | Controllers had lost the leader | |
+| 0.7 to 3.6 | The next one read the ledger | It, at 75 to 100% |
+| 3.8 to 4.3 | Controllers connected, and output flowed again | |
+| 5 to 10 | The campus's 1,400 hosts said hello | The smallest campus's controller, at 99% from 6 to 14 s. The leader stayed at about 95% until 12 s |
+| 11 | Its saves began, 603 in that second | |
+
+**The median flatters it.** It counts captures of the 15 s after the kill, and that campus saved nothing for ten. The two long steps each rebuild records on one core, one after the other: 3 s in the leader, and 7 from there to the deputy's first save.
+With both kept warm, what is left is 0.7 s to elect, 0.7 to connect, and a fifth of the deputy's 7 for hellos: about 3 s. No small change gets there.
 
 ## The backlog, read again
 The fault simulation never cuts a turn short, so [the backlog](bugs/2620-a-crowd-of-first-saves-stalls.md) had met no fault. With each turn cut after 1 to 12 steps, at random, and a rest of 0.1 s whenever it was behind,

@@ -5,7 +5,8 @@
 | Figures | Commit | Where they are explained |
 |---|---|---|
 | CPU, and the simulated days | ad4f1e69's costs, on the product of about c52518b4 | Here. They precede the fix of [2930](bugs/2930-neighbour-drops-its-base-at-each-save.md), whose gain was not measured. |
-| Lost time on one machine, small pauses, slowdowns | 84dceba7, b9668f1b | Here |
+| Lost time at 330 GB, small pauses, slowdowns | 84dceba7, b9668f1b | Here |
+| Lost time at 80 GB, waits, large pauses, an empty job, 64,000 jobs | bb86206a | [Below](#the-rows-that-were-left) |
 | Separate machines; 20,000 jobs | f3796da0; 59c8ae9d | [real-full-hosts](real-full-hosts.md) |
 | 36 programs | 010dcfb6, 13289b3c | [unchanged-programs](unchanged-programs.md) |
 | Failures behind NAT | c9634bdc, 203f7c45 | [relays](relays.md) |
@@ -42,7 +43,44 @@ Over four hours it gives 214 GB, 1.9% of a core and 1.64% lost, which still miss
 | An idle agent, % | | 0.54, 0.42, 0.45 |
 
 In the first pair the VM's cores waited 111 and 80 s for their host's, and in the last run 20 s. Otherwise they waited under 1 s. The idle agent had taken 0.29 to 0.31% on another VM.
-[The floors of a save](hashing-changed-pages.md#why-the-targets-are-missed) stand: two hops and three hashes already pass 2.5 s a GB. An empty job's extra is mostly in the agent's children, probably as they prepare for snapshots. We did not profile it.
+[The floors of a save](hashing-changed-pages.md#why-the-targets-are-missed) stand: two hops and three hashes already pass 2.5 s a GB. An empty job's extra is mostly in the agent's children: see [its profile](sandbox-start.md#against-040).
+
+## The rows that were left
+
+All are of bb86206a, on a VM of 32 cores. The six rows of lost time ran side by side on 27 of them, and the small benchmarks on the other five.
+
+### Lost time at 80 GB
+
+| Expected lost, % | 0.4.0, nine minutes | 0.5.0 at 330 GB, nine minutes | 0.4.0, seven | 0.5.0 at 80 GB, seven |
+|---|---|---|---|---|
+| `small-spare` | 0.25, 0.26 | 0.20, 1.67, 0.19 | 0.39, 0.32 | 0.19, 0.19, 0.17 |
+| `small-none` | 0.54, 0.59 | 0.40, 1.91, 0.48 | 0.57, 0.59 | 1.35, 1.37, 1.48 |
+| `light` | 0.29, 0.39 | 0.32, 1.50, 0.39 | 0.33, 0.34 | 0.42, 0.39, 0.41 |
+| `medium` | 0.37, 0.43 | 0.27, 1.25, 0.49 | 0.26, 0.39 | 0.44, 0.48, 0.46 |
+| `heavy` | 0.47, 0.53 | 0.34, 0.82, 0.50 | 0.41, 0.52 | 0.48, 0.47, 0.31 |
+| `mix` | 4.2, 3.9 | 3.9, 6.8, 3.3 | 6.5, 4.2 | 5.4, 2.7, 3.8 |
+
+The second run at 330 GB had 1.3 to 1.6 points of steal. The first at 80 GB was on another VM than the rest, which took turns. 0.4.0 has no setting for its budget, which cost us a run.
+All 39 restores of 0.5.0 were exact, within 130 s, the heavy ones of `mix` too.
+
+- **`mix`** again measured its start: first saves took 37 to 150 s, most captures were priced at 6 to 25 s, and 4 jobs of 24 had a whole cycle. Its runs differ by more than the versions do.
+- **`small-none`** lost what its agent used: 1.0 to 1.2% of the only core, against 0.3 under 0.4.0. With a core to spare the same job lost 0.19%, which is the floor.
+- **Two tables of 0.4.0 were lost** to the drill. Its processes append lines to one file, and with `PYTHONUNBUFFERED` set, `print` writes the newline apart, so two lines ran together. Unset it.
+
+### The others
+
+**The pause of 2,000 MiB did not hang.** Its medians were 219 ms, and then 228, 273, 309, 243 and 245 while thirteen jobs were being restored on other cores. The worst was 341. Copies were on a tmpfs.
+The three runs that had timed out kept no logs. On three busy cores, one job's saves and restore took 100 s and were exact, and by default the benchmark runs six such jobs before it prints. So their limit was probably too short.
+
+**A computing job is not measurably slower.** Five runs of 40 or 50 pairs gave -0.3, -1.0, -2.7, -1.6 and -1.0% before a restore, and -2.4, -1.3, -0.8, -1.1 and -2.8 after one.
+Sixteen copies at once, with 30 pairs each, gave -2.8 to 5.3% and -3.8 to 8.7, with means of 1.9 and 2.1. A pair's quartiles are 8% either way, and the sandbox cannot speed Python up, so the method is good to about 2%.
+
+**An idle agent takes 81 MiB, where 0.4.0 took 49.** That target had been met. Private memory went from 32 to 45 MiB, and after jobs from 42 to 47; the other 36 are pages of files, which were 17.
+An agent now has numpy loaded before any job, which alone is 13 MiB, 7 of them private. On another machine it took 73 MiB, with the same private part. We did not account for the other pages. The floor is 0.4.0's 62 after jobs.
+
+**The slowest of ten arrays takes 3.1 to 3.6 s,** in every run of both versions. It is probably the first, sent as three new brokers settle, but we did not trace it.
+
+**`owners reclaim` ran with three reclaims of each kind, not seven.** Its one job waits twice as long after each, in both versions, so fourteen did not end in 100 s.
 
 ## The simulator's costs
 

@@ -38,6 +38,21 @@ On three cores of a busy machine, in turn with 40bde371, a job took 113, 117 and
 Of the CPU, process 1 takes about 30%, bubblewrap 14%, and the agent and the servers half. Of process 1's 15 ms of imports, 7 are `json`.
 Importing that later was not tried: a container's process 1 no longer sees the host's Python by then, and an upgrade may have replaced it. It would not reach 80 either.
 
+## Against 0.4.0
+
+In turn on five idle cores, bb86206a took 97, 102, 108 and 115 ms, and e6ae0a1 105 (with steal), 81, 78 and 90. These are the means of the last three pairs:
+
+| ms | Broker | Controller | Agent | Its children |
+|---|--:|--:|--:|--:|
+| 0.4.0 | 8.3 | 3.8 | 33.8 | 36.7 |
+| 0.5.0 | 9.7 | 4.6 | 39.4 | 54.5 |
+
+So 18 of the extra 25 ms are in the sandbox. Under `perf`, on busy cores, process 1 went from half of the children's time to three fifths, and bubblewrap stayed at three tenths. No function of ours stands out.
+There a bare Python took 11 ms, 19 with `functools` and `contextlib`, and 25 with `json` too. Only a snapshot's process 1 imports those, and they are about two thirds of the sandbox's extra.
+The floor of this design is 0.4.0's 80 ms. Doing without the three would give about 95, for our own copies of library code in the program that every snapshot depends on. We left it: 25 ms is 0.0003% of a job of two hours.
+
+That profile ran beside 400 idle agents, and 15% of it was their BPF programs. Each agent hooks every fork, exit and signal of its machine, so a signal cost 0.13 ms. A desktop has one agent, but large drills on one machine pay this.
+
 ## The idle agent
 
 `python -m drills.bench.idle_agent` gave 0.40, 0.35 and 0.35% of a core with two jobs at 40bde371, and then 0.30, 0.29 and 0.31, side by side on a busy machine. The aim is 0.3.
