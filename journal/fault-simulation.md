@@ -154,3 +154,24 @@ Crowded pools with snapshots fail once in a hundred, so more seeds of that kind 
 Before the last fixes, about 3,570 other fresh seeds found two faults, of which one broke rule 5. Both are in [2757](bugs/2757-seeds-that-still-fail.md).
 
 **A seed replays exactly.** Eighty seeds of eight mixes gave the same traces in two processes with different hash seeds, time zones and orders. Wrappers around the clock, the system's randomness and the count of cores saw no call. Only the watchdog is real: it allows 60 s of CPU, and the slowest seed in the tests took 17 s. All of this was on one machine and one Python.
+
+## Fresh seeds after those fixes
+
+While those eight were being fixed, 5,039 more seeds ran on several versions of the code, 2,166 of them with `--crowd --snapshots`. Seven failed, and each now has a fix and a scripted test.
+
+| Seeds | Finding |
+|---|---|
+| 70000073, 70030203 | More of 2760 |
+| 70000165 | More of 2758 |
+| 70003761 | The first fix of 2758 also cleared disk on a host of 0.4.0, which takes no snapshots. |
+| 70000019 | [3050](bugs/3050-a-snapshot-waits-for-a-slot-that-cannot-come.md) |
+| 70010625 | [3051](bugs/3051-a-full-holder-keeps-a-job-unsaved.md) |
+| 70010756 | [3052](bugs/3052-no-exporter-among-doubted-hosts.md) |
+
+Then 1,592 ran once each on the code of cfcf2fd4, which was 176 hours of pool time. Seeds 71000000 to 71001128 had the same mix as the ten thousand, and 72000000 to 72000462 had `--networks --snapshots --streams --crowd`.
+**Two failed,** both among the 523 with those four options. Neither lost a checkpoint or committed output.
+
+| Seed | Check | Finding |
+|---|---|---|
+| 72000043 | The duty to save | Open: [2781](bugs/2781-saves-wait-for-a-copy-coming-home.md). Saves waited over 130 s for a whole copy to come home across a full uplink. |
+| 72000316 | Rule 5 | Open: [3053](bugs/3053-a-late-order-deletes-a-named-copy.md) |
