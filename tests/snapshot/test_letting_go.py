@@ -198,6 +198,20 @@ async def test_a_restore_that_fails_after_a_pause_is_not_blamed_on_the_snapshot(
     assert (await job.sandbox.next_event()).cause is Cause.LOST
 
 
+async def test_a_restore_that_hangs_after_a_pause_is_given_up(start, monkeypatch):
+    async def pause_and_hang(run, init):
+        process_tree.stop_tree(init)
+        wake([init])
+        await asyncio.to_thread(run._killed.wait)
+
+    job = await start(python="move()")
+    assert await job.at_move()
+    saved = await job.save()
+    monkeypatch.setattr(SnapshotRun, "_before_start", pause_and_hang)
+    await asyncio.wait_for(job.restore(saved), 60)
+    assert (await job.sandbox.next_event()).cause is Cause.LOST
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/2931-pause-uses-up-a-timeout.md")
 async def test_a_long_pause_uses_up_none_of_a_programs_own_timeouts(start):
     job = await start(python="began = time.monotonic(); move(); print(time.monotonic() - began)")

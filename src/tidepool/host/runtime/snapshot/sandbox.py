@@ -28,6 +28,7 @@ ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
 _WAS_ENDING = "Zombies with threads"  # process 1 declines those itself, unless they have since ended
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
+_PAUSED = Outcome(Cause.LOST, detail="the host paused its restore")  # after which the engine may hang
 _CUT = Outcome(Cause.LOST, detail="a snapshot cut short a system call that could not be finished")
 
 
@@ -241,4 +242,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
         """In mid-restore, pages may be in two places."""
-        return limits.check(run.pids()) if self._started.is_set() else limits.check_host()
+        if self._started.is_set():
+            return limits.check(run.pids())
+        pending = process_tree.read_fields(f"/proc/{run.init}/status").get("ShdPnd", "0")
+        was_paused = self._restores and process_tree.has_signal(pending, signal.SIGCONT)
+        return _PAUSED if was_paused else limits.check_host()
