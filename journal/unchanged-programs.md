@@ -133,7 +133,15 @@ Four verdicts differed. The guarantees allow both causes.
 
 **Not built.** `se.exec_start` in `/proc/PID/sched` says when a thread last ran. But that clock differs between CPUs, and a wrong reading would end a wait early, which is worse than late.
 
-[A dump could still crash a program that a thread executes](bugs/3011-exec-in-a-thread-meets-a-dump.md), which none of these runs met. Its fix changed how every dump begins.
+[A dump could still crash a program that a thread executes](bugs/3011-exec-in-a-thread-meets-a-dump.md), which none of these runs met. Its fix changed how every dump begins, so a part was run again, at 7f4803ae:
+
+| Drill | Right | Restores |
+|---|--:|--:|
+| Programs, with Go, GROMACS, LAMMPS, Java and Node | **12 of 13** | 128 |
+| CPython's threads, processes and signals | 3 of 3 | 30 |
+| Composed seeds 5000 to 5149, through 449 faults | 150 of 150 | 228 |
+
+IQ-TREE was identical, but ended after eight restores. It has outrun its losses before. Three more programs were stopped half way for want of time.
 
 ## The cases of other systems
 
