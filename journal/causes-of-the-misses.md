@@ -92,3 +92,23 @@ That campus takes jobs no faster than its uplink can send their first copies, wh
 
 The heavy ones miss 1% even on an easy day. Links are shared by change, and not by size, and they change more than a light job of 8 GB. On Strained they redo 1.6 points, and waiting for a slot adds 1.7 to the whole class.
 The full pool's 1.27% lies between the two, and was not split up. Only a larger share of the links would meet the target, which would lose more in sum.
+
+## The other rows at 80 GB, and against 0.4.0
+
+The cores are those of 29b1cd65 and cfcf2fd4. e6ae0a1 ran in its own simulator, with its own costs. To compile, it needed `--leave jobs`, and for Whole a `sum` that starts from 0.0.
+The first three rows are a day from 3:00 on one campus of 135 hosts, with 68 jobs or a backlog of 34. Its labs have 11, 12, 20, 30, 50 and 12 hosts on 2.5 Gbit/s, and the first closes. `small-whole` has 200 hosts, and is the six hours above.
+
+| Lost, %: seeds 7301; 7302; 7303 | At 80 GB | At 330 | e6ae0a1 | The server | Target |
+|---|---|---|---|---|---|
+| Reference | 0.52; 0.56; 0.65 | 0.57; 0.55; 0.62 | 0.79; 0.86; 0.79 | 0.54; 0.48; 0.52 | 0.45 |
+| Reboot | 0.93; 0.89; 1.77 | 0.89; 0.84; 1.46 | 1.32; 1.25; 2.41 | 0.79; 0.77; 0.87 | 0.75 |
+| Full | 1.75; 2.04; 2.46 | 1.96; 2.06; not run | 2.36; 2.44; 2.87 | 1.65; 1.96; 2.10 | 1.6 |
+| `small-whole` | 21.1; 30.7; 18.2 | 14.7; 20.2; not run | 20.4; 22.9; 14.3 | 3.26; 3.87; 2.66 | The server's |
+
+The 20.2 is of the change to saves alone, without C. That seed lost 23.4 before it.
+
+- **Every row misses at this size, as the server does.** On 270 hosts e6ae0a1 lost 0.66 and 0.65 on Reference, 1.57 on Reboot and 2.27 on Full. The server's Reference was 0.46 to 0.53 there.
+- **With one slot a host, 80 GB costs next to nothing,** except on one seed of Reboot. Hosts wrote 64 to 75 GB, and the worst 134. At 330 they wrote 135 to 245, and the worst 458.
+- **Whole at 80 GB is worse than 0.4.0,** which allowed about 330. With no memory for drafts, saves are all that most jobs have, and redone work is 13 to 25 points ([421](bugs/421-busy-hosts-save-too-seldom.md)).
+- **The third seed's reboot** added 0.6 to 0.9 points of redone work, and the others' 0.1 to 0.2. We did not trace it.
+- **Full** spent 1.1 to 1.7 points waiting for slots, and the server 1.2 to 1.6.

@@ -1,6 +1,6 @@
 # Measuring 0.5.0
 
-**The problem.** Lost time of unchanged jobs had not been measured on one machine, and [the target pool's day](full-pool.md) lacked its dearest hours and charged too little CPU. [The manual](../docs/performance.md) has the results. No policy was changed.
+**The problem.** Lost time of unchanged jobs had not been measured on one machine, and [the target pool's day](full-pool.md) lacked its dearest hours and charged too little CPU. [The manual](../docs/performance.md) has the results. No policy was changed. The simulated misses were [traced later](causes-of-the-misses.md), which overturned two guesses below.
 
 | Figures | Commit | Where they are explained |
 |---|---|---|
