@@ -8,6 +8,6 @@ State: fixed. It needed SIGSTOP, as from `local pause`. A machine's sleep sends 
 The snapshot is unharmed.
 
 **Fix.** While a restore is under way, the agent's regular look ends the instance if process 1 has SIGCONT pending, and the job is restored again.
-That also gives up paused restores that would have succeeded, as over 90% did. It costs no work, since none of the job has run.
+That also gives up paused restores that would have succeeded: 52 of 55 were lost, against 62 of 761 before. It costs no work, since none of the job has run.
 
 **Test.** `tests/snapshot/test_letting_go.py` pauses a sandbox and holds its restore up. It does not force the engine's own hang.
