@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from drills.chaos.agent import Agent
 from drills.chaos.layout import SLOT, Desktop
 from drills.chaos.program import Program, digest_of
+from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.host.core import events
@@ -302,3 +303,28 @@ def test_a_copy_leaves_a_host_where_it_takes_the_room_for_a_snapshot(whose):
     assert pool.status(job).reason_code == "capture_failed"
     last.start()
     pool.until_saved(job)
+
+
+@pytest.mark.xfail(strict=True, raises=Broken, reason="bug 3053: a host is believed 10 s after the order")
+def test_a_late_order_to_give_up_a_copy_costs_no_named_holder_its_copy(monkeypatch):
+    def delay(agent, order):
+        if agent is third.agent and isinstance(order, News) and (order.is_surplus or delayed):
+            delayed.append(order)
+        else:
+            obey(agent, order)
+
+    pool = Pool((*desktops(2048, 2048), Desktop("far", "south", "south-a", architecture="none")))
+    third, obey, delayed = pool.machines["far"], Agent.obey, []
+    job = pool.saved_job()
+    assert third in pool.holders(job)
+    pool.call(lambda core: core.control.hold("ada", job))
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    monkeypatch.setattr(Agent, "obey", delay)
+    controller = pool.controllers["north-site"]
+    controller.core._campuses["north"].state.fleet.hosts["far"].cleared_for = "99"
+    pool.until(lambda: delayed, 600)
+    controller.core._campuses["north"].state.fleet.hosts["far"].cleared_for = None
+    pool.machines["north-b1"].scrap()
+    pool.run(60)
+    obey(third.agent, delayed[0])
+    pool.run(10)
