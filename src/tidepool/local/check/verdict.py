@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
-from tidepool.local.check.runs import Run
+from tidepool.local.check.runs import MOST_RESTORES, Run
 from tidepool.model.globs import plain
 from tidepool.model.job import Cause
 from tidepool.model.spec import VM, JobSpec
@@ -142,8 +142,10 @@ def with_listings(fault: Verdict) -> Verdict:
 def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
     """`later` was restored all along its way, and nothing in it differed."""
     if later.outcome:
-        declined = [f"Its later checkpoints were declined. {later.declined}"] if later.declined else []
-        return passed._replace(lines=list(dict.fromkeys([*passed.lines, *declined])))
+        notes = [f"Its later checkpoints were declined. {later.declined}"] if later.declined else []
+        if len(later.restores) >= MOST_RESTORES:
+            notes.append(f"The check stopped at {MOST_RESTORES} restores, so its last stages may be untried.")
+        return passed._replace(lines=list(dict.fromkeys([*passed.lines, *notes])))
     if is_late:
         untried = "There was no time to restore it from its later stages. Give a longer --within."
         return passed._replace(lines=[*passed.lines, untried])
