@@ -53,23 +53,25 @@ All are of bb86206a, on a VM of 32 cores. The six rows of lost time ran side by 
 
 | Expected lost, % | 0.4.0, nine minutes | 0.5.0 at 330 GB, nine minutes | 0.4.0, seven | 0.5.0 at 80 GB, seven |
 |---|---|---|---|---|
-| `small-spare` | 0.25, 0.26 | 0.20, 1.67, 0.19 | 0.39, 0.32 | 0.19, 0.19, 0.17 |
-| `small-none` | 0.54, 0.59 | 0.40, 1.91, 0.48 | 0.57, 0.59 | 1.35, 1.37, 1.48 |
-| `light` | 0.29, 0.39 | 0.32, 1.50, 0.39 | 0.33, 0.34 | 0.42, 0.39, 0.41 |
-| `medium` | 0.37, 0.43 | 0.27, 1.25, 0.49 | 0.26, 0.39 | 0.44, 0.48, 0.46 |
-| `heavy` | 0.47, 0.53 | 0.34, 0.82, 0.50 | 0.41, 0.52 | 0.48, 0.47, 0.31 |
-| `mix` | 4.2, 3.9 | 3.9, 6.8, 3.3 | 6.5, 4.2 | 5.4, 2.7, 3.8 |
+| `small-spare` | 0.25, 0.26 | 0.20, 1.67, 0.19 | 0.39, 0.32, 0.34 | 0.19, 0.19, 0.17 |
+| `small-none` | 0.54, 0.59 | 0.40, 1.91, 0.48 | 0.57, 0.59, 0.57 | 1.35, 1.37, 1.48 |
+| `light` | 0.29, 0.39 | 0.32, 1.50, 0.39 | 0.33, 0.34, 0.37 | 0.42, 0.39, 0.41 |
+| `medium` | 0.37, 0.43 | 0.27, 1.25, 0.49 | 0.26, 0.39, 0.44 | 0.44, 0.48, 0.46 |
+| `heavy` | 0.47, 0.53 | 0.34, 0.82, 0.50 | 0.41, 0.52, 0.42 | 0.48, 0.47, 0.31 |
+| `mix` | 4.2, 3.9 | 3.9, 6.8, 3.3 | 6.5, 4.2, 5.7 | 5.4, 2.7, 3.8 |
 
-The second run at 330 GB had 1.3 to 1.6 points of steal. The first at 80 GB was on another VM than the rest, which took turns. 0.4.0 has no setting for its budget, which cost us a run.
+The second run at 330 GB had 1.3 to 1.6 points of steal. Of the short runs, the first of 0.5.0 and the last of 0.4.0 were on other VMs than the rest. 0.4.0 has no setting for its budget, which cost us a run.
 All 39 restores of 0.5.0 were exact, within 130 s, the heavy ones of `mix` too.
 
 - **`mix`** again measured its start: first saves took 37 to 150 s, most captures were priced at 6 to 25 s, and 4 jobs of 24 had a whole cycle. Its runs differ by more than the versions do.
 - **`small-none`** lost what its agent used: 1.0 to 1.2% of the only core, against 0.3 under 0.4.0. With a core to spare the same job lost 0.19%, which is the floor.
+  At ceb487aa it lost 1.43%, 1.54 with copies on a disk, and 1.34 at 330 GB. So neither the tmpfs nor the budget is the cause. Four fifths of the agent's time was in Python.
 - **Two tables of 0.4.0 were lost** to the drill. Its processes append lines to one file, and with `PYTHONUNBUFFERED` set, `print` writes the newline apart, so two lines ran together. Unset it.
 
 ### The others
 
 **The pause of 2,000 MiB did not hang.** Its medians were 219 ms, and then 228, 273, 309, 243 and 245 while thirteen jobs were being restored on other cores. The worst was 341. Copies were on a tmpfs.
+Alone on the machine, with copies on its disk, ceb487aa gave 207, 173 and 190, and at worst 229. Each run took 50 s.
 The three runs that had timed out kept no logs. On three busy cores, one job's saves and restore took 100 s and were exact, and by default the benchmark runs six such jobs before it prints. So their limit was probably too short.
 
 **A computing job is not measurably slower.** Five runs of 40 or 50 pairs gave -0.3, -1.0, -2.7, -1.6 and -1.0% before a restore, and -2.4, -1.3, -0.8, -1.1 and -2.8 after one.
@@ -78,9 +80,26 @@ Sixteen copies at once, with 30 pairs each, gave -2.8 to 5.3% and -3.8 to 8.7, w
 **An idle agent takes 81 MiB, where 0.4.0 took 49.** That target had been met. Private memory went from 32 to 45 MiB, and after jobs from 42 to 47; the other 36 are pages of files, which were 17.
 An agent now has numpy loaded before any job, which alone is 13 MiB, 7 of them private. On another machine it took 73 MiB, with the same private part. We did not account for the other pages. The floor is 0.4.0's 62 after jobs.
 
-**The slowest of ten arrays takes 3.1 to 3.6 s,** in every run of both versions. It is probably the first, sent as three new brokers settle, but we did not trace it.
+**The slowest of ten arrays takes 3.1 to 3.6 s,** in every run of both versions. In one more run of each it was the first, sent just after three new brokers had started. The others took at most 0.22 s.
 
 **`owners reclaim` ran with three reclaims of each kind, not seven.** Its one job waits twice as long after each, in both versions, so fourteen did not end in 100 s.
+
+### 400 agents for two hours
+
+One run of `drills.bench.soak`, on two or three cores of a busy machine, with none of 0.4.0 beside it. All 3,654 jobs were right, with 18,266 saves and 203 restores, and no node logged an error. Its jobs save files, so it says nothing of snapshots.
+
+| Heap, MiB, in the ten minutes to | 20 | 40 | 60 | 80 | 100 | 120 | Open files at 60; 120 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| An agent that was never restarted | 50.8 | 51.2 | 51.4 | 51.5 | 51.6 | 51.7 | 40.2; 40.4 |
+| A controller | 75.6 | 76.8 | 77.1 | 77.5 | 77.9 | 78.6 | 421; 421 |
+| The broker | 47.0 | 47.1 | 47.9 | 48.0 | 49.0 | 49.3 | 31; 31 |
+| Its vault | 76.0 | 79.0 | 81.7 | 84.6 | 87.1 | 89.2 | 276; 268 |
+
+**So "no growth" is not shown for the servers' memory.** Files, threads and folders were level.
+
+- **The vault grows by 4.4 kB a job.** `Packs` keeps the index of a pack that was read, even after its job is removed. Alone, with eight records a pack, that took 4 kB a job, and stopped at 30 MiB after 8,000 jobs, which is its limit. The run ended before that.
+- **The broker and the controllers grow by 1.4 and 1.8 MiB an hour.** We did not trace that. If it lasted, it would be a GB a month.
+- Twice we listed the agents' open files. Those that were deleted all belonged to the latest jobs.
 
 ## The simulator's costs
 

@@ -47,7 +47,7 @@ In turn on five idle cores, bb86206a took 97, 102, 108 and 115 ms, and e6ae0a1 1
 | 0.4.0 | 8.3 | 3.8 | 33.8 | 36.7 |
 | 0.5.0 | 9.7 | 4.6 | 39.4 | 54.5 |
 
-So 18 of the extra 25 ms are in the sandbox. Under `perf`, on busy cores, process 1 went from half of the children's time to three fifths, and bubblewrap stayed at three tenths. No function of ours stands out.
+So 18 of the extra 25 ms are in the sandbox. Under `perf`, on busy cores, process 1 went from half of the children's time to three fifths, and bubblewrap stayed at about a third. No function of ours stands out.
 There a bare Python took 11 ms, 19 with `functools` and `contextlib`, and 25 with `json` too. Only a snapshot's process 1 imports those, and they are about two thirds of the sandbox's extra.
 The floor of this design is 0.4.0's 80 ms. Doing without the three would give about 95, for our own copies of library code in the program that every snapshot depends on. We left it: 25 ms is 0.0003% of a job of two hours.
 
