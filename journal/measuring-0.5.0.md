@@ -65,7 +65,7 @@ All 39 restores of 0.5.0 were exact, within 130 s, the heavy ones of `mix` too.
 
 - **`mix`** again measured its start: first saves took 37 to 150 s, most captures were priced at 6 to 25 s, and 4 jobs of 24 had a whole cycle. Its runs differ by more than the versions do.
 - **`small-none`** lost what its agent used: 1.0 to 1.2% of the only core, against 0.3 under 0.4.0. With a core to spare the same job lost 0.19%, which is the floor.
-  At ceb487aa it lost 1.43%, 1.54 with copies on a disk, and 1.34 at 330 GB. So neither the tmpfs nor the budget is the cause. Four fifths of the agent's time was in Python.
+  At ceb487aa it lost 1.43%, 1.54 with copies on a disk, and 1.34 at 330 GB. So neither the tmpfs nor the budget is the cause. It is [3110](bugs/3110-an-agent-polls-after-a-snapshot.md), which is also in these runs of `mix`.
 - **Two tables of 0.4.0 were lost** to the drill. Its processes append lines to one file, and with `PYTHONUNBUFFERED` set, `print` writes the newline apart, so two lines ran together. Unset it.
 
 ### The others
