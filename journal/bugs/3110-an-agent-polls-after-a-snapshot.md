@@ -1,6 +1,6 @@
 # 3110: after a snapshot, an agent polls a hundred times a second for each job
 
-State: open. It costs only CPU: about 1% of a core for each job.
+State: fixed. It cost only CPU: about 1% of a core for each job.
 
 **Found by** [measuring](../measuring-0.5.0.md#lost-time-at-80-gb) a small job on a host of one core, which lost 1.4% where it had lost 0.4 to 0.5. We suspected the budget for writes, and then the tmpfs. A profile of the agent had half of its Python in `Calls._serve`.
 

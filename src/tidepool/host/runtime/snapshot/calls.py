@@ -152,7 +152,9 @@ class Calls:
 
     def _end_waits(self) -> None:
         due = [thread for thread, deadline in self._deadlines().items() if deadline <= time.monotonic()]
-        living = {thread for process in self._threads() for thread in process.values()} if due else set()
+        if not due:
+            return  # or `_stop` would keep this thread polling
+        living = {thread for process in self._threads() for thread in process.values()}
         for thread, status in self._stop(living.intersection(due) - self._mender.transfers.keys()).items():
             registers = ptrace.registers(thread)
             if registers and _was_seen(registers) and (timeout := _timeout(thread, registers)):
