@@ -3,6 +3,7 @@
 Most `promises-*` drills had not run since snapshots became the default, and drafts, NAT, pacing and the vaults had been rewritten. A tester who wrote none of that [listed the promises](history-checker.md#every-promise-and-what-covers-it), ran the drills on fresh seeds under the history checker, and repeated them after the last fixes. That tester wrote the fix of finding 2.
 
 **P1 to P4 held in every finished run without a planted fault.** In the repeat, 43 of 48 runs passed every check. It had 1,352 faults, 1,804 jobs, 985 restores and 104,887 holders' claims tested on their disks.
+[A last repeat](#the-last-repeat) followed further fixes, and added the large scenarios. `frozen` still fails its 5 s.
 
 ## Findings
 
@@ -19,7 +20,7 @@ Also left: a drill with the hook did not exit after SIGTERM, and had to be kille
 
 ## What was not run
 
-- `storm`, `power-off` and `stampede`, their twins and `full-hosts`, for want of cores, and `power`, which needs separate machines. So no real power cut has tested this code.
+- `full-hosts`, for want of cores, and `power`, which needs separate machines. So no real power cut has tested this code.
 - In the repeat, for want of time: `delayed`.
 - Most of the repeat ran at df1c768e. Only the fix of 2631 came after it, and the snapshot runs with most pauses were made again on that.
 - [Some promises](history-checker.md#what-no-record-checks) have no recorded check at all.
@@ -145,3 +146,30 @@ These ran afterwards, at 325935da, on 18 cores. The stampede's twin did not fit,
 |---|---|--:|--:|--:|---|
 | `storm-snapshots` | 727927 | 160 | 9 | 2.9% | Every check held. |
 | `power-off-snapshots` | 721030 | 392 | 101 | 20.1% | Every answer was right, and P1 to P4 held. **Links failed:** one campus's uplink carried 104% of its budget for 10 s. [Forwarded requests were not booked](uplinks.md#forwarded-requests). |
+
+## The last repeat
+
+Another tester, who wrote none of the product, read each later fix and ran these. That reading found [3001](bugs/3001-save-joined-an-older-one.md). The fix of 2990 held in 400 simulated requests around kills, cuts, drains and failovers.
+Each run had cores of its own. P1 to P4 held in all. cc063bf7 is cfcf2fd4 with the fix of 3012, which came to the main line as b485d78a.
+
+| Scenario | Seed | Commit | Cores | Faults | Jobs | Restores | Claims | Result |
+|---|--:|---|--:|--:|--:|--:|--:|---|
+| bases | 219707 | ae0a3fb6 | 1 | 5 | 1 | 3 | 313 | Held |
+| servers, run by 2991's fixer | 832926 | dd9364ad | 2 | 10 | 36 | 0 | 2,575 | Held |
+| frozen, likewise | 708456 | dd9364ad | 3 | 12 | 103 | 10 | 3,409 | **The 5 s,** starved |
+| power-off-snapshots | 721030 | cfcf2fd4 | 18 | 14 | 353 | 103 | 1,196 | Held, with no link over 90%. Lost time 29.0%. |
+| servers | 832926 | cfcf2fd4 | 3 | 10 | 49 | 0 | 3,144 | Held |
+| workflows | 254831 | cfcf2fd4 | 3 | 39 | 22 | 25 | 1,388 | Held |
+| requests | 323765 | cfcf2fd4 | 3 | 39 | 22 | 48 | 427 | Held |
+| mayhem, snapshots, NAT | 472272 | cfcf2fd4 | 3 | 70 | 28 | 34 | 1,169 | Held |
+| frozen | 708456 | cfcf2fd4 | 6 | 12 | 141 | 20 | 7,888 | **The 5 s:** [3130](bugs/3130-frozen-fails-its-five-seconds.md) |
+| stampede-snapshots | 288601 | cfcf2fd4 | 18 | 5 | 206 | 200 | 2,191 | Held. Lost time 35.9%. |
+| frozen, with the checker changed to trace that | 708456 | cfcf2fd4 | 6 | 12 | 122 | 19 | 6,907 | **The 5 s,** for saves |
+| That, without 2991's fix | 708456 | cfcf2fd4 | 6 | 12 | 127 | 8 | 8,288 | **The 5 s,** as it should |
+| stampede | 484676 | cc063bf7 | 12 | 5 | 206 | 200 | 2,604 | Held. Lost time 30.9%. |
+| storm | 918617 | cc063bf7 | 18 | 22 | 160 | 9 | 4,041 | Held. Lost time 3.0%. |
+| power-off | 945555 | cc063bf7 | 18 | 14 | 380 | 109 | 3,187 | Held. Lost time 17.1%. |
+
+- Seed 721030 had no idle CPU for 36 s, and its checker made half the reads of the run that failed. So it pressed the uplink less.
+- In neither stampede did a paused host wake to find its job restored. `storm`, `requests` and others met that.
+- `storm-snapshots` was not repeated. No run had the fixes of 3031 and 3110, which came later.

@@ -154,4 +154,6 @@ A twin had six hosts, five jobs whose saves fill those uplinks, and 540 to 590 r
 
 So under such reading a third of the saves across a full uplink give way. The product's own client soon moves to the leader, and then books nothing.
 
+At cfcf2fd4, seed 721030 passed with no link over 90%, but its checker made only half as many reads as before. `promises-power-off`, with 70% as many, took beacon to 94%.
+
 **Left.** No more than three tenths are booked, so that readers cannot stop saves. Forwarded bytes of over a third to a half of a budget can still pass it. They are users' own traffic.

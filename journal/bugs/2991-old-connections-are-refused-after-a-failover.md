@@ -26,6 +26,6 @@ The drill's own client is plain too, and moves to the next broker at every 503, 
 | `servers`, seed 832926, on two cores | 2.2 s, from 5.1 | 815, from 2,154 | Every check held. |
 | `frozen`, seed 708456, on three | 6.0 s, from 10.3 | 538, from 1,886 | **The 5 s failed** after four faults, for saves too. |
 
-The second was starved: a read took 1 s before any fault, and up to 55 s later. Its worst submission took 17 s, with no failover and no refusal. So `frozen` has yet to be seen to pass, on enough cores.
+The second was starved: a read took 1 s before any fault, and up to 55 s later. Its worst submission took 17 s, with no failover and no refusal. On six cores it [still failed](3130-frozen-fails-its-five-seconds.md), but with 14 such refusals. A control without this fix had 1,901.
 
 **Test.** `tests/server/test_late_plain_requests.py`, at a leader and a follower. The expected failure in `test_core_callers.py` had asked for the first option, and now tests the position that a new leader names.
