@@ -37,6 +37,8 @@ Each cause, with those that the plain loop found:
 |---|---|---|
 | The engine's priority | [3000](bugs/3000-engine-lowered-in-a-dump.md) | The product |
 | Receiving under freezes and dumps | [3004](bugs/3004-recvmmsg-left-a-message-short.md). It hangs the test just as in the first table, so that sighting may have been this too. | The product |
+| A fork server's end | [3002](bugs/3002-leftovers-hang-after-a-restore.md) | The product |
+| `check --within`, three times, and a forking shell | Jobs stood still for up to 13 s, each time as a drill of many hosts began or ended on the same machine. Raising `--within` from 24 s to 60 did not prevent the last. | Probably the machine |
 | An exit in answer to a shutdown | [3030](bugs/3030-shutdown-during-a-look-counts-as-a-kill.md) | The product |
 | Exit 85 empties the sandbox | It asked after a pid 30 s after its end. The suite uses up 32,768 pids in about that time. Processes now go by their start time too. | The test |
 | Jobs written for 0.4 | The job used its loop's variable after a save at its last step, and so after no step at all | The test |
