@@ -12,14 +12,15 @@ from pathlib import Path
 
 import pytest
 
-from drills.platforms.jobs import JOBS, travel
+from drills.platforms.jobs import travel
 from drills.platforms.worker import Host
+from tests.snapshot.released_jobs import JOBS
 from tidepool.engine import building
 from tidepool.model.job import Cause, Outcome
 
 ROOT = Path(__file__).parents[2]
 FIRST_WITH_SNAPSHOTS = (0, 5)
-RELEASES = {}  # the commit of each
+RELEASES = {"0.5.0": "4a366ebd1f41e26c9fb48ee3cd167239833677d1"}  # the commit of each
 
 
 @contextmanager
@@ -39,14 +40,14 @@ def test_every_release_before_the_one_in_the_making_is_listed():
     }
 
 
-@pytest.mark.parametrize("release", ["today's", *RELEASES])
+@pytest.mark.parametrize("release", RELEASES)
 def test_a_releases_snapshot_is_restored_and_saved_again(release, tmp_path):
-    if commit := RELEASES.get(release):
-        files = subprocess.check_output(["git", "archive", commit, "src", "drills"], cwd=ROOT)
-        subprocess.run(["tar", "-x"], input=files, cwd=tmp_path, check=True)
-    with host_of(tmp_path if commit else ROOT) as old, host_of(ROOT) as new:
+    files = subprocess.check_output(["git", "archive", RELEASES[release], "src", "drills"], cwd=ROOT)
+    subprocess.run(["tar", "-x"], input=files, cwd=tmp_path, check=True)
+    with host_of(tmp_path) as old, host_of(ROOT) as new:
         assert not new.platform.lacks(old.platform)
-        assert travel(JOBS["mixed"], [old, old, new, new])[0] == ""
+        troubles = {name: travel(job, [old, old, new, new]) for name, job in JOBS.items()}
+    assert {name: trouble for name, trouble in troubles.items() if trouble[0]} == {}
 
 
 async def test_a_job_that_holds_another_releases_shim_is_restored(start, tmp_path, monkeypatch):
