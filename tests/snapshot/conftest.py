@@ -2,14 +2,19 @@ import asyncio
 import os
 import resource
 import subprocess
+from contextlib import closing
 from dataclasses import dataclass, replace
 from itertools import count
 
 import pytest
 
+from tidepool.checkpoint.capture.held import Limits
+from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.host.instance.saving import capture_of
 from tidepool.host.runtime.interface import Declined, Launch, SafePoint
 from tidepool.host.runtime.snapshot.proof import CarriedInMemory
+from tidepool.host.runtime.snapshot.rehearsal import rehearse
 from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
@@ -73,6 +78,18 @@ class Job:
         finally:
             self.sandbox.set_due(False)
             await self.sandbox.resume()
+
+    async def rehearse(self):
+        """Takes a snapshot and tries it, as an agent does before it proposes one. Raises `Declined`."""
+        with closing(Tracker("j1.4", self.launch.directory, self.launch.directory.parent)) as tracker:
+            self.sandbox.set_due(True)
+            try:
+                await self.sandbox.next_event()
+                capture, essentials = capture_of(tracker, None, Limits(), await self.sandbox.freeze())
+            finally:
+                self.sandbox.set_due(False)
+                await self.sandbox.resume()
+            await rehearse(self.launch, capture.seal(1, 1)[0].manifest, essentials)
 
     async def restore(self, saved):
         await self.sandbox.kill()

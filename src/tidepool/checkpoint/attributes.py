@@ -9,20 +9,22 @@ from __future__ import annotations
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from tidepool.checkpoint.carried import Carried, malformed
 from tidepool.checkpoint.tables.arrays import np
-from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES, MODE_BITS
+from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES, MODE_BITS, Entries, Kind
 from tidepool.files.cursor import Cursor
 
 NAME = "attributes/table"
 SET_ID_BITS = stat.S_ISUID | stat.S_ISGID
+_MISFIT = "its table of attributes does not fit its files"
 
 
 class Socket(Struct, array_like=True):
@@ -38,18 +40,56 @@ class Attributes(Struct, array_like=True):
     sockets: list[Socket]
 
 
+def read(carried: Carried) -> Attributes:
+    return carried.decode(NAME, Attributes, MAX_MANIFEST_BYTES)
+
+
+def numbers_of(entries: Entries, carried: Container[int], table: Attributes) -> dict[int, int]:
+    """By index, of each of a manifest's entries that is not carried."""
+    listings: dict[int, list[tuple[bytes, int]]] = {}
+    above: list[int] = []
+    for index, entry in enumerate(entries):
+        if index not in carried:
+            if index:
+                listings[above[entry.depth - 1]].append((entry.name, index))
+            if entry.kind is Kind.DIRECTORY:
+                above[entry.depth :], listings[index] = [index], []
+    numbers, count, sockets = {0: 0}, 1, defaultdict(list)
+    for each in table.sockets:
+        sockets[each.folder].append((each.name, 0))
+    for folder, listing in listings.items():
+        names = sorted(listing + sockets[numbers[folder]])
+        numbers |= {index: number for number, (_, index) in enumerate(names, count) if index}
+        count += len(names)
+    if 8 * count != len(table.access):
+        raise malformed(_MISFIT)
+    return numbers
+
+
+def without(table: Attributes, numbers: list[int]) -> Attributes:
+    """For a directory that lacks those names."""
+    is_kept = np.ones(len(table.access) // 8, bool)
+    is_kept[numbers] = False
+    new = np.cumsum(is_kept) - 1
+    return Attributes(
+        np.frombuffer(table.access, "<i8")[is_kept].tobytes(),
+        {int(new[number]): bits for number, bits in table.set_id.items() if is_kept[number]},
+        [replace(each, folder=int(new[each.folder])) for each in table.sockets],
+    )
+
+
 def put_back(directory: Path, carried: Carried, give_away: Callable[[Path], None]) -> None:
     """Into a directory that has just been restored. It is given to the job's user before any set-id bit."""
     if NAME not in carried.sizes:
         return
-    attributes = carried.decode(NAME, Attributes, MAX_MANIFEST_BYTES)
+    attributes = read(carried)
     if attributes.set_id:
         give_away(directory)
     try:
         with Cursor(directory, stat.S_IRWXU) as cursor:
             _Walk(attributes, cursor).run()
     except (ValueError, IndexError, FileExistsError):
-        raise malformed("its table of attributes does not fit its files") from None
+        raise malformed(_MISFIT) from None
 
 
 class _Walk:

@@ -8,9 +8,9 @@ from __future__ import annotations
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import msgspec
 
@@ -20,6 +20,7 @@ from tidepool.model.errors import Code, TidepoolError
 
 T = TypeVar("T")
 FOLDERS = ("attributes", "host", "memory")
+Pieces: TypeAlias = Sequence[tuple[int, bytes]]  # of a file, each with its offset, in order
 
 
 @dataclass(frozen=True)
@@ -33,11 +34,17 @@ class Extract:
     process: int = 0  # if the file is its memory, which is then read more cheaply
     shared: Array | None = None  # those of `pages` that another process may have too
 
+    def whole(self) -> Pieces:
+        """Of a small one."""
+        return [(0, os.pread(self.descriptor, self.size, self.start))]
+
 
 class Carried(ABC):
     """Those of a saved checkpoint. The methods block, verify what they read, and raise `TidepoolError`."""
 
     sizes: Mapping[str, int]  # by name. Like the content, they come from another host and prove nothing.
+    is_hollow = False  # most of the content is missing, so the job must never run from it
+    bytes_read = 0  # roughly, as a sign of progress
 
     def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
         """What is not zeros between those offsets: each run's offset and content, in order."""
@@ -46,6 +53,7 @@ class Carried(ABC):
         for offset, content in self._runs_over(name, start, stop) if start < stop else ():
             first, last = max(offset, start), min(offset + len(content), stop)
             if first < last:
+                self.bytes_read += last - first
                 yield first, content[first - offset : last - offset]
 
     def decode(self, name: str, kind: type[T], most_bytes: int) -> T:

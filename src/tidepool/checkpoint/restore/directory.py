@@ -6,40 +6,46 @@ import os
 import secrets
 import stat
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Callable, Container
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import TypeAlias
 
 from tidepool.checkpoint.disk.pages import write_all, write_pages
 from tidepool.checkpoint.disk.version import READ_PAGES, Reader
 from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 from tidepool.checkpoint.tables.entries import Entry, Kind
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.cursor import Cursor, set_attributes
 from tidepool.model.errors import Code, TidepoolError
 
 _THREADS = 2  # one hashes while the other writes; the kernel lets only one write to a file at a time
 _CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
+Fill: TypeAlias = Callable[[int, int, Entry, int], None]  # takes a new file, its index, entry and first row
 
 
 def restore(reader: Reader, directory: Path, left_out: Container[int] = ()) -> None:
     """`left_out` are entries, by index, with all that lies under them."""
+    build(reader.manifest, _Content(reader).fill, directory, left_out)
+
+
+def build(manifest: Manifest, fill: Fill, directory: Path, left_out: Container[int]) -> None:
     directory.mkdir(0o700, parents=True, exist_ok=True)
     if any(directory.iterdir()):
         raise TidepoolError(Code.CONFLICT, f"{directory} is not empty. Restore into a new directory.")
     with Cursor(directory, stat.S_IRWXU) as cursor:
-        _Builder(reader, cursor).build(directory, left_out)
+        _Builder(manifest, fill, cursor).build(directory, left_out)
 
 
 class _Builder:
-    def __init__(self, reader: Reader, cursor: Cursor) -> None:
-        self._reader = reader
-        self._manifest = reader.manifest
+    def __init__(self, manifest: Manifest, fill: Fill, cursor: Cursor) -> None:
+        self._manifest = manifest
+        self._fill = fill
         self._cursor = cursor
         self._next_row = 0
-        self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
 
     def build(self, directory: Path, left_out: Container[int]) -> None:
         entries = self._manifest.entries
@@ -64,7 +70,7 @@ class _Builder:
                     self._cursor.enter(entry.name)
                     open_directories.append(entry)
                 elif entry.kind is Kind.FILE:
-                    self._make_file(parent, entry)
+                    self._make_file(parent, index, entry)
                 else:
                     self._make_special(parent, entry)
                 if index in linked:
@@ -84,20 +90,30 @@ class _Builder:
             os.chmod(entry.name, entry.mode, dir_fd=parent)
         os.utime(entry.name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
 
-    def _make_file(self, parent: int, entry: Entry) -> None:
+    def _make_file(self, parent: int, index: int, entry: Entry) -> None:
         first = self._next_row
         self._next_row += entry.rows
         descriptor = os.open(entry.name, _CREATE, 0o600, dir_fd=parent)
         try:
-            if entry.rows == 1 and self._manifest.page_counts[first] * PAGE >= entry.size:
-                write_all(descriptor, self._small_content(first)[: entry.size], 0)
-            else:
-                os.ftruncate(descriptor, entry.size)
-                batches = self._reader.batches(np.arange(first, self._next_row))
-                in_parallel(partial(self._write_rows, descriptor, entry.size), batches, _THREADS)
+            self._fill(descriptor, index, entry, first)
             set_attributes(descriptor, entry.mode, entry.mtime_ns)
         finally:
             os.close(descriptor)
+
+
+class _Content:
+    def __init__(self, reader: Reader) -> None:
+        self._reader = reader
+        self._manifest = reader.manifest
+        self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
+
+    def fill(self, descriptor: int, index: int, entry: Entry, first: int) -> None:
+        if entry.rows == 1 and self._manifest.page_counts[first] * PAGE >= entry.size:
+            write_all(descriptor, self._small_content(first)[: entry.size], 0)
+        else:
+            os.ftruncate(descriptor, entry.size)
+            batches = self._reader.batches(np.arange(first, first + entry.rows))
+            in_parallel(partial(self._write_rows, descriptor, entry.size), batches, _THREADS)
 
     def _write_rows(self, descriptor: int, size: int, rows: Array) -> None:
         write_pages(descriptor, size, self._manifest.page_places(rows), self._reader.read(rows))

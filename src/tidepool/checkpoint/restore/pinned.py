@@ -10,17 +10,15 @@ from tidepool.checkpoint.carried import FOLDERS, Carried, malformed
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, np
 from tidepool.checkpoint.tables.entries import Kind
+from tidepool.checkpoint.tables.manifest import Manifest
 
 
-class PinnedFiles(Carried):
-    """They stay readable while the reader is open, whatever the store drops."""
-
-    def __init__(self, reader: Reader, guarding: Callable[[], AbstractContextManager[None]]) -> None:
-        self.manifest = reader.manifest
+class ListedFiles(Carried):
+    def __init__(self, manifest: Manifest) -> None:
+        self.manifest = manifest
         self.sizes: dict[str, int] = {}
         self.rows: dict[str, Array] = {}
         self.entries: set[int] = set()  # theirs and their folders', by index
-        self._reader, self._guarding = reader, guarding
         folder, stop = "", 0
         for index, entry in enumerate(self.manifest.entries):
             stop += entry.rows
@@ -35,6 +33,14 @@ class PinnedFiles(Carried):
                     raise malformed(f"its folder {folder} holds more than files")
             elif entry.kind is Kind.HARD_LINK and entry.same_as in self.entries:
                 raise malformed("it links to a carried file")
+
+
+class PinnedFiles(ListedFiles):
+    """They stay readable while the reader is open, whatever the store drops."""
+
+    def __init__(self, reader: Reader, guarding: Callable[[], AbstractContextManager[None]]) -> None:
+        super().__init__(reader.manifest)
+        self._reader, self._guarding = reader, guarding
 
     def read(self, rows: Array) -> Array:
         with self._guarding():

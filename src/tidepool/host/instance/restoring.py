@@ -4,12 +4,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-from tidepool.checkpoint import attributes, extra
+from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.tracker import Tracker
-from tidepool.checkpoint.carried import Carried, malformed
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.bubblewrap import give_to_jobs
+from tidepool.host.runtime.snapshot.plan import make_state
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Checkpoint
@@ -70,10 +69,3 @@ async def _pin(place: Workplace, checkpoint: Checkpoint) -> PinnedFiles:
     pinned = await in_thread(adapter.store.materialise_snapshot, place.job, checkpoint, place.directory, pin)
     await in_thread(make_state, place.directory, pinned)
     return pinned
-
-
-def make_state(directory: Path, carried: Carried) -> None:
-    """The last step for a snapshot's directory. Its folders are mounted by name, so none may be a link."""
-    if any(path.is_symlink() or not path.is_dir() for path in directory.iterdir()):
-        raise malformed("its top holds more than folders")
-    attributes.put_back(directory, carried, give_to_jobs)

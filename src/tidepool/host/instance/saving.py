@@ -1,17 +1,20 @@
 """From a still directory to a proposal."""
 
 import logging
+import time
 from contextlib import ExitStack
 
 from tidepool.checkpoint import attributes, extra
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
+from tidepool.checkpoint.carried import Pieces
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, TooLarge
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Declined, Frozen, OutputPositions, SafePoint, Sandbox
-from tidepool.host.tasks import in_thread, uninterrupted
+from tidepool.host.runtime.snapshot.rehearsal import Disturbed, rehearse
+from tidepool.host.tasks import in_thread
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Checkpoint, Output, Proposal, SaveCost, SegmentReceipt
 from tidepool.model.platforms import ANYWHERE, Platform
@@ -62,19 +65,22 @@ def capture_of(
     limits: Limits,
     frozen: OutputPositions,
     draft: Checkpoint | None = None,
-) -> Capture:
-    """It blocks. A snapshot that passes a limit is only `Declined`, as its job never asked to be saved."""
+) -> tuple[Capture, dict[str, Pieces]]:
+    """With the essentials for a rehearsal, if it has processes. It blocks.
+
+    A snapshot that passes a limit is only `Declined`, as its job never asked to be saved.
+    """
     if not isinstance(frozen, Frozen):
-        return tracker.capture(base, limits, draft)
+        return tracker.capture(base, limits, draft), {}
     try:
         capture = tracker.capture(base, limits, draft)
         try:
-            capture.carry({**frozen.carried, attributes.NAME: capture.attributes()})
+            capture.carry({**frozen.carried, attributes.NAME: (table := capture.attributes())})
         except OSError as error:  # which need be no fault of the host
             raise Declined(f"Some of its memory cannot be read ({error.strerror or error}).") from None
     except TooLarge as error:
         raise Declined(error.message) from None
-    return capture
+    return capture, {**frozen.essentials, attributes.NAME: table.whole()} if frozen.essentials else {}
 
 
 class SaveAttempt(ExitStack):
@@ -90,6 +96,7 @@ class SaveAttempt(ExitStack):
         self._uploaded: tuple[Output, tuple[SegmentReceipt, ...]] | None = None
         self._trouble = "The job would not stay stopped."
         self._is_declined = False
+        self._essentials: dict[str, Pieces] = {}
         self._use = place.used()
         self._platform: Platform | None = ANYWHERE if place.order.spec.snapshots else None
 
@@ -131,7 +138,9 @@ class SaveAttempt(ExitStack):
         place = self._place
 
         def capture(limits: Limits) -> Capture:
-            taken = capture_of(self._tracker, self._order.base, limits, positions, self._order.draft)
+            taken, self._essentials = capture_of(
+                self._tracker, self._order.base, limits, positions, self._order.draft
+            )
             self.callback(taken.close)
             return taken
 
@@ -161,24 +170,29 @@ class SaveAttempt(ExitStack):
                 self._fail(error)
 
     async def finish(self, cost: SaveCost) -> None:
-        place = self._place
+        place, spent = self._place, cost.pause
         if self._taken and self._uploaded:
             if not self._order.end:  # which has been checked
                 taken = self._taken[1]
                 await place.require_sound_mounts(taken.reads if isinstance(taken, Frozen) else "")
+            began = time.monotonic()
             try:
-                # Whatever the store comes to list, the core must hear of, or nobody would delete it.
-                return await uninterrupted(self._seal(self._taken[0], *self._uploaded, cost))
-            except _PASSING_FAULTS as error:
+                return await self._seal(self._taken[0], *self._uploaded, cost)
+            except Declined as refusal:
+                self._decline(str(refusal))
+                log.warning("Job %s: checkpoint %d was declined: %s", place.job, self._order.number, refusal)
+            except (*_PASSING_FAULTS, Disturbed) as error:
                 self._fail(error)
-        failure = events.CaptureFailed(place.job, place.ticket, self._trouble, self._is_declined, cost.pause)
+            spent += time.monotonic() - began  # so that dear tries thin out
+        failure = events.CaptureFailed(place.job, place.ticket, self._trouble, self._is_declined, spent)
         return place.services.tell(failure)
 
     def _decline(self, why: str) -> None:
         self._trouble, self._is_declined = why, self._platform is not None
 
-    def _fail(self, error: TidepoolError | MemoryError) -> None:
-        why = self._trouble = error.message if isinstance(error, TidepoolError) else "Its host had no memory."
+    def _fail(self, error: TidepoolError | MemoryError | Disturbed) -> None:
+        why = error.message if isinstance(error, TidepoolError) else str(error)
+        why = self._trouble = "Its host had no memory." if isinstance(error, MemoryError) else why
         log.warning("Job %s: checkpoint %d was not taken: %s", self._place.job, self._order.number, why)
 
     async def _seal(
@@ -187,6 +201,9 @@ class SaveAttempt(ExitStack):
         order, adapter = self._order, self._adapter
         covered = extra.encode(output, self._platform)
         snapshot, sealed = await in_thread(capture.seal, order.epoch, order.number, covered)
+        if self._essentials:
+            await rehearse(self._place.launch(order.epoch), snapshot.manifest, self._essentials)
+        # No more is awaited. The core must hear of what the store lists, or nobody would delete it.
         adapter.store.lend(order.job, snapshot)
         proposal = Proposal(
             checkpoint=sealed.checkpoint,

@@ -20,7 +20,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
-from tidepool.checkpoint.carried import Carried, Extract
+from tidepool.checkpoint.carried import Carried, Extract, Pieces
 from tidepool.host.runtime.looks import LookFolder
 from tidepool.model.ids import JobId
 from tidepool.model.job import Outcome
@@ -94,6 +94,7 @@ class Frozen(OutputPositions):
     platform: Platform
     carried: Mapping[str, Extract] = field(default_factory=dict)  # by name: `memory/NAME` or `host/HASH`
     reads: str = ""  # if known. Between two snapshots that have the same, the job read from no disk.
+    essentials: Mapping[str, Pieces] = field(default_factory=dict)  # copies of what a restore itself reads
 
 
 class Declined(Exception):

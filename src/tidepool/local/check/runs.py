@@ -22,10 +22,10 @@ from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
 from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
-from tidepool.host.instance.restoring import make_state
 from tidepool.host.instance.saving import capture_of
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
+from tidepool.host.runtime.snapshot.plan import make_state
 from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
@@ -288,9 +288,8 @@ class Runner:
                     sandbox.set_due(False)
                 if not (positions := await sandbox.freeze()):
                     return
-                capture = stack.enter_context(
-                    closing(await in_thread(capture_of, tracker, base, Limits(HELD_BYTES), positions))
-                )
+                capture, _ = await in_thread(capture_of, tracker, base, Limits(HELD_BYTES), positions)
+                stack.callback(capture.close)
                 pause, offers = time.monotonic() - paused_at, run.offers
                 heads = await self._heads()
                 if not await sandbox.stayed_frozen():

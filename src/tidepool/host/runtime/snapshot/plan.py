@@ -5,6 +5,8 @@ import re
 import stat
 from pathlib import Path
 
+from tidepool.checkpoint import attributes
+from tidepool.checkpoint.carried import Carried, Pieces, malformed
 from tidepool.engine import building
 from tidepool.host.runtime import bubblewrap, folders, machine
 from tidepool.host.runtime.interface import Launch
@@ -26,6 +28,13 @@ _VARIABLES = {"OMPI_MCA_btl_vader_single_copy_mechanism": "none"}
 
 class BadState(Exception):
     """No host of ours would have saved it."""
+
+
+def make_state(directory: Path, carried: Carried) -> None:
+    """The last step for a snapshot's directory. Its folders are mounted by name, so none may be a link."""
+    if any(path.is_symlink() or not path.is_dir() for path in directory.iterdir()):
+        raise malformed("its top holds more than folders")
+    attributes.put_back(directory, carried, bubblewrap.give_to_jobs)
 
 
 def make_folders(directory: Path) -> list[str]:
@@ -56,6 +65,14 @@ def saved_host_name(directory: Path) -> str:
     return name.decode()
 
 
+def copy_image(directory: Path) -> dict[str, Pieces]:
+    copies: dict[str, Pieces] = {}
+    for name in os.listdir(directory / layout.IMAGE):
+        with folders.open_under(directory, path := f"{layout.IMAGE}/{name}") as file:
+            copies[path] = [(0, file.read())]
+    return copies
+
+
 def clear_image(directory: Path, keeping: str = "") -> None:
     for path in (directory / layout.IMAGE).iterdir():
         if path.name != keeping:
@@ -73,6 +90,7 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
     environment = _VARIABLES | bubblewrap.environment(launch)
     places = layout.FOLDERS | {layout.IMAGE: layout.HIDDEN_IMAGE}
     first_pid = 0 if restores else machine.random_pid() + 1
+    rehearses = bool(launch.carried and launch.carried.is_hollow)
     return bubblewrap.Plan(
         host_name,
         options,
@@ -83,5 +101,5 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
             for at in (layout.REAPER, layout.SHIM, layout.DIVERTER)
         },
         init=INIT,
-        order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid),
+        order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid, rehearses),
     )

@@ -11,6 +11,7 @@ from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.run import Run
 from tidepool.model.job import Cause, Outcome
 
+REHEARSED = Outcome(Cause.LOST, detail="it was only rehearsed")
 _ANSWERS = ("held", "still", "released", "declined", "failed")
 
 
@@ -86,6 +87,8 @@ class SnapshotRun(Run):
 
     def _outcome(self, report: str, complaint: str) -> Outcome:
         kind, _, detail = report.partition(" ")
+        if kind == "rehearsed":
+            return REHEARSED
         if kind == "cannot_restore":
             return self.disturbance() or Outcome(Cause.CANNOT_RESTORE, detail=detail)
         if kind == "engine_crashed":

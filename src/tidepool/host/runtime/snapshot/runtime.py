@@ -12,7 +12,7 @@ from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.snapshot import proof
 from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.host.runtime.snapshot.sandbox import SnapshotSandbox
-from tidepool.host.tasks import in_thread
+from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 
@@ -37,12 +37,12 @@ class SnapshotRuntime:
         return nullcontext(launch.directory / "work")
 
     async def start(self, launch: Launch) -> Sandbox:
-        """Any restore is over when this returns."""
+        """Any restore is over when this returns. Cancelling it ends the restore, and leaves nothing."""
         launch, copies = await in_thread(old_logs.adopt, launch)
         sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:
             await sandbox.started()
         except BaseException:
-            await sandbox.kill()
+            await uninterrupted(sandbox.kill())
             raise
         return old_logs.MigratedSandbox(sandbox, copies) if copies else sandbox

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from tidepool import process_tree
+from tidepool.checkpoint.carried import Pieces
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.engine.source import NoEngine
 from tidepool.host.runtime import bubblewrap, machine
@@ -17,7 +18,8 @@ from tidepool.host.runtime.snapshot import layout, plan
 from tidepool.host.runtime.snapshot.calls import Calls
 from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles, criu_under
 from tidepool.host.runtime.snapshot.memory import JobMemory
-from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.host.runtime.snapshot.progress import Progress
+from tidepool.host.runtime.snapshot.run import REHEARSED, SnapshotRun
 from tidepool.host.runtime.software_links import lay_links
 from tidepool.host.runtime.watch import Watch
 from tidepool.model.job import Cause, Outcome
@@ -47,7 +49,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
             launch.scratch / "control" / "host", launch.spec.env, bool(launch.container)
         )
         self._memory = JobMemory(self._image)
+        self._essentials: dict[str, Pieces] = {}
         self._restores = False
+        self._rehearses = bool(launch.carried and launch.carried.is_hollow)
+        self._progress: Progress | None = None
         self._started = asyncio.Event()  # the command's latest run
         self._life.add_done_callback(lambda _: self._started.set())
 
@@ -122,9 +127,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
             )
         carried = self._host_files.extracts | self._memory.extracts
-        return Frozen(
-            output.stdout, output.stderr, self._platform, carried, text and f"{text} {machine.pid_era()}"
-        )
+        reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}
+        return Frozen(output.stdout, output.stderr, self._platform, carried, reads, essentials)
 
     async def _hold(self) -> tuple[str, str]:
         try:
@@ -141,9 +145,13 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 await asyncio.to_thread(calls.complete_image)
                 await asyncio.to_thread(self._host_files.gather, self._image, init)
                 await asyncio.to_thread(self._memory.gather, init)
+                self._essentials = await asyncio.to_thread(self._copy_essentials)
             except (OSError, ValueError) as error:
                 return "failed", str(error)
         return kind, text
+
+    def _copy_essentials(self) -> dict[str, Pieces]:
+        return plan.copy_image(self._launch.directory) | self._memory.essentials()
 
     async def _with_calls(self, step: Callable[[Calls], None], cause: Cause = Cause.LOST) -> None:
         if init := self._init():
@@ -208,7 +216,11 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 lay_links(self._launch.spec.software_links, self._launch.directory / name, at)
         super()._set_up()
         self._restores = bool(self._host_name)
+        if self._rehearses and not self._restores:
+            self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail="its image is empty")
         if self._restores and self._launch.carried:
+            size = sum(each.stat().st_size for each in self._image.iterdir())
+            self._progress = Progress(size, self._rehearses)
             try:
                 self._host_files.lay_out(self._image, self._launch.carried)
                 self._memory.before_restore(self._launch.carried)
@@ -231,7 +243,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
             await asyncio.to_thread(channels.close)
         if outcome.cause is Cause.EXITED:
             await asyncio.to_thread(plan.clear_image, self._launch.directory)
-        await self._check_after_run(channels)
+        if not self._rehearses:
+            await self._check_after_run(channels)
+        elif outcome != REHEARSED:
+            self._check_host()
         return outcome
 
     def _command(self, saved_name: str, output: list[int]) -> bubblewrap.Command:
@@ -246,4 +261,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
             return limits.check(run.pids())
         pending = process_tree.read_fields(f"/proc/{run.init}/status").get("ShdPnd", "0")
         was_paused = self._restores and process_tree.has_signal(pending, signal.SIGCONT)
-        return _PAUSED if was_paused else limits.check_host()
+        return _PAUSED if was_paused else limits.check_host() or self._check_progress(run)
+
+    def _check_progress(self, run: SnapshotRun) -> Outcome | None:
+        if not (self._restores and self._progress and (carried := self._launch.carried)):
+            return None
+        return self._progress.check(run.pids(), carried.bytes_read, self._memory.is_filling)

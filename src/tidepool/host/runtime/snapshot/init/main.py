@@ -88,8 +88,9 @@ def main(
     oom_score: int,
     nice: int,
     first_pid: int,
+    rehearses: bool,
 ) -> None:
-    """With no `first_pid`, it restores the image."""
+    """With no `first_pid`, it restores the image. If it `rehearses`, it ends before the job would run."""
     try:
         privileges.finish_sandbox()
     except OSError as error:
@@ -117,7 +118,7 @@ def main(
             start(command, environment, first_pid, oom_score, nice)
         else:
             init.withdraw()
-            snapshots.restore(traps.listen(identity.shim, identity.places, watchers, exits))
+            snapshots.restore(traps.listen(identity.shim, identity.places, watchers, exits), rehearses)
     except criu.Crashed as error:
         _give_up(f"cannot_restore the engine ended with {error}")
     except Exception as error:

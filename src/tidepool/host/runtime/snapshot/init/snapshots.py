@@ -3,6 +3,7 @@
 import json
 import os
 
+from tidepool.host.runtime.init import supervision
 from tidepool.host.runtime.snapshot.init import privileges
 from tidepool.host.runtime.snapshot.init.criu import Criu, Failed
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
@@ -61,7 +62,7 @@ class Snapshots:
         self.command = int(self._records["command"])
         privileges.set_clocks(self._records["clocks"])
 
-    def restore(self, under_filter: "Callable[[Callable[[], int]], int]") -> None:
+    def restore(self, under_filter: "Callable[[Callable[[], int]], int]", rehearses: bool) -> None:
         self._criu.under_filter = under_filter
         records, self._records = self._records, {}
 
@@ -73,6 +74,8 @@ class Snapshots:
             for part in self._parts:
                 part.restore(job, records["parts"].get(part.name))
             write(LAST_PID, int(records["last_pid"]))
+            if rehearses:
+                supervision.end("rehearsed")
 
         for part in self._parts:
             part.prepare(self._criu.image, records["parts"].get(part.name))

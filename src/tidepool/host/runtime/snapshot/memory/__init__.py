@@ -5,7 +5,7 @@ docs/formats/copy-store.md has the format, and journal/memory-in-snapshots.md th
 
 from pathlib import Path
 
-from tidepool.checkpoint.carried import Carried, Extract
+from tidepool.checkpoint.carried import Carried, Extract, Pieces
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.host.runtime.snapshot.memory.collector import Collector
 from tidepool.host.runtime.snapshot.memory.filler import Filler
@@ -29,6 +29,15 @@ class JobMemory:
         """Sets `extracts`, while the job is held. Raises `Declined` or `OSError`."""
         assert self._collector is not None
         self.extracts = self._collector.finish(init)
+
+    def essentials(self) -> dict[str, Pieces]:
+        """After `gather`: the little that a restore itself reads."""
+        assert self._collector is not None
+        return self._collector.essentials()
+
+    @property
+    def is_filling(self) -> bool:
+        return self._filler is not None and self._filler.is_serving
 
     def before_restore(self, carried: Carried) -> None:
         self._filler = Filler(self._image, carried)

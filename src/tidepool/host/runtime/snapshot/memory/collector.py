@@ -16,10 +16,11 @@ from typing import NamedTuple
 import msgspec
 
 from tidepool import linux, process_tree
-from tidepool.checkpoint.carried import Extract
+from tidepool.checkpoint.carried import Extract, Pieces
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
 from tidepool.host.runtime.interface import Declined
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
 from tidepool.host.runtime.snapshot.memory import index
 from tidepool.host.runtime.snapshot.memory.index import HUGE_PAGES, WINDOW_PAGES, file_name, spans_of
 from tidepool.host.runtime.snapshot.memory.residence import Space
@@ -66,7 +67,23 @@ class Collector(Server):
                 raise Declined("The memory of its processes is in too many pieces.")
             self._open.callback(os.close, file := linux.memfd_create("index"))
             write_all(file, memoryview(content), 0)
-            return self._extracts | {index.NAME: Extract(file, len(content))}
+            self._extracts[index.NAME] = Extract(file, len(content))
+            return self._extracts
+
+    def essentials(self) -> dict[str, Pieces]:
+        """The index, each vDSO, which CRIU parses, and each copy of the shim, which runs in a restore."""
+        with self._turn:
+            if self._is_closed:
+                raise OSError("its memory is no longer held")
+            found, alike = defaultdict(list), dict[bytes, bytes]()
+            for name, space in self._spaces.values():
+                starts, stops = space.mappings.T * PAGE
+                is_shim = (starts >= CODE) & (stops <= CODE + CODE_SIZE)
+                for start, stop in space.mappings[(space.flags == Flag.WHOLE) | is_shim].tolist():
+                    content = os.pread(space.memory, (stop - start) * PAGE, start * PAGE)
+                    window, page = divmod(start, WINDOW_PAGES)
+                    found[file_name(name, window)].append((page * PAGE, alike.setdefault(content, content)))
+            return {**found, index.NAME: self._extracts[index.NAME].whole()}
 
     def close(self) -> None:
         with self._turn:

@@ -72,6 +72,10 @@ class Server(ABC):
             stack.callback(listener.shutdown, socket.SHUT_RDWR)
             self._serving = stack.pop_all()
 
+    @property
+    def is_serving(self) -> bool:
+        return bool(self._lines)
+
     def stop(self) -> None:
         """It blocks briefly, and may be repeated."""
         self._serving.close()
