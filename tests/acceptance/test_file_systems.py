@@ -11,6 +11,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from tests.checkpoint.test_attributes import apply as apply_attributes
 from tidepool.checkpoint.disk.pages import PageFile
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.host.runtime import usage
@@ -126,3 +127,9 @@ def test_a_link_that_xfs_cannot_hold_sends_the_job_elsewhere_and_is_nobodys_faul
     world.local("start", "lab2-host1")
     world.run("wait", job)
     assert world.run("logs", job).stdout == "2000\n"
+
+
+def test_a_snapshots_socket_is_restored_on_btrfs(make_disk, tmp_path):
+    (state := make_disk("btrfs", tmp_path / "disk", 300 * MIB) / "state").mkdir()
+    apply_attributes(state, [bytes(16), {}, [[0, b"listener", 0o600, 0]]])
+    assert (state / "listener").is_socket()

@@ -81,3 +81,15 @@ def test_a_vm_that_outgrows_room_for_just_its_memory_and_disk_is_started_again()
     assert (
         memory_room(needs, spec, GIB // 2, Offer(1, Resources(8 * GIB, 50 * GIB, 1), "x86_64"), 8 * GIB) > GIB
     )
+
+
+@pytest.mark.parametrize(("runtime", "is_in_memory"), [("process", False), (VM, True)])
+def test_memory_that_refuses_direct_io_keeps_only_a_vms_files(runtime, is_in_memory):
+    spec = JobSpec(("true",), runtime=runtime, memory=GIB // 4)
+    host = Script(spec=spec, needs=Resources(GIB // 4, GIB // 4))
+    host.core._shared_memory, host.core._memory_is_like_a_disk = 100 * GIB, False
+    host.prepare()
+    assert bool(host.work[0].memory_room) == is_in_memory
+    host.step(events.Prepared)
+    host.grant()
+    assert host.step(events.RewritesMuch, GIB // 2) == ""

@@ -1,14 +1,16 @@
 """A snapshot is restored beside its job before it counts, and a restore that fails runs none of the job."""
 
+import asyncio
 import json
 import os
 import signal
+from contextlib import ExitStack
 
 import pytest
 
 from tidepool import process_tree
 from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import plan, rehearsal
+from tidepool.host.runtime.snapshot import plan, progress, rehearsal
 from tidepool.host.runtime.snapshot.memory.filler import Filler
 from tidepool.model.job import Cause, Outcome
 
@@ -105,3 +107,44 @@ async def test_a_name_that_was_left_out_declines_nothing(start, laid_out, monkey
     await job.at_move()
     await job.rehearse()
     assert laid_out[0] < 20 and laid_out[1] > 3000
+
+
+async def test_a_restore_that_is_refused_at_the_very_end_runs_none_of_the_job(start, monkeypatch):
+    """Several processes spin, and write to a mapped file at once if they are let go."""
+    program = """import mmap
+(file := open("page", "w+b")).truncate(2)
+page = mmap.mmap(file.fileno(), 2)
+for _ in range(3):
+    if not os.fork():
+        while True: page[1] = page[0]
+move()"""
+    job = await start(python=program)
+    await job.at_move()
+    spoil(monkeypatch, refuse_at_the_last_stage)
+    saved = await job.save()
+    (saved.directory / "work/page").write_bytes(b"\1\0")
+    for _ in range(3):
+        await job.restore(saved)
+        result = await job.finish()
+        assert (result.outcome.cause, result.files["page"]) == (Cause.CANNOT_RESTORE, b"\1\0")
+
+
+@pytest.fixture
+def stuck_restores(monkeypatch):
+    """The engine waits for an answer that nobody is working on."""
+    monkeypatch.setattr(progress, "IDLE_SECONDS", 0.2)
+    monkeypatch.setattr(progress, "LOOK_SECONDS", 0.2)
+    with ExitStack() as lines:
+        monkeypatch.setattr(Filler, "_serve", lambda _, request, line: lines.enter_context(line.dup()))
+        yield
+
+
+async def test_a_stuck_rehearsal_declines_and_a_stuck_restore_fails(start, stuck_restores):
+    job = await start(python="move()")
+    await job.at_move()
+    async with asyncio.timeout(100):
+        with pytest.raises(Declined, match="it made no progress"):
+            await job.rehearse()
+        await job.restore(await job.save())
+    outcome = (await job.finish()).outcome
+    assert outcome.cause is Cause.CANNOT_RESTORE and "it made no progress" in outcome.detail

@@ -125,7 +125,8 @@ class _Walk:
             os.mknod(each.name, stat.S_IFSOCK, dir_fd=here)
             os.chmod(each.name, each.mode, dir_fd=here)
             os.utime(each.name, ns=(each.mtime_ns, each.mtime_ns), dir_fd=here)
-        names = sorted(map(os.fsencode, os.listdir(here)))
+        # Opened anew, as btrfs may list only the names that a folder had when it was opened.
+        names = sorted(os.listdir(b"/proc/self/fd/%d" % here))
         self._count += len(names)
         return enumerate(names, self._count - len(names))
 

@@ -55,6 +55,16 @@ def size() -> int:
     return shutil.disk_usage(ROOT).total
 
 
+def allows_direct_io() -> bool:
+    """From Linux 6.6. A job may ask for it at any time, having had it on a disk."""
+    try:
+        with tempfile.TemporaryFile(dir=ROOT) as file:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+    except OSError:
+        return False
+    return True
+
+
 def sweep(user: int) -> None:
     """Removes the folders of that user's agents that have ended."""
     for path in ROOT.glob(f"{_PREFIX}*"):

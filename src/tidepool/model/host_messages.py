@@ -58,6 +58,7 @@ class InstanceReport(Struct, frozen=True):
     uploading: int = 0  # bytes of output or results that want a `SetResultRate`
     paused_seconds: float = 0.0  # of its agent's whole run, which `ran_seconds` leaves out
     is_declined: bool = False  # `trouble` names something that the job holds, and a snapshot cannot
+    is_restoring: bool = False  # its processes are still being made from a snapshot
 
 
 class Holding(Message, frozen=True):

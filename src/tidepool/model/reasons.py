@@ -25,6 +25,7 @@ class Reason(StrEnum):
     WAITING_FOR_JOBS = "waiting_for_jobs"
 
     # Running
+    RESUMING = "resuming"  # it has a runner, which is still making its processes
     NOTHING_SAVED = "nothing_saved"
     NO_SECOND_LAB = "no_second_lab"
     TOO_LARGE_TO_RESTORE = "too_large_to_restore"

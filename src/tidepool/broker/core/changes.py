@@ -354,7 +354,8 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
     }
     if not possible.get(note.state):
         raise RefusedError(f"the job cannot be said to be {note.state}")
-    is_lost = note.lost_seconds is not None or note.state in (JobState.RESTORING, JobState.STRANDED)
+    seeks_host = note.state in (JobState.RESTORING, JobState.STRANDED) and note.code != Reason.RESUMING
+    is_lost = note.lost_seconds is not None or seeks_host
     noted = replace(
         record,
         state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,

@@ -66,6 +66,12 @@ class DiskUsed(InstanceEvent, frozen=True):
     size: int
 
 
+class Restoring(InstanceEvent, frozen=True):
+    """Whether its snapshot's processes are still being made. A quick restore is not told of."""
+
+    is_so: bool
+
+
 class Uploading(InstanceEvent, frozen=True):
     """So much output or results want a rate for their way to the vault. 0 once they have gone."""
 
@@ -196,6 +202,7 @@ Progress: TypeAlias = (
     | RewritesMuch
     | MemoryUnused
     | DiskUsed
+    | Restoring
     | Uploading
     | Captured
     | CaptureFailed

@@ -46,6 +46,7 @@ from tidepool.model.host_messages import (
 from tidepool.model.ids import HostName, JobId, RunId, Ticket
 from tidepool.model.job import Cause, Checkpoint, CommittedSave, JobRecord, Outcome, Stamp
 from tidepool.model.reasons import HostReason
+from tidepool.model.spec import VM
 
 RECLAIMED = "its owner has reclaimed the host"
 
@@ -69,16 +70,18 @@ class HostCore:
         now: float,
         copies: Iterable[tuple[JobId, Copy]] = (),
         shared_memory: int = 0,
+        memory_is_like_a_disk: bool = True,
     ) -> None:
         """`copies` are those that an earlier run left and that have been verified again, oldest first.
 
-        `shared_memory` is the room in the file system that keeps directories in memory.
+        `shared_memory` is the room in the file system that keeps directories in memory. Unless that is like
+        a disk in all that a program may ask, it keeps only those of VMs.
         """
         self.name = name
         self.run = run
         self.offer = offer
         self.paused_seconds = 0.0  # for which its clock has stood still. Whoever drives it keeps this up.
-        self._shared_memory = shared_memory
+        self._shared_memory, self._memory_is_like_a_disk = shared_memory, memory_is_like_a_disk
         self._effects: list[Effect] = []
         self._shares: dict[JobId, Share] = {}
         self._abridged: list[JobId] = []  # in the latest greeting
@@ -299,6 +302,8 @@ class HostCore:
                 unused, instance.used_disk = instance.unused_disk, event.size
                 if instance.unused_disk < unused and self._capacity.is_overdrawn:  # no copy may go (rule 5)
                     instance.abandon(_disk_is_full(Cause.LOST), now)
+            case events.Restoring():
+                instance.is_restoring, share.must_report = event.is_so, True
             case events.Uploading():
                 instance.uploading, share.must_report = event.size, True
             case events.CaptureFailed():
@@ -346,6 +351,8 @@ class HostCore:
                 instance.move_into_memory(footprint)
 
     def _memory_room(self, instance: Instance, footprint: int, free: int) -> int:
+        if not (self._memory_is_like_a_disk or instance.spec.runtime == VM):
+            return 0
         in_memory = (
             each for each in self._capacity.instances.values() if each.memory_room and each.has_directory
         )

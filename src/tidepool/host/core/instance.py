@@ -101,6 +101,7 @@ class Instance:
         self.draft: Proposal | None = None
         self.trouble = ""
         self._is_declined = False
+        self.is_restoring = False
         self.uploading = 0
         self.use: ResourceUse | None = None  # once it has stopped
         self.wake_at = inf
@@ -192,6 +193,7 @@ class Instance:
             draft=self.draft,
             uploading=self.uploading,
             is_declined=self._is_declined,
+            is_restoring=self.is_restoring,
         )
 
     def learn(self, record: JobRecord) -> None:
@@ -268,7 +270,7 @@ class Instance:
         """
         if self._parting:
             return
-        is_savable = self.is_runner and self.phase is Phase.RUNNING
+        is_savable = self.is_runner and self.phase is Phase.RUNNING and not self.is_restoring
         is_savable = is_savable and (self.spec.snapshots or self._has_safe_point)
         if not is_savable or self._ran(now) - self._saved_at < WORTH_A_LAST_SAVE_SECONDS:
             self.abandon(outcome, now)

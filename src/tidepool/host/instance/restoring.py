@@ -1,18 +1,22 @@
 """From a saved or an exported checkpoint back to a directory."""
 
-from collections.abc import Awaitable, Callable
-from contextlib import ExitStack
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.restore.pinned import PinnedFiles
+from tidepool.host.core import events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.runtime.snapshot.plan import make_state
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Checkpoint
 from tidepool.model.platforms import Platform
+
+QUICK_SECONDS = 2.0
 
 
 async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> None:
@@ -53,6 +57,24 @@ async def resume(place: Workplace) -> None:
         await in_thread(make_state, place.directory, place.carried)
     else:  # already a state, whatever the runtime
         await inputs.unpack(order, place.directory)
+
+
+@contextmanager
+def showing_restore(place: Workplace) -> Iterator[None]:
+    """Around an instance's start. Showing each quick restore would cost two writes to the ledger."""
+    is_shown = False
+
+    def show(is_so: bool) -> None:
+        nonlocal is_shown
+        if place.carried and is_so != is_shown:
+            place.services.tell(events.Restoring(place.job, place.ticket, is_shown := is_so))
+
+    timer = asyncio.get_running_loop().call_later(QUICK_SECONDS, show, True)
+    try:
+        yield
+    finally:
+        timer.cancel()
+        show(False)
 
 
 def _must_become_work(place: Workplace, platform: Platform | None) -> bool:

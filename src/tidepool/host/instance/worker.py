@@ -20,7 +20,7 @@ from tidepool.host.inputs import OverDiskLimit
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.ending import unless_a_result_is_missing, upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
-from tidepool.host.instance.restoring import restore, resume
+from tidepool.host.instance.restoring import restore, resume, showing_restore
 from tidepool.host.instance.saving import SaveAttempt, end_tracking, get_ready
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.own_inputs import UnusableInputs
@@ -50,6 +50,7 @@ class Worker:
         self._services = place.services
         self._tasks: set[asyncio.Task[None]] = set()
         self._sandbox: Sandbox | None = None
+        self._starting: asyncio.Task[Sandbox] | None = None
         self._killing: asyncio.Future[None] | None = None
         self._tracker: Tracker | None = None
         self._tracking: asyncio.Task[None] | None = None
@@ -183,7 +184,9 @@ class Worker:
         if self._refusal:
             self._stop(self._refusal)
             return
-        sandbox = await uninterrupted(self._start(epoch))
+        self._starting = asyncio.create_task(self._start(epoch))
+        with showing_restore(self.place):
+            sandbox = await uninterrupted(self._starting)
         self._paused_at = time.monotonic()
         self._begin(self._watch_output)
         self._begin(lambda: watch_writes(self.place, self._meter))
@@ -353,6 +356,8 @@ class Worker:
             self._is_end_checked = True
 
     async def _kill(self) -> None:
+        if self._starting and self.place.carried and self._starting.cancel():  # a restore may take long
+            await uninterrupted(asyncio.wait([self._starting]))
         if self._sandbox:
             self._killing = self._killing or asyncio.ensure_future(self._sandbox.kill())
             await uninterrupted(self._killing)

@@ -161,7 +161,8 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
 @contextmanager
 def _in_memory(spec: JobSpec) -> Iterator[Path | None]:
     """A name for the job's directory where folders are listed in another order, as on another host."""
-    if not memory_folders.size() or shutil.disk_usage(memory_folders.ROOT).free < spec.needs.disk:
+    is_usable = memory_folders.size() and memory_folders.allows_direct_io()
+    if not is_usable or shutil.disk_usage(memory_folders.ROOT).free < spec.needs.disk:
         yield None
         return
     memory_folders.sweep(os.geteuid())

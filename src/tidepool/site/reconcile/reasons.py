@@ -117,6 +117,10 @@ def being_restored(job: Job, host: Host) -> Why:
     return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."
 
 
+def resuming(runner: Host) -> Why:
+    return Reason.RESUMING, f"Its processes are being restored on {runner.name}."
+
+
 def lost_on(runner: Host) -> Why:
     return Reason.BEING_RESTORED, f"It was lost on {runner.name}. Looking for a copy and a host."
 

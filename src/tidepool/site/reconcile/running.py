@@ -3,6 +3,7 @@
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Note, SaveAnswer
 from tidepool.site.fleet import Host
 from tidepool.site.job import Asked, Job, RunPhase
@@ -90,7 +91,7 @@ class Running:
             self._restoring.enter(job, RunPhase.FINISHING)
         else:
             self._restoring.enter(job, RunPhase.RUNNING if job.run.move_after is None else RunPhase.MOVING)
-        if is_at_work:
+        if is_at_work and not instance.is_restoring:
             self._prove(job, runner, instance)
         if job.record.trial:
             state.change(job, Note(shown, "", void_trial=True))
@@ -122,6 +123,9 @@ class Running:
             return
         elif is_at_work:
             self._move_or_order_save(job, placement, runner, move)
+        if is_at_work and instance.is_restoring:
+            state.note(job, JobState.RESTORING, *reasons.resuming(runner))
+            return
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
         state.note(
             job, shown, *reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)
@@ -178,7 +182,8 @@ class Running:
         verdict = state.detector.verdict(runner)
         if verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
             self._restoring.step(job, runner, is_dead=True)
-            if job.record.state is JobState.RUNNING:  # unless that step has had more to say
+            # Unless that step has had more to say.
+            if job.record.state is JobState.RUNNING or job.record.reason_code == Reason.RESUMING:
                 state.note(job, JobState.RESTORING, *reasons.lost_on(runner))
         elif verdict is Verdict.UNKNOWN:
             self._restoring.enter(job, RunPhase.GRACE)
