@@ -2,10 +2,11 @@
 
 import os
 import shlex
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property
+from pathlib import Path
 from typing import Any, Optional
 
 from snakemake_interface_common.exceptions import WorkflowError
@@ -14,11 +15,14 @@ from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
 from snakemake_interface_executor_plugins.settings import CommonSettings, ExecutorSettingsBase
 
 from snakemake_executor_plugin_tidepool.environment import own_environment
-from snakemake_executor_plugin_tidepool.files import JobFiles
+from snakemake_executor_plugin_tidepool.files import JobFiles, members_of
+from snakemake_executor_plugin_tidepool.in_job import PROGRAM
+from snakemake_executor_plugin_tidepool.paths import absolute
 from snakemake_executor_plugin_tidepool.reads import SnakefileReads
 from tidepool.client import Client, JobState, JobView, TidepoolError
 from tidepool.client.ahead import ahead
 from tidepool.client.session import Session, has_stopped
+from tidepool.model.job_paths import WORK
 from tidepool.model.spec import NO_CONTAINER
 
 SNAKEMAKE_MEGABYTES = 256  # of memory, for the copy of it that runs the rule
@@ -66,6 +70,9 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
             )
         self.next_seconds_between_status_checks = STATUS_SECONDS
         self._unfinished: set[str] = set()
+        self._busy: set[Path] = set()
+        self._jobs_seen: set[object] = set()
+        _spare_updated_files()
 
     @cached_property
     def _sources(self) -> list[str]:
@@ -91,11 +98,17 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
     def get_snakefile(self) -> str:
         return os.path.relpath(str(self.workflow.main_snakefile))
 
+    def get_python_executable(self) -> str:
+        return f"python -P {WORK}/{PROGRAM}"
+
     def additional_general_args(self) -> str:
         return "--directory ."  # the job starts where any `workdir` has led
 
     def run_jobs(self, jobs: list[Any]) -> None:
         """Snakemake's objects are touched only in its own threads, and ours do the uploads."""
+        for each in set(self.dag.jobs) - self._jobs_seen:
+            self._jobs_seen.add(each)
+            self._busy.update(folder for path in absolute(each.products()) for folder in path.parents)
         for (job, files, _), outcome in ahead(self._submit, map(self._prepare, jobs)):
             if isinstance(outcome, TidepoolError):
                 self.report_job_error(SubmittedJobInfo(job), msg=f"{outcome}\n")
@@ -111,14 +124,15 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         views = self._session.statuses(each.external_jobid for each in active_jobs)
         ended = []
         for each in active_jobs:
-            if has_stopped(views[each.external_jobid]):
+            if (view := views.get(each.external_jobid)) is None or has_stopped(view):
                 ended.append(each)
             else:
                 yield each
-        for each, failure in ahead(lambda e: self._collect(views[e.external_jobid], e.aux["files"]), ended):
+        for each, failure in ahead(lambda each: self._collect(each, views.get(each.external_jobid)), ended):
             if failure:
                 self.report_job_error(each, msg=f"{failure}\n")
             else:
+                _touch_outputs(each.job)
                 self.report_job_success(each)
 
     def cancel_jobs(self, active_jobs: list[SubmittedJobInfo]) -> None:
@@ -134,19 +148,21 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
 
     def _prepare(self, job: Any) -> tuple[Any, JobFiles, dict[str, Any]]:
         self.run_job_pre(job)
-        files, resources = JobFiles(job, self._sources, _reads), job.resources
-        start = f"{files.setup} && cd ./{shlex.quote(files.working_folder)}"
+        resources, disk = job.resources, self._session.spec.disk
+        if isinstance(megabytes := resources.get("disk_mb"), int) and megabytes != GUESSED_DISK_MEGABYTES:
+            disk = max(megabytes << 20, disk)  # its default forgets outputs
+        files = JobFiles(job, self._sources, _reads, self._busy, room=disk // 2)
+        command = self.format_job_exec(job) + " --notemp" * (not files.dropped)
         spec: dict[str, Any] = {
             "name": " ".join([job.name, *(() if job.is_group() else job.wildcards)]),
-            "command": ("sh", "-c", f"{start} && {self.format_job_exec(job)}"),
-            "results": files.results,
+            "command": ("sh", "-c", f"cd ./{shlex.quote(files.working_folder)} && {command}"),
+            "results": files.outputs.patterns,
+            "disk": disk,
             "env": {"XDG_CACHE_HOME": "/tmp/cache", **self._session.spec.env, **self.envvars()},
             "cores": max(1, min(job.threads, self._most_cores)),
         }
         if isinstance(megabytes := resources.get("mem_mb"), int):
             spec["memory"] = (megabytes + SNAKEMAKE_MEGABYTES) << 20
-        if isinstance(megabytes := resources.get("disk_mb"), int) and megabytes != GUESSED_DISK_MEGABYTES:
-            spec["disk"] = max(megabytes << 20, self._session.spec.disk)  # its default forgets outputs
         if isinstance(minutes := resources.get("runtime"), int):
             spec["time_limit"] = 60.0 * minutes
         return job, files, spec
@@ -159,19 +175,42 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
             return error
         return job
 
-    def _collect(self, view: JobView, files: JobFiles) -> str:
+    def _collect(self, job: SubmittedJobInfo, view: JobView | None) -> str:
         """Brings the job's files home. Returns why it failed, if it did."""
-        session, client = self._session, self._session.client
-        self._unfinished.discard(view.id)
+        session, client, files = self._session, self._session.client, job.aux["files"]
+        self._unfinished.discard(job.external_jobid)
+        if view is None:
+            return f"Job {job.external_jobid} was removed."
+
+        def fetch(folder: Path, only: Sequence[str]) -> None:
+            session.patiently(lambda: client.fetch(view, folder, only=only, partial=True))
+
         if view.state is not JobState.SUCCEEDED:
-            if files.logs:
-                with suppress(TidepoolError):
-                    client.fetch(view, files.root, only=files.logs, overwrite=True, partial=True)
+            with suppress(TidepoolError):
+                files.outputs.bring_logs(fetch)
             return session.failure(view)
         try:
-            if files.results:
-                session.patiently(lambda: client.fetch(view, files.root, only=files.results, overwrite=True))
+            files.outputs.bring_all(fetch)
         except TidepoolError as error:
             return f"Job {view.id} succeeded, but its results are still in the pool. {error}"
         session.discard(view.id)
         return ""
+
+
+def _touch_outputs(job: Any) -> None:
+    """As Snakemake does after a job of its own. A host's clock must not decide what is out of date."""
+    for file in (file for each in members_of(job) for file in each.output if os.path.exists(file)):
+        file.touch()
+
+
+@cache
+def _spare_updated_files() -> None:
+    """Snakemake deletes a failed job's outputs, and backs up an `update()` one only if it runs the job."""
+    from snakemake.jobs import Job
+
+    clean = Job.cleanup
+
+    async def cleanup(job: Any, spared: Sequence[Any] = ()) -> None:
+        await clean(job, [*spared, *(f for f in job.output if "update" in f.flags and not job.is_local)])
+
+    Job.cleanup = cleanup

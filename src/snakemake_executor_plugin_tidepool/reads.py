@@ -11,6 +11,7 @@ from traceback import walk_stack
 from typing import Any
 
 _LISTINGS = ("os.scandir", "os.listdir")
+_WITHOUT_EVENTS = ("stat", "lstat", "access")
 
 
 class SnakefileReads:
@@ -24,20 +25,21 @@ class SnakefileReads:
         if not self._project:
             self._project = os.getcwd()
             sys.addaudithook(self._on_event)
-            self._watch_stat()
+            for name in _WITHOUT_EVENTS:
+                self._watch(name)
 
-    def _watch_stat(self) -> None:
-        """It raises no audit event."""
-        real = os.stat
+    def _watch(self, name: str) -> None:
+        real = getattr(os, name)
 
-        def stat(path: Any, **options: Any) -> os.stat_result:
-            status = real(path, **options)
+        def look(path: Any, *more: Any, **options: Any) -> Any:
+            answer = real(path, *more, **options)
             self._note(path, self.names)
-            return status
+            return answer
 
         for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
-            functions.add(stat)
-        os.stat = stat
+            if real in functions:
+                functions.add(look)
+        setattr(os, name, look)
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in _LISTINGS:

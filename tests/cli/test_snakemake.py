@@ -63,11 +63,72 @@ rule all:
 rule undeclared:
     output: "undeclared"
     log: "log"
-    shell: "cat raw/* >{output} 2>{log}"
+    shell: "cat r$(echo aw)/* >{output} 2>{log}"
 rule absolute:
     input: os.path.abspath("raw/a")
     output: "absolute"
     shell: "cp {input} {output}"
+"""
+OWN_FILES = b"""
+rule all:
+    input: "all.txt", "album", "data/a.clean", "data/link", "parts", "kept", "latest", "locked"
+rule add:
+    input: "new.txt"
+    output: update("all.txt"), update(directory("album"))
+    shell: "cat {input} >>all.txt; cp {input} album/$(cat {input}); rm -f album/draft"
+rule clean:
+    input: "data/a.raw", "new.txt"
+    output: "data/a.clean", "data/link"
+    shell: "cat {input} >{output[0]}; ln -s $(realpath new.txt) {output[1]}"
+rule cut:
+    input: "new.txt"
+    output: directory("parts"), "kept", temp("scratch"), "latest"
+    log: "cut.log"
+    shell: "mkdir parts; touch parts/$(cat {input}) kept scratch; cat {input} >behind; ln -s behind latest"
+rule lock:
+    output: protected(directory("locked"))
+    shell: "mkdir {output}; echo 1 >{output}/x"
+"""
+OTHER_VALUES = b"""
+import glob, subprocess, tempfile
+SAMPLES = sorted(path.split("/")[1] for path in glob.glob("data/*/reads.txt"))
+FOUND = subprocess.check_output("cat list.txt || true", shell=True, text=True).split()
+MODE, SCRATCH = os.environ.get("MODE", "default"), tempfile.mkdtemp(dir=os.environ.get("SCRATCH"))
+config["mode"] = MODE
+
+def label():
+    return f"{MODE} {FOUND}"
+
+rule all:
+    input: "share", "count", "joined", "ran", "ran2", "seen"
+rule share:
+    input: "data/a/reads.txt"
+    output: "share"
+    threads: 64
+    params: n=len(SAMPLES), here=Path(workflow.basedir, "new.txt"), t=lambda _, threads: threads
+    shell:
+        f"echo {MODE} " + "{params.n} $(cat {params.here}) >{output};"
+        "[ {params.t} = {threads} -a -d {SCRATCH} ]"
+rule count:
+    output: "count"
+    params: folder="refs"
+    shell: "(find {params.folder} -name '*.fa' -exec cat {{}} +; cat data/*/reads.txt) | sort >{output}"
+rule joined:
+    input: reads=expand("data/{s}/reads.txt", s=FOUND), more="new.txt"
+    output: "joined"
+    shell: "cat {input.reads} {input.more} >{output}"
+rule ran:
+    output: "ran"
+    group: "two"
+    run: Path(output[0]).write_text(label() + config["mode"])
+rule ran2:
+    input: "ran"
+    output: "ran2"
+    group: "two"
+    shell: "echo {config[mode]} >{output}"
+rule seen:
+    output: "seen"
+    script: "scripts/seen.py"
 """
 
 
@@ -154,3 +215,90 @@ def test_the_commands_work_there_too(python, shared_pool, tmp_path):
     env = os.environ | {"TIDEPOOL_CONFIG": str(shared_pool.client_file)}
     subprocess.run(["sh", "-ec", script, "-", python, "-m", "tidepool"], cwd=tmp_path, env=env, check=True)
     assert (tmp_path / "got" / "out").read_text() == "x\n"
+
+
+def contents(folder):
+    paths = (path for path in folder.rglob("*") if ".snakemake" not in path.parts)
+    return {str(p.relative_to(folder)): (p.is_symlink(), p.is_file() and p.read_bytes()) for p in paths}
+
+
+@pytest.fixture
+def both_ways(python, snakemake, tmp_path):
+    """Lays files out twice, and requires that the pool leaves what plain Snakemake does."""
+
+    def run(files):
+        for way in ("plain", "pooled"):
+            write(tmp_path / way / "project", files)
+        pooled = snakemake(tmp_path / "pooled" / "project")
+        subprocess.run([python, "-m", "snakemake", "-c1"], cwd=tmp_path / "plain" / "project", check=True)
+        ends(pooled)
+        assert contents(tmp_path / "pooled") == contents(tmp_path / "plain")
+
+    return run
+
+
+def test_only_a_jobs_own_work_is_replaced_and_links_are_followed(both_ways, tmp_path):
+    for way in ("plain", "pooled"):
+        write(tmp_path / way, {"disk/a.raw": b"raw\n", "disk/all.txt": b"old\n", "project/album/draft": b""})
+        (tmp_path / way / "project" / "data").symlink_to("../disk")
+        (tmp_path / way / "project" / "all.txt").symlink_to("../disk/all.txt")
+    both_ways({"Snakefile": OWN_FILES, "album/first": b"1", "new.txt": b"march\n"})
+    both_ways({"new.txt": b"april\n"})
+    assert (tmp_path / "pooled" / "disk" / "all.txt").read_text() == "old\nmarch\napril\n"
+
+
+def test_a_job_has_the_values_that_its_submitter_worked_out(both_ways, monkeypatch, tmp_path):
+    monkeypatch.setenv("MODE", "careful")
+    monkeypatch.setenv("SCRATCH", str(tmp_path))
+    files = {f"data/{name}/reads.txt": f"{name}\n".encode() for name in "abc"}
+    seen = b"import glob; print(len(glob.glob('refs/*/*.fa')), file=open(snakemake.output[0], 'w'))"
+    files |= {"refs/x/a.fa": b">a\n", "refs/y/b.fa": b">b\n", "scripts/seen.py": seen}
+    both_ways(files | {"Snakefile": OTHER_VALUES, "list.txt": b"c a", "new.txt": b"new\n"})
+
+
+def test_a_failed_job_or_another_rule_costs_no_file(snakemake, monkeypatch, tmp_path):
+    rules = b"""
+rule add:
+    output: update("all.txt")
+    shell: "echo new >>{output}; false"
+if "MODE" in os.environ:
+    rule pick:
+        output: "picked"
+        run: Path(output[0]).write_text("set")
+else:
+    rule pick:
+        output: "picked"
+        run: Path(output[0]).write_text("unset")
+"""
+    monkeypatch.setenv("MODE", "1")
+    write(tmp_path, {"Snakefile": rules, "all.txt": b"old\n"})
+    said = ends(snakemake(tmp_path, "--keep-going", "--force", "all.txt", "picked"), code=1)
+    assert "gives the rule pick the definition" in said
+    assert ((tmp_path / "all.txt").read_text(), (tmp_path / "picked").exists()) == ("old\n", False)
+
+
+def test_edits_made_while_jobs_run_are_kept(snakemake, client, shared_pool, tmp_path):
+    rules = b"""
+rule simulate:
+    input: "params.txt"
+    output: directory("run")
+    shell: "mkdir run; ln -s ../{input} run/"
+rule append:
+    output: update("notes.txt")
+    shell: "echo more >>{output}"
+"""
+    write(tmp_path, {"Snakefile": rules, "params.txt": b"1", "notes.txt": b"1"})
+    labs = {host.lab for host in client.hosts()}
+    try:
+        for lab in labs:
+            client.admin.drain(lab)
+        process = snakemake(tmp_path, "--keep-going", "--force", "run", "notes.txt")
+        while not {"simulate", "append"} <= {view.name for view in client.jobs(state="queued")}:
+            assert process.poll() is None, process.stderr.read()
+            time.sleep(0.1)
+        write(tmp_path, {"params.txt": b"edited", "notes.txt": b"edited"})
+    finally:
+        for lab in labs:
+            client.admin.undrain(lab)
+    assert "was changed here while the job was updating it" in ends(process, code=1)
+    assert [(tmp_path / name).read_text() for name in ("run/params.txt", "notes.txt")] == ["edited"] * 2

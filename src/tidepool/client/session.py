@@ -75,14 +75,21 @@ class Session:
         return self.patiently(lambda: self.client.submit(spec, inputs=files, key=key))
 
     def statuses(self, jobs: Iterable[JobId]) -> dict[JobId, JobView]:
+        """Without those that have been removed."""
         wanted = list(jobs)
-        return {view.id: view for view in self.patiently(lambda: self.client.statuses(wanted))}
+        try:
+            return {view.id: view for view in self.patiently(lambda: self.client.statuses(wanted))}
+        except TidepoolError as error:
+            if error.code is not Code.NOT_FOUND:
+                raise
+        half = len(wanted) // 2
+        return self.statuses(wanted[:half]) | self.statuses(wanted[half:]) if half else {}
 
     def failure(self, view: JobView) -> str:
         """Why a job has stopped. It is cancelled if it was held, and kept for its owner to look at."""
-        self.patiently(lambda: self.client.cancel(view.id))
         stderr = b""
-        with suppress(TidepoolError):
+        with suppress(TidepoolError):  # it may have been removed since
+            self.patiently(lambda: self.client.cancel(view.id))
             for piece in self.client.logs(view.id, Stream.STDERR):
                 stderr = (stderr + piece)[-SHOWN_BYTES:]
         state = "was held, and is now cancelled" if view.state is JobState.HELD else f"ended as {view.state}"

@@ -1,0 +1,169 @@
+"""Runs Snakemake in a job, with each rule's values as its submitter worked them out.
+
+A job evaluates the Snakefile again, with other variables, another order of names and fewer files to read, so
+it may come to other values. This file travels alone, and imports nothing of Tidepool's.
+"""
+
+import json
+import os
+import pickle
+import re
+import sys
+from contextlib import suppress
+from functools import partial
+from itertools import chain, repeat
+from pathlib import Path, PurePath
+from types import FunctionType
+from typing import Any, NamedTuple
+
+PROGRAM, PLAN, CHANGES = ".tidepool-snakemake.py", ".tidepool-plan", ".tidepool-changes"
+_PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
+
+
+class Seen(NamedTuple):
+    """All zero for a folder."""
+
+    size: int = 0
+    changed_at: int = 0
+    mode: int = 0
+    inode: int = 0
+
+
+def survey(top: str) -> dict[str, Seen]:
+    """Each path at or below that one, with what tells that it has changed."""
+    found, paths = {}, [top]
+    for path in paths:
+        with suppress(FileNotFoundError, PermissionError):
+            if os.path.isdir(path) and not os.path.islink(path):
+                found[path] = Seen()
+                paths += (os.path.join(path, name) for name in os.listdir(path) if name != ".snakemake")
+            else:
+                status = os.lstat(path)
+                found[path] = Seen(status.st_size, status.st_mtime_ns, status.st_mode, status.st_ino)
+    return found
+
+
+def identity(job: Any) -> tuple[str, tuple[tuple[str, str], ...]]:
+    return job.rule.name, tuple(sorted((name, str(value)) for name, value in job.wildcards_dict.items()))
+
+
+def fixed_facts(job: Any) -> dict[str, object]:
+    """What Snakemake has acted on before a rule runs, so that it cannot be put right."""
+    code = job.rule.run_func.__code__
+    return {
+        "outputs": sorted(map(str, job.products())),
+        "definition": (os.path.basename(code.co_filename), code.co_firstlineno),
+        "script": os.path.basename(job.rule.script or job.rule.notebook or ""),
+    }
+
+
+class _Submitter:
+    def __init__(self, plan: dict[str, Any], root: str) -> None:
+        self._jobs, self._root = plan["jobs"], root
+        self._theirs, self._ours = plan["root"], root
+        if self._theirs == "/":  # or every path would seem to be the workflow's
+            self._theirs, self._ours = plan["folder"], root + plan["folder"]
+
+    def instruct(self, job: Any) -> None:
+        from snakemake.io import IOFile
+        from snakemake_interface_common.exceptions import WorkflowError
+
+        told = self._jobs.get(identity(job), {"facts": {}})
+        for fact, here in fixed_facts(job).items():
+            if here != (there := told["facts"].get(fact)):
+                raise WorkflowError(
+                    f"In its job, the Snakefile gives the rule {job.rule.name} the {fact} {here}, and not "
+                    f"{there}. Declare the variables that it reads in `envvars`, and the files as inputs."
+                )
+        for kind in ("input", "output", "log"):
+            own, (names, places) = getattr(job, kind), told[kind]
+            known = {str(file): file for file in own}
+            names = self._settled(list(map(str, own)), names)
+            _fill(own, [known.get(name) or IOFile(name, rule=job.rule) for name in names], places)
+        job._params = None  # they may follow from those files
+        values, places = told["params"]
+        _fill(job.params, list(map(self._loaded, chain(job.params, repeat(None)), values)), places)
+        scope = (body := job.rule.run_func).__globals__
+        for name, pickled in told["globals"].items():
+            scope[name] = self._loaded(scope.get(name), pickled)
+        if command := self._settled(job.rule.shellcmd, told["command"]):
+            from snakemake.shell import shell
+
+            scope = scope | {"shell": partial(shell, command)}  # which looks at its caller's frame
+            job.rule.shellcmd = command
+            job.rule.run_func = FunctionType(body.__code__, scope, argdefs=body.__defaults__)
+
+    def _loaded(self, own: object, pickled: bytes | None) -> object:
+        return own if pickled is None else self._settled(own, pickle.loads(pickled))
+
+    def _settled(self, own: Any, theirs: Any) -> Any:
+        """The submitter's value, but for absolute paths, which each machine knows best itself."""
+        if isinstance(theirs, str | PurePath):
+            whole = f"{_PATH_BEGINS}{re.escape(self._theirs)}(?:(?=/)|(?!{_IN_A_PATH}))"
+            moved = re.sub(whole, lambda _: self._ours, str(theirs))
+            is_alike = isinstance(own, str | PurePath) and self._masked(str(own)) == self._masked(moved)
+            return own if is_alike or str(own) == str(theirs) != moved else type(theirs)(moved)
+        if type(theirs) in (list, tuple):
+            pairs = chain(own if isinstance(own, list | tuple) else (), repeat(None))
+            return type(theirs)(map(self._settled, pairs, theirs))
+        if isinstance(theirs, dict):
+            for key, value in theirs.items():
+                theirs[key] = self._settled(own.get(key) if isinstance(own, dict) else None, value)
+        return theirs
+
+    def _masked(self, text: str) -> str:
+        return re.sub(f"{_PATH_BEGINS}(?!{re.escape(self._root)}\\b)/{_IN_A_PATH}+", "/", text)
+
+
+def _fill(named: Any, items: list[Any], places: dict[str, tuple[int, int | None]]) -> None:
+    named[:] = items
+    named._take_names(places.items())
+
+
+def _make_placeholders(root: str, names: list[tuple[str, int, float]], unlisted: list[str]) -> None:
+    """None can be read, so a rule that uses a file which it was not sent fails."""
+    for name, size, changed_at in names:
+        os.makedirs(os.path.dirname(path := os.path.join(root, name)), exist_ok=True)
+        if not os.path.lexists(path):
+            with open(path, "wb") as file:
+                file.truncate(size)
+            os.utime(path, (changed_at, changed_at))
+            os.chmod(path, 0o200)
+    for name in unlisted:
+        os.chmod(os.path.join(root, name), 0o300)
+
+
+def main() -> None:
+    """It stands in for `python`, so its arguments begin with `-m snakemake`."""
+    from snakemake import cli
+    from snakemake.executors.local import Executor
+
+    root, arguments = os.path.dirname(program := os.path.abspath(sys.argv[0])), sys.argv[3:]
+    plan = pickle.loads(Path(root, PLAN).read_bytes())
+    submitter, run = _Submitter(plan, root), Executor.run_single_job
+
+    def run_as_told(executor: Any, job: Any) -> Any:
+        submitter.instruct(job)
+        return run(executor, job)
+
+    Executor.run_single_job = run_as_told
+    Executor.get_python_executable = lambda _: f"{sys.executable} -P {program}"
+    sys.argv[1:] = arguments
+    if (changes := Path(root, CHANGES)).exists():  # Snakemake has started this copy, for one rule of a group
+        cli.main()
+    changes.write_text("{}")
+    _make_placeholders(root, plan["names"], plan["unlisted"])
+    before = survey(root)
+    try:
+        cli.main()
+    finally:
+        after = survey(root)
+        is_in_place = {
+            os.path.relpath(path, root): before.get(path, Seen()).inode == after.get(path, Seen()).inode != 0
+            for path, _ in before.items() ^ after.items()
+        }
+        changes.write_text(json.dumps(is_in_place))
+
+
+if __name__ == "__main__":
+    main()
