@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.files.test_bundles import write
 from tidepool.client import Executor, JobSpec, TidepoolError
 from tidepool.client.executor import dispatcher, runner
 
@@ -190,3 +191,95 @@ def test_ctrl_c_ends_running_calls(python, new_jobs):
 def test_the_example(python):
     script = python(Path(__file__).parents[2] / "examples" / "executor" / "walks.py")
     assert script.communicate()[0].startswith("1000 walks")
+
+
+MODEL = """
+import decimal, enum, functools, json, os, random, threading, tidepool.client, csv
+from dataclasses import dataclass
+from random import gauss
+print("imported")
+SETTINGS = json.load(open("settings.json"))
+csv.field_size_limit(SETTINGS["limit"])
+decimal.getcontext().rounding = decimal.ROUND_HALF_UP
+alpha, rng, lock = 1, random.Random(0), threading.Lock()
+
+@dataclass
+class Walker:
+    size: int = int(os.environ.get("SIZE", 1))
+    chance = rng
+    def step(self, pool: tidepool.client.Executor = None):
+        with lock:
+            return self.chance.random() * alpha * Walker().size
+
+def trial(walker, seed):
+    rng.seed(seed), random.seed(seed)
+    return walker.step(), gauss(0, 1), csv.field_size_limit(), str(round(decimal.Decimal("0.125"), 2))
+"""
+SCRIPT = """
+import decimal, enum, functools, multiprocessing, os, random
+os.environ["SIZE"] = "5"
+import model, pkg.fit, folder.tool
+from tidepool.client import Executor
+decimal.getcontext().prec = 7
+scale = 1
+
+class Planet(enum.Enum):
+    A = (2, 3)
+    def __init__(self, mass, radius): self.mass = mass
+
+@functools.singledispatch
+def twice(x): return 2 * x
+@twice.register
+def _(x: list): return [twice(each) for each in x]
+
+def set_scale(value):
+    global scale
+    scale = value
+def scaled(x): return x * scale * model.alpha
+def in_workers(way):
+    with multiprocessing.get_context(way).Pool(1, set_scale, [10]) as workers:
+        return workers.map(scaled, [1, 2])
+def with_alpha(alpha):
+    from later import next_of
+    model.alpha = alpha
+    return model.trial(model.Walker(), next_of(1))
+def ordinary(x):
+    return pkg.fit.fit(x), folder.tool.next_of(x), twice([x]), Planet.A.mass, str(decimal.Decimal(x) / 3)
+
+model.alpha = 3
+work = [(model.trial, [model.Walker()] * 2, [1, 2]), (ordinary, [1]), (with_alpha, [4, 5])]
+with Executor() as pool:
+    worker = multiprocessing.get_context("fork").Process(target=abs, args=[1], daemon=True)
+    worker.start(), worker.join(120)
+    assert worker.exitcode == 0
+    got = [pool.map(*each) for each in work]
+    drawn = pool.map(lambda _: model.gauss(0, 1), range(20))
+    assert list(pool.map(in_workers, ["fork", "spawn"])) == [[30, 60]] * 2
+    assert len(set(drawn)) == 20
+    got = list(map(list, got))
+assert got == (wanted := [list(map(*each)) for each in work]), (got, wanted)
+"""
+
+
+def test_a_call_has_the_users_modules_once_and_as_they_are_at_home(python, tmp_path):
+    step = b"def next_of(x): return x + 1"
+    files = {"later.py": step, "pkg/__init__.py": b"", "pkg/other.py": step, "folder/tool.py": step}
+    files["pkg/fit.py"] = b"import pkg.other\ndef fit(x): return pkg.other.next_of(x)"
+    files |= {"model.py": MODEL.encode(), "main.py": SCRIPT.encode(), "settings.json": b'{"limit": 77}'}
+    write(tmp_path, files)
+    script = python("main.py")
+    assert (script.communicate()[0], script.returncode) == ("imported\n", 0)
+
+
+def test_a_job_that_is_removed_fails_only_its_own_call(executor, client, new_jobs, monkeypatch):
+    statuses = client.statuses
+
+    def after_a_removal(jobs):
+        for view in new_jobs():
+            if view.name == "sleep":
+                client.cancel(view.id), client.remove(view.id)
+        return statuses(jobs)
+
+    monkeypatch.setattr(client, "statuses", after_a_removal)
+    assert "was removed" in str(executor.submit(time.sleep, 600).exception())
+    assert executor.submit(abs, -1).result() == 1

@@ -114,7 +114,7 @@ class Dispatcher:
         try:
             with tempfile.TemporaryDirectory(prefix="tidepool-calls-") as scratch:
                 file = Path(scratch, entry_name(PROGRAM))
-                write_program(file, ((call.function, call.arguments) for call in calls))
+                write_program(file, ((call.function, call.arguments, call.number) for call in calls))
                 os.utime(file, (0, 0))  # or the upload would wait to see whether it still grows
                 bundle = session.patiently(lambda: session.client.upload([file]))
             job = session.submit(
@@ -130,7 +130,11 @@ class Dispatcher:
 
     def _collect(self) -> int:
         """Returns how many jobs it is done with."""
-        done = [view for view in self._session.statuses(self._jobs).values() if self._is_done_with(view)]
+        views = self._session.statuses(self._jobs)
+        for job in self._jobs.keys() - views.keys():
+            error = TidepoolError(Code.NOT_FOUND, f"Job {job} was removed.")
+            self._fail(self._jobs.pop(job).calls, error, for_good=True)
+        done = [view for view in views.values() if self._is_done_with(view)]
         for view, ending in ahead(self._ending, done):
             calls = self._jobs.pop(view.id).calls
             if isinstance(ending, TidepoolError):
@@ -155,7 +159,11 @@ class Dispatcher:
         session = self._session
         ending: list[Outcome] | TidepoolError = TidepoolError(Code.CONFLICT, f"{view.id} is {view.state}.")
         if view.state is JobState.SUCCEEDED:
-            ending = outcomes_in(session.patiently(lambda: session.client.read(view, OUTCOMES)))
+            try:
+                content = session.patiently(lambda: session.client.read(view, OUTCOMES))
+            except TidepoolError as error:  # which is no other job's trouble
+                return error
+            ending = outcomes_in(content)
             self._show_output(view)
         elif has_stopped(view) and len(self._jobs[view.id].calls) == 1:
             return TidepoolError(Code.CONFLICT, session.failure(view))
