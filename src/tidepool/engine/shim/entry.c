@@ -32,7 +32,7 @@ static int is_ours(const struct call *call) {
     case __NR_waitid: return call->e != 0;
     case __NR_open: return !(call->b & not_plain_reading);
     case __NR_openat: return !(call->c & not_plain_reading);
-    case __NR_lseek: return !call->b && !(int)call->c;
+    case __NR_lseek: return (!call->b || (uint64_t)call->b >= FAR) && !(int)call->c;
     case __NR_pread64: return !call->d;
     }
     return 0;
@@ -47,7 +47,8 @@ static __attribute__((noinline)) long make(struct call *call) {
     case __NR_mmap: return map_library(call);
     case __NR_rt_sigaction: return sigaction_call(call);
     case __NR_open: case __NR_openat: return open_call(call);
-    case __NR_lseek: case __NR_pread64: return correct_if_stat_file((int)call->a), as_asked(call);
+    case __NR_lseek: if (call->b) return seek_far(call); /* or else as below */
+    case __NR_pread64: return correct_if_stat_file((int)call->a), as_asked(call);
     }
     return clock_call(call);
 }

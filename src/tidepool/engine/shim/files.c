@@ -107,9 +107,9 @@ EXPORT int64_t inode_shown_for(const char *path, int64_t device, int64_t inode) 
 
 /* Describes the next of a folder's entries, at most 2048, and returns how many. `names` gets those of its folders,
  * or of all, each followed by a slash. */
-EXPORT long describe_entries(long folder, uint64_t key, struct record *records, char *names, long names_all) {
+EXPORT long describe_entries(long folder, uint64_t key, struct record *records, char *names, long names_all, long position) {
     char listing[2048 * 24] __attribute__((aligned(8)));
-    long position = SYS(lseek, folder, 0, 1), size = list_folder(folder, listing, sizeof listing), count = 0;
+    long size = list_folder(folder, listing, sizeof listing), count = 0;
     for (struct dirent *item = (void *)listing; (char *)item < listing + size; item = (void *)item + item->length) {
         struct record *record = &records[count++];
         long length = strlen(item->name), is_dots = length <= 2 && is_same(item->name, "..", length), error;

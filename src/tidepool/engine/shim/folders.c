@@ -4,6 +4,10 @@
 #define END INT64_MAX
 #define MARK 0x7d1e /* the low bits of a later name's position */
 #define FULL (-EINVAL) /* which is what the kernel says if not even one name fits */
+#define FAR (1L << 41) /* also in traps.py */
+#define NARROW (1L << 31)
+#define NARROW_LATER (3L << 30)
+#define NARROW_END 0xffffffffL
 
 struct listing {
     long folder, room, used, restores, position; /* `position` is of the first name not yet given */
@@ -27,6 +31,42 @@ static __attribute__((noinline)) long look(long folder, const char *name, struct
 
 static int64_t later_position(const char *name) { return (hash_name(0, name) >> 17 | 1L << 46) << 16 | MARK; }
 static int is_later(int64_t position) { return (position & 0xffff) == MARK && position >> 62; }
+
+/* Some file systems refuse a wide position. The kernel then keeps its first 30 bits, which mean the same on every host. */
+static int64_t narrowed(int64_t position) {
+    if (position == END) return NARROW_END;
+    int64_t narrow = is_later(position) ? NARROW_LATER | position >> 32 : NARROW | position >> 33;
+    return narrow - (narrow == NARROW_END);
+}
+
+/* The least position that it stands for. */
+static int64_t widened(int64_t position, const struct entry *folder) {
+    if (position >> 31 != 1 || position == folder->end) return position;
+    for (long i = 0, restores = TABLE->restores; i < folder->count && restores == TABLE->restores; i++)
+        if (ROW(entry, entries, folder->first + i)->position == position) return position;
+    if (position == NARROW_END) return END;
+    return position >= NARROW_LATER ? (position - NARROW) << 32 | MARK : (position - NARROW) << 33;
+}
+
+/* Takes back the last names if a narrow position cannot tell them from the next. */
+static long end_narrowly(struct listing *to, int64_t position, int is_done) {
+    long used = is_done ? to->used : 0, next = NARROW_END;
+    for (long at = 0; !is_done && at < to->used;) {
+        struct dirent *item = (void *)(to->buffer + at);
+        at += item->length;
+        if (narrowed(item->next) > narrowed(position)) used = at, next = narrowed(item->next);
+        position = item->next;
+    }
+    if (!used && !is_done) return FULL;
+    return (next = SYS(lseek, to->folder, next, 0)) < 0 ? next : used;
+}
+
+long seek_far(const struct call *call) {
+    struct status now;
+    long result = as_asked(call);
+    if (result != -EINVAL || call->b < 0 || look(call->a, "", &now) || now.type != 4) return result;
+    return SYS(lseek, call->a, narrowed(call->b), 0) < 0 ? result : call->b;
+}
 
 static long give(struct listing *to, const char *name, long length, int64_t inode, int type, int is_sure) {
     struct status now;
@@ -143,11 +183,14 @@ static long give_all(struct listing *to, const struct entry *folder, int64_t cha
 }
 
 static long list_known(struct listing *to, const struct entry *folder, int64_t changed) {
-    long start = to->position, error = give_all(to, folder, changed);
+    long start = to->position, first = to->position = widened(start, folder), error = give_all(to, folder, changed);
     if (error && !(error == FULL && to->used)) return SYS(lseek, to->folder, start, 0), error;
     if (!error) to->position = folder->end;
     if (to->last) to->last->next = to->position;
-    return (error = SYS(lseek, to->folder, to->position, 0)) < 0 ? error : to->used;
+    if (SYS(lseek, to->folder, to->position, 0) >= 0) return to->used;
+    long used = end_narrowly(to, first, !error);
+    if (used < 0) SYS(lseek, to->folder, start, 0);
+    return used;
 }
 
 static long list_new(struct listing *to) {

@@ -17,9 +17,10 @@ static int only_moves(const uint8_t *at, const uint8_t *end) {
     return at == end;
 }
 
-/* A `mov` with room for a jump: of the call's number, or of the last argument in the C library's `syscall`. */
+/* A `mov` with room for a jump: of the call's number, or of the last argument in the C library's `syscall`.
+ * The place at which musl and glibc 2.41 cancel threads has neither, and must stay: they go by the thread's address. */
 static uint8_t *long_move(uint8_t *site, long number) {
-    if (is_same(site - 5, "\x4c\x8b\x4c\x24\x08", 5)) return site - 5;
+    if (is_same(site - 5, "\x4c\x8b\x4c\x24\x08", 5) || is_same(site - 5, "\x48\x8b\x44\x24", 4)) return site - 5;
     for (uint8_t *at = site - 5; at > site - MOST_MOVED; at--)
         if (*at == 0xb8 && at[-1] != 0x41 && is_same(at + 1, &number, 4) && only_moves(at, site)) return at;
     return NULL;

@@ -22,26 +22,39 @@ def wake(pids: list[int]) -> None:
     """Give parents first. Children go first, so that no parent finds one stopped."""
     unharmed = [pid for pid in pids if _is_a_process_1(pid) and not _has_cut_call(pid)]
     noticed: set[int] = set()
+    trapped = []  # a thread that waits for process 1 cannot stop until that is awake
     for pid in reversed(pids):
         if pid in unharmed and noticed.isdisjoint(process_tree.tree(pid) if noticed else ()):
             _libc.sigqueue(pid, signal.SIGCONT, None)
         elif not _handles_sigcont(pid):
             process_tree.send_signal(pid, signal.SIGCONT)
-        elif not any(_wake_unnoticed(pid, int(each["Pid"])) for each in process_tree.thread_statuses(pid)):
+        elif not (seized := _seize_one(pid)):
             process_tree.send_signal(pid, signal.SIGCONT)
             noticed.add(pid)
+        elif seized["State"][0] == "T":
+            _wake_unnoticed(pid, int(seized["Pid"]))
+        else:
+            trapped.append((pid, int(seized["Pid"])))
+    for pid, thread in trapped:
+        _wake_unnoticed(pid, thread)
 
 
 def _handles_sigcont(pid: int) -> bool:
     return bool(int(process_tree.read_fields(f"/proc/{pid}/status").get("SigCgt", "0"), 16) & _SIGCONT_BIT)
 
 
-def _wake_unnoticed(pid: int, thread: int) -> bool:
+def _seize_one(pid: int) -> dict[str, str] | None:
+    """The status that the thread had, which is a stopped one if possible."""
+    for status in sorted(process_tree.thread_statuses(pid), key=lambda each: each["State"][0] != "T"):
+        if ptrace.ask(ptrace.SEIZE, int(status["Pid"])):
+            ptrace.ask(ptrace.INTERRUPT, int(status["Pid"]))
+            return status
+    return None
+
+
+def _wake_unnoticed(pid: int, thread: int) -> None:
     """The signal wakes every thread when it is sent, and a tracer can drop it before it is handled."""
-    if not ptrace.ask(ptrace.SEIZE, thread):
-        return False
     try:
-        ptrace.ask(ptrace.INTERRUPT, thread)
         passed_on, mask = _next_signal(thread), ptrace.signal_mask(thread)
         ptrace.set_signal_mask(thread, ~_SIGCONT_BIT)
         _libc.tgkill(pid, thread, signal.SIGCONT)
@@ -52,7 +65,6 @@ def _wake_unnoticed(pid: int, thread: int) -> bool:
         pass
     finally:
         ptrace.ask(ptrace.DETACH, thread)
-    return True
 
 
 def _next_signal(thread: int) -> int:

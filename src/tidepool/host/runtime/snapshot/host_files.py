@@ -5,6 +5,7 @@ engine/edits/host_files.h. Everything here blocks.
 """
 
 import os
+import shutil
 import stat
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -42,6 +43,7 @@ class Record(Struct):
     used: dict[int, Entry]  # by the number that CRIU gave it
     # A program that is started later falls back to the C locale in silence if its own is missing.
     locales: list[Entry]
+    other_locales: list[bytes] | None = None  # the paths of those that do not travel. 0.5.0 did not say.
 
 
 @dataclass(frozen=True)
@@ -82,19 +84,23 @@ class HostFiles:
         # They stay open between snapshots, since an update leaves no other way to the whole of a mapped file.
         self._held: dict[tuple[int, int, bool], int] = {}  # by device, inode, and whether it is whole
         self._locales: dict[bytes, int] | None = None
+        self._other_locales: list[bytes] | None = None  # as on the job's first host
         self._gathered: list[_Open] = []
 
     def gather(self, image: Path, init: int) -> None:
         """While CRIU holds the job. The descriptors come from it, so the sandbox could read them."""
         used = self._take(image_files.read(image / _USED), criu_under(init))
         if self._locales is None:
-            self._locales = dict(self._open_locales(self.locales() or Path(LOCALES)))
+            self._locales = dict(self._open_locales(folder := self.locales() or Path(LOCALES)))
+            if self._other_locales is None:
+                self._other_locales = sorted(_locale_files(folder).keys() - self._locales.keys())
         files = {
             each: _Open.of(each) for each in (*(each for _, each in used.values()), *self._locales.values())
         }
         record = Record(
             {number: files[each].entry(_original(path)) for number, (path, each) in used.items()},
             [files[each].entry(path) for path, each in self._locales.items()],
+            [] if self._has_container else self._other_locales,
         )
         (image / _USED).unlink()
         image_files.write(image / _RECORD, msgspec.msgpack.encode(record))
@@ -120,10 +126,8 @@ class HostFiles:
             raise ValueError(f"its list of the host's files is damaged: {error}") from error
         self._copies.mkdir(parents=True, exist_ok=True)
         copier = _Copier(self._copies, carried)
-        if {entry.path: entry.digest for entry in record.locales} != self._digests_of_locales():
-            copier.make_folders(self._copies / "locales" / LOCALES[1:])
-            for entry in record.locales:
-                copier.copy(entry, "locales")
+        if not self._has_container:
+            self._lay_out_locales(record, copier, carried.is_hollow)
         places = {
             entry: _path(entry) if self._is_here(entry) else copier.copy(entry, entry.digest)
             for entry in set(record.used.values())
@@ -150,6 +154,25 @@ class HostFiles:
         folder = self._copies / "locales" / LOCALES[1:]
         return folder if folder.exists() else None
 
+    def _lay_out_locales(self, record: Record, copier: "_Copier", is_hollow: bool) -> None:
+        """Those that the first host had. This host supplies the ones that did not travel."""
+        own, digests = _locale_files(Path(LOCALES)), self._digests_of_locales()
+        saved, own_others = (
+            {entry.path: entry.digest for entry in record.locales},
+            own.keys() - digests.keys(),
+        )
+        others = own_others if record.other_locales is None else set(record.other_locales)
+        self._other_locales = sorted(others)
+        if (saved, others) == (digests, own_others):
+            return
+        copier.make_folders(self._copies / "locales" / LOCALES[1:])
+        for entry in record.locales:
+            copier.copy(entry, "locales")
+        if others - own.keys():  # it may have them in its archive
+            others = others | {os.fsencode(f"{LOCALES}/locale-archive")}
+        for path in () if is_hollow else (others & own.keys()) - saved.keys():
+            copier.copy_own(own[path], self._copies / "locales" / os.fsdecode(path[1:]))
+
     def _take(self, listed: bytes, criu: int) -> dict[int, tuple[bytes, int]]:
         rows = [line.split(b" ", 5) for line in listed.split(b"\0")[:-1]]
         rows = [row for row in rows if self._is_hosts(os.fsdecode(row[-1]))]
@@ -174,12 +197,11 @@ class HostFiles:
     def _open_locales(self, folder: Path) -> Iterator[tuple[bytes, int]]:
         if self._has_container:
             return
-        found = {path: path.stat() for path in sorted(folder.rglob("*")) if path.is_file()}
-        are_few = sum(each.st_size for each in found.values()) <= ALL_LOCALES_BYTES
-        for path, status in found.items():
-            name = str(path.relative_to(folder))
-            if status.st_mode & stat.S_IROTH and (are_few or name.startswith(self._languages)):
-                yield os.fsencode(f"{LOCALES}/{name}"), os.open(path, os.O_RDONLY)
+        found = _locale_files(folder)
+        are_few = sum(path.stat().st_size for path in found.values()) <= ALL_LOCALES_BYTES
+        for shown, path in found.items():
+            if are_few or str(path.relative_to(folder)).startswith(self._languages):
+                yield shown, os.open(path, os.O_RDONLY)
 
     def _digests_of_locales(self) -> dict[bytes, str]:
         with ExitStack() as stack:
@@ -217,12 +239,29 @@ class _Copier:
             copy.hardlink_to(self._written[name])
         return copy
 
+    def copy_own(self, file: Path, copy: Path) -> None:
+        self.make_folders(copy.parent)
+        if (first := self._written.setdefault(os.path.realpath(file), copy)) == copy:
+            shutil.copyfile(file, copy)
+            copy.chmod(0o644)
+        else:
+            copy.hardlink_to(first)
+
     def make_folders(self, folder: Path) -> None:
         """For the job's user too, whatever the agent's umask."""
         for each in reversed([folder, *folder.parents]):
             if each.is_relative_to(self._top):
                 each.mkdir(exist_ok=True)
                 each.chmod(0o755)
+
+
+def _locale_files(folder: Path) -> dict[bytes, Path]:
+    """Those that a job can read, by their paths in the sandbox."""
+    return {
+        os.fsencode(f"{LOCALES}/{path.relative_to(folder)}"): path
+        for path in sorted(folder.rglob("*"))
+        if path.is_file() and path.stat().st_mode & stat.S_IROTH
+    }
 
 
 def _is_public(path: Path) -> bool:

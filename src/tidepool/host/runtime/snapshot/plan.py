@@ -101,5 +101,12 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
             for at in (layout.REAPER, layout.SHIM, layout.DIVERTER)
         },
         init=INIT,
-        order=(list(launch.spec.command), environment, *bubblewrap.confinement(launch), first_pid, rehearses),
+        order=(
+            list(launch.spec.command),
+            environment,
+            *bubblewrap.confinement(launch),
+            first_pid,
+            rehearses,
+            bool(launch.container),
+        ),
     )

@@ -32,7 +32,9 @@ _COARSE_CLOCK = 5
 class Identity(Part):
     name = "identity"
 
-    def __init__(self) -> None:
+    def __init__(self, has_container: bool) -> None:
+        if has_container:
+            walking.note_container()
         self._restores, self._table, self._size = 0, -1, PAGE
         self.places = Places(lambda content, at: os.pwrite(self._table, content, self._size + at))
         self._known = InUse()

@@ -5,7 +5,7 @@ import mmap
 import os
 import struct
 
-from tidepool.host.runtime.snapshot.identity.layout import RECORD, WAYS_IN
+from tidepool.host.runtime.snapshot.identity.layout import NEXT, RECORD, WAYS_IN
 
 _AT_FDCWD, _BATCH = -100, 2048
 _LOAD, _WRITABLE = 1, 2
@@ -56,8 +56,10 @@ class Shim:
         """A record for each name, in order, and the names: all, or only the folders'."""
         records, names = bytearray(), []
         at, text = ctypes.addressof(self._records), ctypes.addressof(self._text)
-        while count := self._checked("describe_entries", folder, key, at, text, names_all):
+        position = 0  # of which the kernel may keep only a part
+        while count := self._checked("describe_entries", folder, key, at, text, names_all, position):
             records += ctypes.string_at(at, count * RECORD.size)
+            position = RECORD.unpack(records[-RECORD.size :])[NEXT]
             names += self._text.value.split(b"/")[:-1]
         if records:
             self._call("drop_needless_links", _address(records), len(records) // RECORD.size)

@@ -33,6 +33,7 @@ _SIGACTION = 13
 _ALWAYS_RESTART = -513  # a result that the kernel acts on if the thread is about to stop
 _ANY_THREAD = 0x40000000
 _EXECUTABLE, _OF_THE_LOADER = 4, 0x800  # PROT_EXEC, and MAP_DENYWRITE
+_FAR = 1 << 41  # as a rule, only a folder has such positions. Also in engine/shim/folders.c.
 # These are also in engine/diverter.c.
 _CALLER = struct.Struct("q24s")
 _HELD, _SERVED, _AFTER_A_CALL_OFF = 1, 2, 4
@@ -67,6 +68,8 @@ def _rules() -> dict[int, bytes]:
     """`is_ours` in engine/shim/entry.c says the same."""
     is_cpu_clock = step(IF_ANY_BIT, 1 << 31, 3) + step(IF_EQUAL, 2, 2) + step(IF_EQUAL, 3, 1)
     only_reads = step(IF_ANY_BIT, _NOT_PLAIN_READING, 0, 1) + ALLOW
+    is_far = step(LOAD, ARGUMENTS + 12) + step(IF_ANY_BIT, -(_FAR >> 32) % 2**32, 5)
+    is_absolute = _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW
     exceptions = {
         **dict.fromkeys((78, 217), b""),  # getdents
         **dict.fromkeys((98, 100, _SIGACTION), b""),  # getrusage, times
@@ -76,7 +79,7 @@ def _rules() -> dict[int, bytes]:
         247: _passes_if(4, 0),  # waitid
         2: _argument(1) + only_reads,  # open, which may be of /proc/PID/stat
         257: _argument(2) + only_reads,  # openat
-        8: _passes_if(1, 0, equals=False) + _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW,  # lseek to the start
+        8: is_far + _passes_if(1, 0, equals=False) + is_absolute,  # lseek, far or to the start
         17: _passes_if(3, 0, equals=False),  # pread from there
         **dict.fromkeys((4, 6, 5, 332, 262), b""),  # the stat calls. The filter looks for the last first.
     }
@@ -148,6 +151,10 @@ class Traps:
         call, thread, _, number, arguments = notification
         try:
             if not (tracer := int((own := _status_of(thread))["TracerPid"])):
+                # A tracer outside the sandbox is not shown. The wait is in this state only once a stop or
+                # a signal is pending, so the kernel will act on the result.
+                if own["State"].startswith("D"):
+                    seccomp.respond(self._listener, call, _ALWAYS_RESTART)
                 return _has_gone(self._listener, call)
             facts = _status_of(tracer)
         except OSError:

@@ -21,6 +21,11 @@ def is_under(path: bytes, tops: list[bytes]) -> bool:
     return any(path == top or path.startswith(top + b"/") for top in tops)
 
 
+def note_container() -> None:
+    """Its /usr and the like are the job's own, and the same on every host."""
+    HOSTS.clear()
+
+
 def is_live(path: bytes) -> bool:
     """The kernel makes it up, and lists it alike everywhere."""
     return is_under(path, _LIVE)

@@ -89,13 +89,14 @@ def main(
     nice: int,
     first_pid: int,
     rehearses: bool,
+    has_container: bool,
 ) -> None:
     """With no `first_pid`, it restores the image. If it `rehearses`, it ends before the job would run."""
     try:
         privileges.finish_sandbox()
     except OSError as error:
         sys.exit(f"it may not mount in its own namespace: {error.strerror}")
-    parts = [*all_parts(oom_score, nice), identity := Identity()]
+    parts = [*all_parts(oom_score, nice), identity := Identity(has_container)]
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
     is_watched = init.confine_and_wait(max_processes + confinement.ENGINES_TASKS, memory)

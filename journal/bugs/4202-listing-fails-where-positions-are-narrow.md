@@ -1,0 +1,15 @@
+# 4202: A restored job lists nothing where a folder's positions are limited
+
+State: fixed.
+
+**Found by** independent testing with outside programs. A restored job made 3,000 files, its shell counted 0, and it succeeded. That was on ext4 without `dir_index`, and under an imitation of tmpfs in Linux 6.6 to 6.8.
+
+**Cause.** Between two calls the shim keeps a listing's place in the descriptor's own position. Names made since a restore have positions above 2^62, and those from an indexed ext4 have 63 bits too. Such file systems refuse the seek, and the shim failed the listing.
+
+**Fix.** If the seek is refused, the kernel gets the position's first 30 bits, in the range from 2^31 to 2^32. A batch never ends between two names that share those bits, so none is repeated or missed. The value needs no table, so it holds after a further move. The reverse is needed too: `seekdir` to a wide position is now trapped, and narrowed in the same way.
+
+**Rejected.** An index into the table changes at the next restore. A note in the process's memory is not shared with others that have the descriptor.
+
+**Test.** `tests/snapshot/test_unlike_hosts.py`, on ext4 without an index. No real Linux 6.8 was run.
+
+**Cost and limits.** Seeks past 2 TiB go through the shim. On such a file system, `seekdir` lands one name early if two neighbours share 30 bits. The engine itself still seeks to the wide position of a listing that was half read before the move; by reading, that fails the restore there. Processes that 0.5.0 restored keep their old shim.
