@@ -6,6 +6,8 @@ The job holds only pipes. It cannot truncate, seek in or rewrite the files behin
 import fcntl
 import os
 import select
+import sys
+import termios
 import threading
 import time
 from collections.abc import Callable
@@ -49,7 +51,10 @@ class Channels:
         """Moves all that the job has written into the files. None if they are closed or incomplete."""
         with self._output_lock:
             for pipe in self._files:
-                self._copy(pipe, fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ))
+                # One read takes one packet, and `splice` can fill a pipe beyond its size.
+                unread = int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
+                while unread > 0 and (copied := self._copy(pipe)):
+                    unread -= copied
             if self.error or not self._files:
                 return None
             try:
@@ -90,20 +95,22 @@ class Channels:
                     return
                 if self._has_room():
                     with self._output_lock:
-                        self._copy(descriptor, READ_BYTES)
+                        self._copy(descriptor)
                 else:
                     time.sleep(REST_SECONDS)
             if time.thread_time() - rested_at > BURST_CPU_SECONDS:
                 time.sleep(REST_SECONDS)
                 rested_at = time.thread_time()
 
-    def _copy(self, pipe: int, limit: int) -> None:
+    def _copy(self, pipe: int) -> int:
         try:
-            data = os.read(pipe, limit)
+            data = os.read(pipe, READ_BYTES)
             if not self.error:
                 self._files[pipe].append(data)
+            return len(data)
         except BlockingIOError:
             pass
         except OSError as error:
             self.error = error
             self._on_error()
+        return 0

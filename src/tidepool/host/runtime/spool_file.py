@@ -46,9 +46,11 @@ def last_mark(path: Path) -> tuple[int, int]:
     try:
         with _marks_of(path).open("rb") as marks:
             whole = os.fstat(marks.fileno()).st_size // _MARK.size  # another may be half written
+            if not whole:
+                return 0, 0
             marks.seek((whole - 1) * _MARK.size)
-            return _MARK.unpack(marks.read())
-    except OSError:
+            return _MARK.unpack(marks.read(_MARK.size))  # more may have come meanwhile
+    except FileNotFoundError:
         return 0, 0
 
 
