@@ -2,17 +2,19 @@
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include "tidepool/overcommit.h"
 #include "tidepool/pages.h"
 
 #define PAGES_SOCKET "pages.socket"
 #define PAGES_HUGE (2UL << 20)
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
-enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4 };
+enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8 };
 enum { STEP_END, STEP_DATA, STEP_ZERO, STEP_DROP, STEP_HUGE };
 
 struct pages_request { uint64_t kind, id, device, pid, size; };
 struct pages_mapping { uint64_t start, end, flags; };
+struct pages_source { uint64_t start, end, flags, backing, device, origin; };
 struct pages_step { uint64_t what, mapping, offset, length; };
 struct pages_reply { int socket; uint64_t count; struct pages_mapping *mappings; char **places; };
 
@@ -90,7 +92,7 @@ int pages_give_file(int kind, uint64_t id, uint64_t device, int file)
 	return -failed;
 }
 
-static int pages_give_mappings(int pid, struct pages_mapping *mappings, int count)
+static int pages_give_mappings(int pid, struct pages_source *mappings, int count)
 {
 	int files[] = { open_proc(pid, "mem"), open_proc(pid, "pagemap"), open_proc(pid, "smaps") };
 	struct pages_request request = { PAGES_PROCESS, pid, 0, pid, count * sizeof(*mappings) };
@@ -142,7 +144,7 @@ static bool is_dense(const struct vma_area *vma)
 
 static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasite_ctl *ctl)
 {
-	cleanup_free struct pages_mapping *mappings = xmalloc((vmas->nr + 1) * sizeof(*mappings));
+	cleanup_free struct pages_source *mappings = xmalloc((vmas->nr + 1) * sizeof(*mappings));
 	struct vma_area *vma;
 	int count = 0;
 
@@ -164,7 +166,12 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 			flags = MAPPING_OF_FILE;
 		else if ((e->flags & ~MAP_NORESERVE) == (MAP_PRIVATE | MAP_ANONYMOUS))
 			flags = MAPPING_PLAIN | (is_dense(vma) ? MAPPING_WHOLE : 0);
-		mappings[count++] = (struct pages_mapping){ e->start, e->end, flags };
+		if (flags != MAPPING_WHOLE && !(e->flags & MAP_LOCKED))
+			flags |= MAPPING_HERITABLE;
+		mappings[count] = (struct pages_source){ e->start, e->end, flags, e->flags };
+		if (flags & MAPPING_OF_FILE)
+			mappings[count] = (struct pages_source){ e->start, e->end, flags, vma->vmst->st_ino, vma->vmst->st_dev, (e->start - e->pgoff) | 1 };
+		count++;
 	}
 	if (pages_give_mappings(pid, mappings, count))
 		return -1;
@@ -308,40 +315,85 @@ static int pages_fill_segments(void)
 	return 0;
 }
 
+/* Writable until the restorer has moved it to its address. It is like `vma`, but may be longer. */
+static int pages_map_new(int pid, struct vma_area *vma, char *at, uint64_t size)
+{
+	VmaEntry *e = vma->e;
+	int flags = e->flags | MAP_FIXED | (e->status & VMA_AREA_AIORING ? MAP_ANONYMOUS : 0), rights = e->prot | PROT_WRITE;
+
+	if (e->status & VMA_FILE_PRIVATE && vma->vm_open(pid, vma) < 0)
+		return -1;
+	return in_granted_pieces(size, mmap(at + done, piece, rights, flags, e->fd, e->pgoff + done) == MAP_FAILED ? -errno : 0);
+}
+
+/* Its `flags` are 0 if it is plain, or else a process that has such a mapping at its start. */
+static int pages_map_common(struct pages_mapping *area, char **at)
+{
+	uint64_t size = area->end - area->start;
+	struct pstree_item *model;
+	struct vma_area *vma;
+
+	*at = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+	if (*at == MAP_FAILED || !area->flags)
+		return -(*at == MAP_FAILED);
+	if ((model = pstree_item_by_virt(area->flags)))
+		list_for_each_entry(vma, &rsti(model)->vmas.h, list)
+			if (vma->e->start == area->start && vma_area_is_private(vma, kdat.task_size))
+				return pages_map_new(area->flags, vma, *at, size);
+	return errno = EINVAL, -1;
+}
+
 static int pages_fill_common(void)
 {
-	if (pages_begin(&pages_common, PAGES_COMMON, 0, 0))
+	if (pages_begin(&pages_common, PAGES_COMMON, vpid(current), 0))
 		return -1;
-	for (uint64_t i = 0; i < pages_common.count; i++) {
-		uint64_t size = pages_common.mappings[i].end - pages_common.mappings[i].start;
-
-		pages_common.places[i] = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-		if (pages_common.places[i] == MAP_FAILED)
+	filemap_ctx_init(true);
+	for (uint64_t i = 0; i < pages_common.count; i++)
+		if (pages_map_common(pages_common.mappings + i, pages_common.places + i))
 			return pages_fail("map what the processes share");
-	}
+	filemap_ctx_fini();
 	return pages_finish(&pages_common, -1);
 }
 
-/* Writable until the restorer has moved it to its address. `inherits` is for one that begins as the common pages. */
-static int pages_map(int pid, struct vma_area *vma, char *at, bool inherits)
+/* Returns their number. With no `pids` it only counts. */
+static size_t pages_list_branch(struct pstree_item *top, uint64_t *pids)
 {
+	struct pstree_item *below;
+	size_t count = 1;
+
+	if (pids)
+		*pids = vpid(top);
+	list_for_each_entry(below, &top->children, sibling)
+		count += pages_list_branch(below, pids ? pids + count : NULL);
+	return count;
+}
+
+int pages_before_fork(struct pstree_item *child)
+{
+	struct pages_request request = { PAGES_FORK, vpid(current), .size = 8 * pages_list_branch(child, NULL) };
+	cleanup_free uint64_t *branch = NULL;
+
+	if (!pages_common.count)
+		return 0;
+	if (!(branch = xmalloc(request.size)))
+		return -1;
+	pages_list_branch(child, branch);
+	pages_common.socket = pages_ask(request, branch, NULL, 0);
+	return pages_common.socket < 0 ? -1 : pages_finish(&pages_common, -1);
+}
+
+/* `area` is the common one that it begins as, from 1. */
+static int pages_map(int pid, struct vma_area *vma, char *at, uint64_t area)
+{
+	struct pages_mapping *common = pages_common.mappings + area - 1;
 	VmaEntry *e = vma->e;
 	uint64_t size = e->end - e->start;
-	int flags = e->flags | MAP_FIXED | (e->status & VMA_AREA_AIORING ? MAP_ANONYMOUS : 0);
-	void *got = MAP_FAILED;
 
-	if (!inherits) {
-		if (e->status & VMA_FILE_PRIVATE && vma->vm_open(pid, vma) < 0)
-			return -1;
-		got = mmap(at, size, e->prot | PROT_WRITE, flags, e->fd, e->pgoff);
-	}
-	for (uint64_t i = 0; inherits && i < pages_common.count; i++) {
-		struct pages_mapping *common = pages_common.mappings + i;
-
-		if (common->start <= e->start && e->end <= common->end)
-			got = mremap(pages_common.places[i] + (e->start - common->start), size, size, MREMAP_FIXED | MREMAP_MAYMOVE, at);
-	}
-	if (got != at || mprotect(at, size, e->prot | PROT_WRITE))
+	if (area && (area > pages_common.count || e->start < common->start || common->end < e->end))
+		return errno = EINVAL, pages_fail("find what the processes share");
+	if (area ? mremap(pages_common.places[area - 1] + (e->start - common->start), size, size, MREMAP_FIXED | MREMAP_MAYMOVE, at) != at ||
+			    mprotect(at, size, e->prot | PROT_WRITE) :
+		   pages_map_new(pid, vma, at, size))
 		return pages_fail("map the saved memory");
 	if (e->has_madv && e->madv & (1UL << MADV_HUGEPAGE | 1UL << MADV_NOHUGEPAGE))
 		madvise(at, size, e->madv & 1UL << MADV_HUGEPAGE ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);

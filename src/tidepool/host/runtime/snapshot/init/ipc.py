@@ -9,7 +9,8 @@ from tidepool.host.runtime.snapshot.init.part import Part, lasting
 from tidepool.host.runtime.snapshot.init.privileges import checked, hide
 from tidepool.host.runtime.snapshot.layout import HIDDEN_SCRATCH
 
-_CREATE_NEW, _REMOVED, _REMOVE = 0o3000, 0o1000, 0
+_CREATE_NEW = 0o13000  # with no memory reserved, as it may be larger than this host's
+_REMOVED, _REMOVE = 0o1000, 0
 # The kernel shows nobody what it must undo to a semaphore when a process ends.
 _DECLINED = {"sem": "System V semaphores", "msg": "System V message queues"}
 

@@ -22,7 +22,15 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
 from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
 from tidepool.host.runtime.snapshot.memory import index
-from tidepool.host.runtime.snapshot.memory.index import HUGE_PAGES, WINDOW_PAGES, file_name, spans_of
+from tidepool.host.runtime.snapshot.memory.index import (
+    FAMILY_PAGES,
+    HUGE_PAGES,
+    MOST_FAMILIES,
+    WINDOW_PAGES,
+    file_name,
+    pages_of,
+    spans_of,
+)
 from tidepool.host.runtime.snapshot.memory.residence import Space
 from tidepool.host.runtime.snapshot.memory.sharing import LEAST_PAGES, Share, find_shares
 from tidepool.host.runtime.snapshot.memory.wire import Flag, Kind, Request, Server
@@ -46,6 +54,7 @@ class Collector(Server):
         self._open, self._turn = ExitStack(), threading.Lock()
         self._is_closed = False
         self._spaces: dict[int, tuple[str, Space]] = {}
+        self._sources: dict[str, Array] = {}  # for each mapping, a row that is equal within a family
         self._ids: dict[str, int] = {}  # each process's, as the agent knows it
         self._views: dict[str, list[_View]] = defaultdict(list)
         self._extracts: dict[str, Extract] = {}
@@ -95,7 +104,8 @@ class Collector(Server):
     def _serve(self, request: Request, line: socket.socket) -> None:
         files = [self._keep(file) for file in request.files]
         if request.kind is Kind.PROCESS:
-            table, (memory, pagemap, smaps) = np.frombuffer(request.rest, np.int64).reshape(-1, 3), files
+            table, (memory, pagemap, smaps) = np.frombuffer(request.rest, np.int64).reshape(-1, 6), files
+            self._sources[request.name] = table[:, 3:]
             self._spaces[request.pid] = (
                 request.name,
                 Space(memory, pagemap, smaps, table[:, :2] // PAGE, table[:, 2]),
@@ -124,20 +134,30 @@ class Collector(Server):
         if spaces:
             is_alone = sum(int(shared.sum()) for _, shared in found.values()) < LEAST_PAGES
             found[largest] = spaces[largest].find_pages(is_alone)
-        candidates = {}
+        candidates, bases, families = {}, {}, dict[bytes, int]()
         for name, space in spaces.items():
             pages, has_others = found[name]
-            candidates[name] = space.memory, pages[has_others & _having(Flag.PLAIN, space, pages)]
+            pages = pages[has_others & _having(Flag.HERITABLE, space, pages)]
+            counts, its = _counts(space, pages), np.zeros(len(space.mappings), np.int64)
+            for at in np.flatnonzero((counts > 0) & (space.flags & Flag.PLAIN == 0)).tolist():
+                its[at] = families.setdefault(self._sources[name][at].tobytes(), len(families) + 1)
+            bases[name] = np.minimum(its, MOST_FAMILIES) * FAMILY_PAGES
+            places = np.sort(pages + np.repeat(bases[name], counts), kind="stable")
+            candidates[name] = space.memory, places[places < MOST_FAMILIES * FAMILY_PAGES]
         shares = find_shares(candidates)
         for name, space in spaces.items():
-            self._add_process(name, space, *found[name], shares.get(name))
+            self._add_process(name, space, *found[name], shares.get(name) or Share(), bases[name])
 
     def _add_process(
-        self, name: str, space: Space, pages: Array, has_others: Array, share: Share | None
+        self, name: str, space: Space, pages: Array, has_others: Array, share: Share, bases: Array
     ) -> None:
-        share, own, sole = share or Share(pages[:0], pages[:0]), pages, pages[~has_others]
-        if len(share.inherited):
-            is_own = (find(share.inherited, pages) < 0) | (find(share.lent, pages) >= 0)
+        """`bases` has the first place of each mapping's family."""
+        own, sole = pages, pages[~has_others]
+        borrowed = np.concatenate([share.lent[:0], *share.borrowed.values()]) % FAMILY_PAGES
+        common = pages_of(np.sort(np.concatenate([borrowed, share.lent % FAMILY_PAGES]), axis=0))
+        inheriting = (space.mappings + bases[:, None])[_counts(space, common) > 0]
+        if len(borrowed):
+            is_own = find(pages_of(np.sort(borrowed, axis=0)), pages) < 0
             own, has_others = pages[is_own], has_others[is_own]
         windows = []
         for start, stop in equal_runs(own // WINDOW_PAGES):
@@ -156,9 +176,10 @@ class Collector(Server):
         self._index.processes[name] = index.Process(
             windows=windows,
             mappings=index.encode(space.mappings[_counts(space, pages) > 0]),
-            inheriting=index.encode(space.mappings[_counts(space, share.inherited) > 0]),
-            inherited=index.encode(spans_of(share.inherited)),
-            lent=index.encode(spans_of(share.lent)),
+            inheriting=index.encode(np.sort(inheriting, axis=0)),
+            inherited=b"",
+            lent=index.encode(share.lent),
+            borrowed={lender: index.encode(spans) for lender, spans in share.borrowed.items()},
             over_files=index.encode(spans_of(pages[_having(Flag.OF_FILE, space, pages)])),
             huge=index.encode(spans_of(sole[firsts[is_full]] // HUGE_PAGES) * HUGE_PAGES),
         )

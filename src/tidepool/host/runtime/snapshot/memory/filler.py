@@ -9,19 +9,28 @@ from functools import cached_property
 from pathlib import Path
 
 from tidepool.checkpoint.carried import Carried, malformed
-from tidepool.checkpoint.tables.arrays import PAGE, np
+from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
 from tidepool.host.runtime.snapshot.memory import index
-from tidepool.host.runtime.snapshot.memory.index import WINDOW_PAGES, Spans, decode, file_name, union
+from tidepool.host.runtime.snapshot.memory.index import (
+    FAMILY_PAGES,
+    WINDOW_PAGES,
+    Spans,
+    decode,
+    file_name,
+    union,
+)
+from tidepool.host.runtime.snapshot.memory.inheritance import Change, Inheritance
 from tidepool.host.runtime.snapshot.memory.wire import MAPPING, STEP, Kind, Request, Server, Step
 
 _BUFFER_BYTES = 2**17
+_GAP_PAGES = 4096  # shared pages that are closer than this are read together
 
 
 class _Areas:
     """Spans in bytes."""
 
-    def __init__(self, spans: Spans) -> None:
-        self.starts, self.stops = spans[:, 0].tolist(), spans[:, 1].tolist()
+    def __init__(self, spans: Spans, unit: int = PAGE) -> None:
+        self.starts, self.stops = ([edge * unit for edge in edges] for edges in spans.T.tolist())
 
     def overlaps(self, start: int, stop: int) -> Iterator[tuple[int, int, int]]:
         """Each area that has some of that range, and which part."""
@@ -32,17 +41,20 @@ class _Areas:
 
 
 class _Reply:
-    """Mappings, and then steps that fill them. What lies in none of them is left out."""
+    """Steps that fill some areas. What lies in none of them is left out."""
 
-    def __init__(self, line: socket.socket, mappings: Spans, inheriting: Iterable[int] = ()) -> None:
-        self._line, self._areas, inheriting = line, _Areas(mappings), set(inheriting)
-        self._pending = bytearray(len(mappings).to_bytes(8, "little"))
-        for start, stop in mappings.tolist():
-            self._pending += MAPPING.pack(start, stop, start in inheriting)
+    def __init__(self, line: socket.socket, areas: _Areas) -> None:
+        self._line, self._areas, self._pending = line, areas, bytearray()
+
+    def begin(self, flags: Iterable[int]) -> None:
+        """Lists the areas, by their addresses."""
+        self._pending += len(self._areas.starts).to_bytes(8, "little")
+        for *edges, its in zip(self._areas.starts, self._areas.stops, flags, strict=True):
+            self._pending += MAPPING.pack(*(edge % (FAMILY_PAGES * PAGE) for edge in edges), its)
 
     def steps(self, step: Step, pages: Spans) -> None:
-        for start, stop in pages * PAGE:
-            for at, first, last in self._areas.overlaps(int(start), int(stop)):
+        for start, stop in pages:
+            for at, first, last in self._areas.overlaps(int(start) * PAGE, int(stop) * PAGE):
                 self._send(STEP.pack(step, at, first - self._areas.starts[at], last - first))
 
     def data(self, start: int, content: memoryview) -> None:
@@ -67,10 +79,12 @@ class Filler(Server):
 
     def __init__(self, image: Path, carried: Carried) -> None:
         self._carried = carried
+        self._inheritance: Inheritance | None = None
         super().__init__(image)
 
     def close(self) -> None:
         self.stop()
+        self._inheritance = None
         for large in ("_index", "_common"):
             vars(self).pop(large, None)
 
@@ -80,11 +94,15 @@ class Filler(Server):
 
     @cached_property
     def _common(self) -> Spans:
-        return union(decode(process.lent) for process in self._index.processes.values() if process.lent)
+        """The places of the areas that every process inherits."""
+        return union(map(decode, {process.inheriting for process in self._index.processes.values()}))
 
     def _serve(self, request: Request, line: socket.socket) -> None:
         if request.kind is Kind.COMMON:
-            self._send_common(line)
+            self._send_common(request.number, line)
+        elif request.kind is Kind.FORK and self._inheritance:
+            branch = [_name_of(pid) for pid in np.frombuffer(request.rest, np.int64).tolist()]
+            self._send_change(self._inheritance.fork(_name_of(request.number), branch), line)
         elif request.name in self._index.processes:
             self._send_process(request.name, line)
         elif request.name in self._index.objects:
@@ -92,38 +110,77 @@ class Filler(Server):
         else:
             raise malformed(f"it lacks the memory of {request.name}")
 
-    def _send_common(self, line: socket.socket) -> None:
-        sharing = {name: process for name, process in self._index.processes.items() if process.inheriting}
-        reply = _Reply(line, union(decode(process.inheriting) for process in sharing.values()) * PAGE)
-        for name, process in sharing.items():
-            self._send_pages(name, decode(process.lent), reply)
+    def _send_common(self, first: int, line: socket.socket) -> None:
+        """Each area that is not plain is mapped as some process's mapping at its start is."""
+        starts, models = self._common[:, 0], np.zeros(len(self._common), np.int64)
+        for name, process in self._index.processes.items():
+            is_its = np.isin(starts, decode(process.inheriting)[:, 0]) & (starts >= FAMILY_PAGES)
+            models[is_its] = int(name.rpartition("-")[2])
+        if len(starts):
+            self._inheritance = Inheritance(self._index.processes, _name_of(first))
+        reply = _Reply(line, _Areas(self._common))
+        reply.begin(models.tolist())
+        reply.end()
+
+    def _send_change(self, change: Change, line: socket.socket) -> None:
+        reply = _Reply(line, _Areas(self._common))
+        reply.steps(Step.DROP, change.dropped)
+        for lender, places in change.written.items():
+            reply.steps(Step.ZERO, places[places[:, 0] >= FAMILY_PAGES])
+            for near in _clusters(places):
+                self._send_pages(lender, near % FAMILY_PAGES, reply, int(near[0, 0]) // FAMILY_PAGES)
         reply.end()
 
     def _send_process(self, name: str, line: socket.socket) -> None:
         process = self._index.processes[name]
         mappings, inheriting = decode(process.mappings), decode(process.inheriting)
-        reply = _Reply(line, mappings * PAGE, (inheriting[:, 0] * PAGE).tolist())
-        if len(inheriting):
-            reply.steps(Step.DROP, union([self._common], without=decode(process.inherited)))
+        change = self._inheritance.settle(name) if self._inheritance else Change(mappings[:0], {})
+        areas = np.searchsorted(self._common[:, 0], inheriting[:, 0], side="right")
+        area_at = dict(zip((inheriting[:, 0] % FAMILY_PAGES).tolist(), areas.tolist(), strict=True))
+        reply = _Reply(line, _Areas(mappings))
+        reply.begin(area_at.get(start, 0) for start in mappings[:, 0].tolist())
+        # Its other mappings are new, so they have nothing to drop, and a locked one would refuse.
+        unused = union([self._common], without=inheriting)
+        reply.steps(Step.DROP, _pages_at(union([change.dropped], without=unused)))
         reply.steps(Step.HUGE, decode(process.huge))
-        reply.steps(Step.ZERO, decode(process.over_files))
-        self._send_pages(name, union([mappings], without=decode(process.lent)), reply)
+        shared = _pages_at(union(map(decode, (process.lent, *process.borrowed.values()))))
+        reply.steps(Step.ZERO, union([decode(process.over_files)], without=shared))
+        self._send_pages(name, union([mappings], without=shared), reply)
+        for lender, places in change.written.items():
+            reply.steps(Step.ZERO, _pages_at(places[places[:, 0] >= FAMILY_PAGES]))
+            for near in _clusters(_pages_at(places)):
+                self._send_pages(lender, near, reply)
         reply.end()
 
     def _send_object(self, name: str, line: socket.socket) -> None:
         found = self._index.objects[name]
-        reply = _Reply(line, np.array([[0, found.size]]))
+        reply = _Reply(line, _Areas(np.array([[0, found.size]]), unit=1))
+        reply.begin([0])
         for part in range(found.parts):
             for start, content in self._carried.runs(file_name(name, part)):
                 reply.data(start, content)
         reply.end()
 
-    def _send_pages(self, name: str, pages: Spans, reply: _Reply) -> None:
+    def _send_pages(self, name: str, pages: Spans, reply: _Reply, family: int = 0) -> None:
         """Those of them that are in the process's files."""
-        wanted = _Areas(pages * PAGE)
+        wanted, shift = _Areas(pages), family * FAMILY_PAGES * PAGE
         for window in sorted(set(self._index.processes[name].windows)) if len(pages) else ():
             base = window * WINDOW_PAGES * PAGE
-            for offset, content in self._carried.runs(file_name(name, window)):
+            bounds = max(wanted.starts[0] - base, 0), wanted.stops[-1] - base
+            for offset, content in self._carried.runs(file_name(name, window), *bounds):
                 start = base + offset
                 for _, first, last in wanted.overlaps(start, start + len(content)):
-                    reply.data(first, content[first - start : last - start])
+                    reply.data(shift + first, content[first - start : last - start])
+
+
+def _name_of(pid: int) -> str:
+    return f"process-{pid}"
+
+
+def _pages_at(places: Spans) -> Spans:
+    return np.sort(places % FAMILY_PAGES, axis=0)
+
+
+def _clusters(spans: Spans) -> Iterator[Array]:
+    numbers = np.cumsum(np.append(False, spans[1:, 0] - spans[:-1, 1] > _GAP_PAGES))
+    return (spans[start:stop] for start, stop in equal_runs(numbers))

@@ -15,7 +15,10 @@ NAME = "memory/index"
 MAX_BYTES = 128 * 2**20
 WINDOW_PAGES = MAX_FILE_BYTES // PAGE  # an address space is longer than a file may be
 HUGE_PAGES = 512
-_TOP_PAGE = 2**57 // PAGE
+# Only mappings of one family can share pages: the plain ones, which are family 0, or those that have the same
+# part of one file at each address. A page's place is its number, plus its family's times this.
+FAMILY_PAGES = 2**57 // PAGE
+MOST_FAMILIES = 2**13
 _MOST = 2**17
 
 Runs: TypeAlias = bytes  # pairs of little-endian int64: the first page of each, and the one after its last
@@ -25,13 +28,14 @@ Spans: TypeAlias = Array  # the same, as rows
 class Process(Struct, array_like=True):
     """Only what the pages' own file cannot say. It leaves out those that are all zeros."""
 
-    windows: Annotated[list[int], Meta(max_length=_TOP_PAGE // WINDOW_PAGES)]  # that it has files for
+    windows: Annotated[list[int], Meta(max_length=FAMILY_PAGES // WINDOW_PAGES)]  # that it has files for
     mappings: Runs  # that have any content
-    inheriting: Runs  # those of them that have common pages
-    inherited: Runs  # the common pages that it has
-    lent: Runs  # those of them that are in its file
+    inheriting: Runs  # the places of those that have common pages
+    inherited: Runs  # only in format 1, where a place has one lender: all the common pages that it has
+    lent: Runs  # the places of the common pages that are in its file
     over_files: Runs  # pages that hide those of a mapped file
     huge: Runs  # whole huge pages' worth of its own
+    borrowed: dict[str, Runs] = {}  # the places of its other common pages, by lender
 
 
 class Object(Struct, array_like=True):
@@ -59,7 +63,7 @@ def encode(spans: Spans) -> Runs:
 
 def decode(runs: Runs) -> Spans:
     spans = np.frombuffer(runs[: len(runs) // 16 * 16], "<i8").reshape(-1, 2)
-    edges = np.concatenate([[0], spans.reshape(-1), [_TOP_PAGE]])
+    edges = np.concatenate([[0], spans.reshape(-1), [FAMILY_PAGES * MOST_FAMILIES]])
     if len(runs) % 16 or (edges[1:] < edges[:-1]).any() or (spans[:, 0] == spans[:, 1]).any():
         raise malformed("a list of pages is out of order")
     return spans

@@ -28,12 +28,14 @@ class Kind(IntEnum):
     SHARED = 2  # anonymous shared memory, or a memfd
     SEGMENT = 3  # of System V
     DELETED = 4  # a file that is still open
+    FORK = 5  # what a process must add to the common pages before it forks
 
 
 class Flag(IntFlag):
     OF_FILE = 1
     WHOLE = 2  # all of its pages are saved, as of the vDSO
     PLAIN = 4  # anonymous, and like any other
+    HERITABLE = 8  # a restore can hand its pages down through forks
 
 
 class Step(IntEnum):
@@ -47,10 +49,15 @@ class Step(IntEnum):
 class Request(NamedTuple):
     kind: Kind
     name: str  # of the process or the object
-    is_on_disk: bool  # it is a deleted file that is only mapped
+    number: int  # likewise
     pid: int
     rest: bytes
     files: list[int]  # closed once it has been served
+
+    @property
+    def is_on_disk(self) -> bool:
+        """It is a deleted file that is only mapped."""
+        return self.number >= 2**63
 
 
 class Server(ABC):
@@ -99,7 +106,7 @@ class Server(ABC):
                 if len(rest := stream.read(min(size, _MOST_REQUEST_BYTES))) != size:
                     raise ValueError("a request is too long, or was cut short")
             name = "-".join([Kind(kind).name.lower(), str(number), *([str(device)] if device else [])])
-            self._serve(Request(Kind(kind), name, number >= 2**63, pid, rest, files), line)
+            self._serve(Request(Kind(kind), name, number, pid, rest, files), line)
         except Exception as error:
             self.error = self.error or error
         finally:

@@ -1,0 +1,86 @@
+/* Part of eventpoll.c. Processes share an epoll, but each has only some of its files. So each entry names a table of
+ * descriptors that has both, and the file's number there. The entry's own number stays, as the job knows it by that. */
+#include <dirent.h>
+#include "pstree.h"
+
+/* That process's number for the epoll or, given a slot, for the file in it. Or -1. */
+static int number_in(int pid, const struct fd_parms *epoll, kcmp_epoll_slot_t *slot)
+{
+	DIR *all = opendir_proc(pid, "fd");
+	int found = -1;
+
+	for (struct dirent *each; all && found < 0 && (each = readdir(all));)
+		if (each->d_name[0] != '.' && !syscall(SYS_kcmp, pid, epoll->pid, slot ? KCMP_EPOLL_TFD : KCMP_FILE,
+						       atol(each->d_name), slot ? (long)slot : (long)epoll->fd))
+			found = atoi(each->d_name);
+	if (all)
+		closedir(all);
+	return found;
+}
+
+static int find_holder(EventpollTfdEntry *entry, const struct fd_parms *epoll, unsigned namesakes_before)
+{
+	kcmp_epoll_slot_t slot = { .efd = epoll->fd, .tfd = entry->tfd, .toff = namesakes_before };
+	struct pstree_item *task;
+
+	for (int has_moved = 0; has_moved < 2; has_moved++)
+		for_each_pstree_item(task) {
+			int pid = task->pid->real, number = entry->tfd;
+
+			if (!task_alive(task) ||
+			    (has_moved ? (number = number_in(pid, epoll, &slot)) < 0 :
+					 syscall(SYS_kcmp, pid, epoll->pid, KCMP_EPOLL_TFD, (long)number, &slot)) ||
+			    (pid != epoll->pid && number_in(pid, epoll, NULL) < 0))
+				continue;
+			entry->has_table = entry->has_number = true;
+			entry->table = task->ids->files_id, entry->number = number;
+			return 0;
+		}
+	pr_err("An epoll watches a file that all of its processes have closed\n");
+	return -1;
+}
+
+static int add_as(int epoll, int file, EventpollTfdEntry *entry)
+{
+	struct epoll_event wanted = { entry->events, { .u64 = entry->data } };
+	int key = entry->tfd, flags, displaced = -1, failed;
+
+	if (file == key)
+		return epoll_ctl(epoll, EPOLL_CTL_ADD, key, &wanted);
+	if ((flags = fcntl(key, F_GETFD)) >= 0 && (displaced = dup(key)) < 0)
+		return -1;
+	failed = dup2(file, key) < 0 || epoll_ctl(epoll == key ? displaced : epoll, EPOLL_CTL_ADD, key, &wanted);
+	if (displaced < 0)
+		return failed || close(key);
+	return failed || dup3(displaced, key, flags ? O_CLOEXEC : 0) < 0 || close(displaced);
+}
+
+/* Once this process has all of its descriptors. */
+int fill_epolls(void)
+{
+	struct fdinfo_list_entry *own, *each;
+
+	list_for_each_entry(own, &rsti(current)->fds, ps_list) {
+		unsigned first_table = -1; /* which holds every entry in format 1 */
+		bool is_a_copy = false;
+		EventpollFileEntry *saved;
+
+		if (own->desc->ops->type != FD_TYPES__EVENTPOLL)
+			continue;
+		list_for_each_entry(each, &own->desc->fd_info_head, desc_list) {
+			first_table = min(first_table, each->task->ids->files_id);
+			is_a_copy |= each->pid == own->pid && each->fe->fd < own->fe->fd;
+		}
+		saved = container_of(own->desc, struct eventpoll_file_info, d)->efe;
+		for (size_t at = 0; !is_a_copy && at < saved->n_tfd; at++) {
+			EventpollTfdEntry *entry = saved->tfd[at];
+
+			if ((entry->has_table ? entry->table : first_table) == current->ids->files_id &&
+			    add_as(own->fe->fd, entry->has_number ? entry->number : entry->tfd, entry)) {
+				pr_perror("Cannot put descriptor %u back into its epoll", entry->tfd);
+				return -1;
+			}
+		}
+	}
+	return 0;
+}

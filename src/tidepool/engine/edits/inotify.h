@@ -1,0 +1,63 @@
+/* Part of fsnotify.c. Finds the file of a watch, which the kernel gives only as a device, an inode and a handle. */
+#include <ftw.h>
+#include <glob.h>
+#include "fdstore.h"
+
+static const char *jobs_folders[] = { "/work/", "/tmp/", "/dev/shm/", "/var/tmp/" };
+static struct { unsigned device; ino_t inode; FhEntry *handle; char *path; } watched;
+
+/* On btrfs `stat` shows another device, and subvolumes repeat inodes. So a watch of our own is compared. */
+static bool has_same_watch(const char *path, int flags)
+{
+	InotifyFileEntry ours = INOTIFY_FILE_ENTRY__INIT;
+	int queue = inotify_init();
+	bool is_same = inotify_add_watch(queue, path, IN_ATTRIB | flags) >= 0 &&
+		       !parse_fdinfo(queue, FD_TYPES__INOTIFY, &ours) && ours.n_wd == 1 &&
+		       ours.wd[0]->s_dev == watched.device &&
+		       !memcmp(ours.wd[0]->f_handle->handle, watched.handle->handle, watched.handle->bytes);
+
+	close(queue);
+	return is_same;
+}
+
+static bool is_watched(const char *path, const struct stat *its, int flags)
+{
+	return its->st_ino == watched.inode && (its->st_dev == kdev_to_odev(watched.device) || has_same_watch(path, flags));
+}
+
+static int take_if_watched(const char *path, const struct stat *its, int kind, struct FTW *place)
+{
+	return kind != FTW_NS && is_watched(path, its, IN_DONT_FOLLOW) && (watched.path = xstrdup(path));
+}
+
+/* A restore finds such a file among the deleted ones that it makes again, and so needs no path. */
+static bool is_deleted_and_held(void)
+{
+	bool is_held = false;
+	glob_t links = {};
+
+	glob("/proc/[0-9]*/{fd/*,cwd,exe}", GLOB_BRACE | GLOB_NOSORT, NULL, &links);
+	for (size_t at = 0; !is_held && at < links.gl_pathc; at++) {
+		char *link = links.gl_pathv[at], former[16] = {};
+		struct stat its;
+
+		if (stat(link, &its) || its.st_nlink || !is_watched(link, &its, 0) || readlink(link, former, 15) < 0)
+			continue;
+		for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++)
+			is_held |= !strncmp(former, jobs_folders[i], strlen(jobs_folders[i]));
+	}
+	globfree(&links);
+	return is_held;
+}
+
+static int find_watched(unsigned device, ino_t inode, FhEntry *handle)
+{
+	watched.device = device, watched.inode = inode, watched.handle = handle;
+	for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++)
+		if (nftw(jobs_folders[i], take_if_watched, 16, FTW_PHYS) > 0)
+			return handle->path = watched.path, 0;
+	if (is_deleted_and_held())
+		return 0;
+	pr_err("A watched file has no name in the job's folders\n");
+	return -1;
+}
