@@ -56,12 +56,22 @@ def printed(jobs):
         ("arguments = a\narguments = $(arguments) b\nqueue", ["a|b|"]),
         ("arguments = $(task) $(Process)\nqueue task in u v", ["u|0|", "v|1|"]),
         ("environment = \"E='n $(Process)' F=1\"\nqueue 2", ["n 0", "n 1"]),
+        ("step = 0.01\narguments = $(step)\nqueue 2", ["0.01|"] * 2),
+        ("process = p\narguments = $(Process) $(ProcId)\nqueue 2", ["p|0|", "p|1|"]),
+        ("arguments = $(process)\nqueue process in 7 9", ["7|", "9|"]),
+        ("queue arguments from (\na o$(Process)\nb o$(Process)\n)", ["a|o0|", "b|o1|"]),
+        ("arguments = $(a) $(b:5)\nqueue a, b from (\nx\ny 2\n)", ["x|5|", "y|2|"]),
+        ("arguments = $(n) $(Row) $(ItemIndex)\nqueue n in [1::2] (a b c d)", ["b|1|1|", "d|3|3|"]),
+        ("arguments = {a.b} $(n)\nqueue n in 1 2", ["{a.b}|1|", "{a.b}|2|"]),
         ("environment = F=1; E=$(x)\nqueue x in 1.10 007", ["1.10", "007"]),
     ],
 )
 def test_each_job_of_a_submit_file_gets_its_own_words(convert, tmp_path, text, expected):
     program = b'#!/bin/sh\nfor word; do printf "%s|" "$word"; done; printf %s "$E"'
-    write(tmp_path, {"show": program, "list.txt": b"x, 1\r\n\ny 2 $(id)\n", "in/p.dat": b"", "in/q.dat": b""})
+    write(
+        tmp_path,
+        {"show": program, "list.txt": b"x, 1\r\n\ny 2 $(DOLLAR)(id)\n", "in/p.dat": b"", "in/q.dat": b""},
+    )
     (tmp_path / "show").chmod(0o755)
     jobs, named = convert(f"executable = show\n{text}")
     assert (printed(jobs), named) == (expected, [])

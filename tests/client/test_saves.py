@@ -1,8 +1,11 @@
 """`save` vouches only for a snapshot that is later than the call."""
 
+from unittest.mock import Mock
+
 import pytest
 
-from tidepool.client import saves
+from tidepool.client import TidepoolError, saves
+from tidepool.client.checkpoints import exported
 from tidepool.model import routes
 from tidepool.model.views import Saving
 
@@ -46,3 +49,14 @@ def test_nor_does_one_that_outlasted_the_wait_for_it(monkeypatch):
     broker = Broker(loses_the_host=False)
     monkeypatch.setattr(saves, "TROUBLE_SECONDS", 0)
     assert (saves.begin_save(call, "7")().unsaved, broker.saved) == (1, ["earlier"])
+
+
+@pytest.mark.parametrize("to_resume", [False, True])
+def test_an_old_checkpoint_does_not_stand_in_for_a_save_that_failed(to_resume):
+    def call(route, request, job):
+        assert route is not routes.EXPORT
+        return Mock(counts=None) if route is routes.STATUS else broker(route, request, job)
+
+    broker = Broker(loses_the_host=True)
+    with pytest.raises(TidepoolError, match="could not be saved"):
+        exported(call, "7", to_resume=to_resume)

@@ -14,7 +14,7 @@ from tidepool.files.syncing import MOST_SINGLY, sync_disk_of
 from tidepool.files.wire import in_batches
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId, task_of
-from tidepool.model.rows import filled
+from tidepool.model.rows import as_sent, filled
 from tidepool.model.spec import Bundle
 from tidepool.model.units import counted
 from tidepool.model.views import JobView
@@ -38,7 +38,8 @@ def folders_for(views: Sequence[JobView], directory: Path, template: str) -> dic
         return {}
     rows = [{"id": view.id, "task": str(task_of(view.id))} | (view.row or {}) for view in views]
     if not (columns := replace(table_of(views), rows=rows).require_columns([template])):
-        template, columns = f"{template}/{{id}}", ["id"]
+        template, columns, rows = f"{template}/{{id}}", ["id"], [{"id": view.id} for view in views]
+    template = as_sent(template, columns)
     fixed = template[: template.rfind("/", 0, min(template.index(f"{{{name}}}") for name in columns)) + 1]
     owners: dict[Path, JobId] = {}
     for view, row in zip(views, rows, strict=True):

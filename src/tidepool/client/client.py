@@ -14,7 +14,16 @@ from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig, client_file
-from tidepool.client.inputs import Inputs, Rows, container_named, data_sources, input_sources, is_numbered
+from tidepool.client.inputs import (
+    Inputs,
+    Rows,
+    as_inputs,
+    container_named,
+    data_sources,
+    input_sources,
+    is_numbered,
+    listed,
+)
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.client.waiting import Waiting
@@ -96,7 +105,7 @@ class Client:
         inputs: Inputs = (),
         each: "Rows | None" = None,
         software: Path | str | None = None,
-        data: Sequence[Path | str] = (),
+        data: Iterable[Path | str] = (),
         guest_software: Path | str | None = None,
         key: str | None = None,
         progress: Progress = ignore,
@@ -110,6 +119,8 @@ class Client:
         if guest_software is not None and spec.runtime != VM:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
         key = _new_key() if key is None else key
+        inputs, data = as_inputs(inputs), listed(data)
+        each = list(each) if isinstance(each, Iterator) else each
         named = (each, spec.each, software, guest_software, container_named(spec))
         has_files = inputs or data or is_numbered(spec, ()) or any(x is not None for x in named)
         may_upload_again = bool(has_files)
@@ -365,7 +376,7 @@ class Client:
         array: JobId,
         directory: Path | str = ".",
         *,
-        into: str = "{id}",
+        into: str = ".",
         only: Sequence[str] = (),
         overwrite: bool = False,
         partial: bool = False,
@@ -375,11 +386,13 @@ class Client:
         """As `fetch`, for each of its jobs that has succeeded so far.
 
         `into` is each job's folder within `directory`. It may name its row's columns, `{id}` and `{task}`.
+        If it names none, each job gets a folder within it, named by its id.
         `partial` adds the files of those that failed. Given its `checkpoints`, it fetches those instead.
         """
         from tidepool.client import arrays, downloads
         from tidepool.client.ahead import ahead
 
+        only = list(map(str, listed(only)))
         if checkpoints is None:
             views = list(self.tasks(array, state=None if partial else JobState.SUCCEEDED, started=True))
             files = {view.id: (view.results or view.partial, "") for view in views}
@@ -492,7 +505,7 @@ class Client:
         """
         key = _new_key() if key is None else key
         request = RerunRequest(key, resume, time_limit, memory, disk)
-        if inputs:
+        if inputs := as_inputs(inputs):
             request = self._with_inputs(job, request, inputs, progress)
         for tries_left in reversed(range(RESUME_TRIES)):
             try:

@@ -7,14 +7,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tidepool.client.inputs import Inputs, as_file_name, as_text, input_sources, results_named
+from tidepool.client.inputs import Inputs, as_file_name, as_text, input_sources, results_named, row_path
 from tidepool.client.table import Table
 from tidepool.files.excerpts import entry_name
 from tidepool.files.pack import Packed, pack
 from tidepool.files.sources import clash, gather
 from tidepool.files.tables import pages_of
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.rows import Row, filled, names_in
+from tidepool.model.rows import Row, as_sent, filled, names_in
 from tidepool.model.spec import CONTENTS, Bundle, Excerpt, lands_as
 
 ROW_PART_BYTES = 512 << 10  # a host downloads whole parts, so a small row costs it about this much
@@ -37,6 +37,8 @@ class InputPlan:
         for number, (name, source) in enumerate(pairs):
             text = os.fspath(self._file(f"input{number}", source) if isinstance(source, bytes) else source)
             columns = table.require_columns([as_text(text), name]) if table else []
+            if table:
+                text, name = as_sent(text, columns), as_sent(name, columns)
             if isinstance(source, str) and (excerpt := results_named(source)):
                 self._excerpts.append((replace(excerpt, name=name), {}))
             elif columns or is_rerun:
@@ -71,7 +73,9 @@ class InputPlan:
         for place, row in self._table if self._table and columns else [("", {})]:
             if (entry := entry_name(self._filled(excerpt.path, row))) not in sources:
                 try:
-                    [(_, sources[entry])] = input_sources([as_file_name(self._filled(template, row))])
+                    [(_, sources[entry])] = input_sources(
+                        [row_path(template, row) if self._table else as_file_name(template)]
+                    )
                 except TidepoolError as error:
                     raise TidepoolError(error.code, f"{place}: {error}".removeprefix(": ")) from None
         self._excerpts.append((excerpt, sources))

@@ -3,30 +3,44 @@
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, TypeAlias
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.limits import check_job_id
+from tidepool.model.rows import Row, filled
 from tidepool.model.spec import NO_CONTAINER, Excerpt, JobSpec, lands_as
 
 if TYPE_CHECKING:
     from tidepool.client.table import Table
 
 # Paths, which land under their base names, or else each name with its path or its content.
-Inputs: TypeAlias = Sequence[Path | str] | Mapping[str, Path | str | bytes]
+Inputs: TypeAlias = Iterable[Path | str] | Mapping[str, Path | str | bytes]
 Rows: TypeAlias = "Path | str | Table | Sequence[Mapping[str, object]]"
-Given = TypeVar("Given")
 
 
-def listed(given: Given) -> Given | list[str | Path]:
-    """One path for a list would be read as its letters, and `/` among them as the whole disk."""
-    return [given] if isinstance(given, str | Path) else given
+def listed(given: Iterable[Path | str] | Path) -> list[Path | str]:
+    """One path would be read as its letters, and an iterator would be empty at its second reading."""
+    return [given] if isinstance(given, str | Path) else list(given)
+
+
+def as_inputs(given: Inputs) -> Inputs:
+    return given if isinstance(given, Mapping) else listed(given)
 
 
 def as_file_name(text: str) -> str:
     """The name that is spelt so in UTF-8, as a job sees it, whatever this machine's locale."""
     return os.fsdecode(text.encode(errors="surrogateescape"))
+
+
+def from_folder(folder: Path, path: str) -> str:
+    """One that starts with a column is marked for `row_path`, since a row's value may be absolute."""
+    return os.path.join(folder, *["."] * path.startswith("{"), path)
+
+
+def row_path(template: str, row: Row) -> str:
+    _, is_absolute, rest = (path := filled(template, row)).partition("/.//")
+    return as_file_name(f"/{rest}" if is_absolute else path)
 
 
 def as_text(path: str) -> str:

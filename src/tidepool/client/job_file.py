@@ -6,13 +6,22 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 from msgspec import Struct, structs
 
-from tidepool.client.inputs import as_file_name, as_text, data_name, is_numbered, results_named, templates_of
+from tidepool.client.inputs import (
+    as_file_name,
+    as_text,
+    data_name,
+    from_folder,
+    is_numbered,
+    results_named,
+    row_path,
+    templates_of,
+)
 from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
-from tidepool.model.rows import Row, filled, spec_for
+from tidepool.model.rows import Row, as_sent, spec_as_sent, spec_for
 from tidepool.model.spec import (
     CONTENTS,
     NO_CONTAINER,
@@ -107,8 +116,8 @@ class JobFile(Struct, frozen=True):
 
     def for_row(self, row: Row) -> "JobFile":
         """One job of a sweep, as if it had been written out."""
-        spec = spec_for(self.spec(), row)
-        inputs = tuple(as_file_name(filled(as_text(path), row)) for path in self.inputs)
+        spec = spec_for(spec_as_sent(self.spec(), row), row)
+        inputs = tuple(row_path(as_sent(as_text(path), row), row) for path in self.inputs)
         own: dict[str, Any] = {
             "command": spec.command,
             "env": spec.env,
@@ -176,7 +185,7 @@ def read_job_file(path: Path) -> JobFile:
         if results_named(given):
             return given
         # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
-        return os.path.join(path.parent, os.path.expanduser(as_file_name(given)))
+        return from_folder(path.parent, os.path.expanduser(as_file_name(given)))
 
     settings = structs.asdict(job)
     settings["inputs"] = tuple(map(found, job.inputs))

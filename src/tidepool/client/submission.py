@@ -16,7 +16,6 @@ from tidepool.client.inputs import (
     data_sources,
     is_numbered,
     jobs_in_data,
-    listed,
     templates_of,
 )
 from tidepool.client.progress import Progress
@@ -27,7 +26,7 @@ from tidepool.files.pack import Packed, pack_inputs
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
-from tidepool.model.rows import spec_for
+from tidepool.model.rows import spec_as_sent, spec_for
 from tidepool.model.spec import DATA_ENTRY, VM, Bundle, Excerpt, JobSpec
 
 
@@ -45,7 +44,6 @@ class Uploads:
         data: Sequence[Path | str],
         guest_software: Path | str | None,
     ) -> JobSpec:
-        inputs, data = listed(inputs), listed(data)
         if spec.each is not None and not isinstance(spec.each, Bundle):
             each, spec = spec.each, replace(spec, each=None)
         if image := container_named(spec):
@@ -66,12 +64,13 @@ class Uploads:
             check_spec(spec := replace(spec, software=self.done[-1]))
         spec = replace(spec, data=spec.data | self._data(spec, sources, guest_software))
         if table:
+            spec = spec_as_sent(spec, {name for row in table.rows for name in row})
             spec = replace(spec, each=self._upload(plan.packed_table(table)), array=len(table.rows))
         spec = replace(spec, excerpts=(*spec.excerpts, *plan.upload_excerpts(self._upload)))
         return replace(spec, inputs=self._upload(pack_inputs(plan.shared))) if plan.shared else spec
 
     def for_rerun(self, inputs: Inputs, table: Table | None) -> tuple[Excerpt, ...]:
-        return InputPlan(listed(inputs), table, self._scratch, is_rerun=True).upload_excerpts(self._upload)
+        return InputPlan(inputs, table, self._scratch, is_rerun=True).upload_excerpts(self._upload)
 
     def _data(
         self, spec: JobSpec, sources: dict[str, Path], guest_software: Path | str | None

@@ -8,12 +8,12 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from difflib import get_close_matches
-from itertools import islice
+from itertools import islice, tee
 from pathlib import Path
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import MAX_ARRAY
-from tidepool.model.rows import Row, is_name, names_in
+from tidepool.model.rows import Row, may_be_a_column, names_in
 
 MAX_FILE_BYTES = 256 << 20
 SEPARATORS = ",\t;"
@@ -59,7 +59,7 @@ class Table:
         columns = list(dict.fromkeys(name for row in self.rows for name in row))
         names = dict.fromkeys(name for template in templates for name in names_in(template))
         for name in names:
-            if name not in columns and (is_name(name) or _close(name, columns)):
+            if name not in columns and (may_be_a_column(name) or _close(name, columns)):
                 known = ", ".join(map(repr, columns[:30]))
                 hint = f"Did you mean {{{close}}}? " if (close := _close(name, columns)) else ""
                 raise _invalid(
@@ -94,9 +94,7 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
             )
         if len(columns) > 1 and [cell.strip() for cell in cells] == columns:
             raise _invalid(f"{place} repeats the header. Delete it.")
-        table.rows.append(
-            {name: cell.strip(" \xa0") for name, cell in zip(columns, cells, strict=False) if name}
-        )
+        table.rows.append({name: cell for name, cell in zip(columns, cells, strict=False) if name})
     table.number_rows(templates)
     used = table.require_columns(templates)
     if start > find_header(text, path, lambda _: 0)[1]:
@@ -150,15 +148,17 @@ def text_of(path: Path | str) -> str:
 def records(
     text: str, separator: str, path: Path | str, strict: bool = True
 ) -> Iterator[tuple[int, list[str]]]:
-    """Those that are not blank, each with the line that it starts on."""
-    reader = csv.reader(
-        io.StringIO(text, newline=None), delimiter=separator, skipinitialspace=True, strict=strict
-    )
+    """Those that are not blank, each with the line that it starts on. Only quotes keep outer spaces."""
+    lines, again = tee(io.StringIO(text, newline=None))
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=strict)
+    cell = re.compile(rf'(?: *("(?:[^"]|"")*+"))?[^{re.escape(separator)}]*.?', re.DOTALL)
     line = 1
     try:
         for cells in reader:
+            written = "".join(islice(again, reader.line_num + 1 - line))
             if any(map(str.strip, cells)):
-                yield line, cells
+                quoted = zip(cells, cell.findall(written), strict=False)
+                yield line, [each if is_quoted else each.strip(" \xa0") for each, is_quoted in quoted]
             line = reader.line_num + 1
     except csv.Error as error:
         if strict:

@@ -1,7 +1,7 @@
 """The rows of a sweep, and how `{column}` takes a row's value. A value is never read as anything but text."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -18,6 +18,31 @@ PAGE_ROWS = 250  # in each part of a table's bundle
 # `{{name}}` stands for `{name}` itself, and `${name}` is left to the shell.
 _BRACES = re.compile(r"\{\{([^{}]+)\}\}|(?<!\$)\{([^{}]+)\}")
 is_name = re.compile(r"[^\W\d][\w-]*").fullmatch
+_HEADING = re.compile(r"(?!(?:printf?|exit|next|getline|return)\b|.*\.\.)[\w%#][\w .%#°/^?()\[\]-]*(?<! )")
+
+
+def may_be_a_column(text: str) -> bool:
+    """As `dose (mg)` or `2020` may. A range, a count of repeats or a program for awk may not."""
+    return bool(is_name(text) or (_HEADING.fullmatch(text) and not re.fullmatch("[0-9]{1,3}", text)))
+
+
+def as_sent(template: str, columns: Collection[str]) -> str:
+    """`filled` leaves such braces alone unless they name a column, so their doubling is undone beforehand."""
+
+    def single(found: re.Match[str]) -> str:
+        is_kept = not found[1] or found[1] in columns or is_name(found[1]) or not may_be_a_column(found[1])
+        return found[0] if is_kept else found[0][1:-1]
+
+    return _BRACES.sub(single, template)
+
+
+def spec_as_sent(spec: JobSpec, columns: Collection[str]) -> JobSpec:
+    return replace(
+        spec,
+        command=tuple(as_sent(word, columns) for word in spec.command),
+        env={name: as_sent(value, columns) for name, value in spec.env.items()},
+        results=tuple(as_sent(each, columns) for each in spec.results),
+    )
 
 
 def names_in(template: str) -> Iterator[str]:

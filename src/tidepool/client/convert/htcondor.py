@@ -75,8 +75,11 @@ _WORD = re.compile(r"(?:'(?:[^']|'')*'|[^\s'])+")
 def convert(conversion: Conversion) -> None:
     queues = read_queues(conversion)
     jobs = [_job(queue, variables) for queue in queues for variables in queue.jobs]
-    pattern = _job(queues[0], {name: marked(name) for name in queues[0].jobs[0]})
-    if not (sweep := sweep_of(jobs, [each for queue in queues for each in queue.jobs], pattern, "process")):
+    variables = [each for queue in queues for each in queue.jobs]
+    numbers = list(map(str, range(len(jobs))))
+    counters = [name for name in ("process", "procid") if [e.get(name) for e in variables] == numbers] or [""]
+    pattern = _job(queues[0], {n: marked(counters[0] if n in counters else n) for n in variables[0]})
+    if not (sweep := sweep_of(jobs, variables, pattern, counters[0])):
         advice = "Convert each kind from a file of its own."
         raise conversion.refusal(
             queues[-1].line, f"Its jobs differ in their number of files or variables. {advice}"

@@ -15,6 +15,8 @@ from tidepool.model.units import exact_size, parse_size
 _TASK = "SLURM_ARRAY_TASK_ID"
 _IDS = dict.fromkeys(("SLURM_JOB_ID", "SLURM_JOBID"), "$TIDEPOOL_JOB")
 _IDS["SLURM_ARRAY_JOB_ID"] = "${TIDEPOOL_JOB%.*}"
+# From these and the job's id, MPI and its like conclude that Slurm has started their processes.
+_SIGNS_OF_SRUN = ("SLURM_NTASKS",)
 _SHORT = {"J": "job-name", "t": "time", "c": "cpus-per-task", "n": "ntasks", "N": "nodes", "a": "array"}
 _SHORT |= {"o": "output", "e": "error", "d": "dependency", "G": "gpus", "C": "constraint", "p": "partition"}
 _COUNTS = ("cpus-per-task", "ntasks", "ntasks-per-node", "tasks-per-node")
@@ -52,7 +54,8 @@ def convert(conversion: Conversion) -> None:
     command = [*map(str.strip, interpreter or ["bash"]), f"./{conversion.path.name}"]
     known = script.finish()
     named = {name for _, line in body for name in re.findall(r"\bSLURM\w+", line)}
-    named.add("SLURM_CPUS_PER_TASK")  # which programs read too
+    named.update(name for name in known if name not in _SIGNS_OF_SRUN)  # programs read them too
+    named.update(["SLURM_ARRAY_JOB_ID"] * ("SLURM_ARRAY_TASK_COUNT" in known))
     script.env |= {name: value for name, value in known.items() if name in named}
     if computed := script.computed | {name: value for name, value in _IDS.items() if name in named}:
         command = ["sh", "-c", " ".join([*map("=".join, computed.items()), "exec", shlex.join(command)])]
@@ -106,6 +109,7 @@ class _Script:
         if tasks:
             known |= {"ARRAY_TASK_COUNT": len(tasks), "ARRAY_TASK_MIN": tasks[0], "ARRAY_TASK_MAX": tasks[-1]}
             step = tasks[1] - tasks[0] if len(tasks) > 1 else 1
+            known["ARRAY_TASK_STEP"] = step
             if tasks == list(islice(range(tasks[0], tasks[-1] + 1, step), len(tasks))):
                 self.computed[_TASK] = f"$(({tasks[0]} + {f'{step} * ' * (step > 1)}TIDEPOOL_TASK))"
                 self._settings["array"] = len(tasks)

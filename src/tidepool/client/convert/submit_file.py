@@ -20,7 +20,6 @@ _QUEUE = re.compile(
 )
 _MACRO = re.compile(r"\$(\$|[A-Za-z_]*)\(([^()]*(?:\([^()]*\)[^()]*)*)\)")
 _SEPARATOR = re.compile(r"\s*,\s*|\s+")
-_ALIASES = {"procid": "process", "clusterid": "cluster", "itemindex": "row"}
 _DEEPEST = 16  # macros within macros
 
 
@@ -41,24 +40,25 @@ class Queue:
 
     def value(self, key: str, variables: Mapping[str, str], depth: int = 0) -> str:
         if key in variables:
-            return variables[key]
+            return self.expand(Statement(self.line, variables[key]), variables, depth)
         return self.expand(self.statements[key], variables, depth) if key in self.statements else ""
 
     def expand(self, statement: Statement, variables: Mapping[str, str], depth: int = 0) -> str:
         def replacement(macro: re.Match[str]) -> str:
             function, inside = macro[1].upper(), self.expand(Statement(line, macro[2]), variables, depth + 1)
             name, *extra = (each.strip() for each in re.split("[:,]", inside, maxsplit=1))
-            self.used.add(key := _ALIASES.get(name.lower(), name.lower()))
+            self.used.add(key := name.lower())
             if function == "ENV":
                 self.conversion.remark(line, f"{macro[0]!r} has the value that it has here and now.")
                 return os.environ.get(name, "".join(extra))
             if key in variables or key in self.statements:
-                if (value := _applied(function, self.value(key, variables, depth + 1), *extra)) is not None:
+                plain = self.value(key, variables, depth + 1) or ("" if function else "".join(extra))
+                if (value := _applied(function, plain, *extra)) is not None:
                     return value
             elif not function:
                 if extra or key == "dollar":
                     return extra[0] if extra else "$"
-                value = "0" if key == "cluster" else ""
+                value = "0" if key in ("cluster", "clusterid") else ""
                 self.conversion.remark(line, f"{macro[0]!r} is not known here, and became {value!r}.")
                 return value
             if "\0" not in "".join(variables.values()):  # or it may work for real values
@@ -110,17 +110,18 @@ def _logical_lines(lines: list[str]) -> Iterator[Statement]:
 def _add_jobs(queue: Queue, statement: re.Match[str], lines: Iterator[Statement], first: int) -> None:
     count = queue.expand(Statement(queue.line, statement["count"] or "1"), {})
     names = re.findall(r"\w+", (statement["names"] or "").lower()) or ["item"]
-    items = _items(queue, statement, lines) if statement["how"] else [""]
+    items = list(enumerate(_items(queue, statement, lines) if statement["how"] else [""]))
     if statement["slice"]:
         items = items[slice(*(int(each) if each else None for each in statement["slice"].split(":")))]
     if not (re.fullmatch("[0-9]{1,9}", count) and 0 < int(count) * len(items) <= MAX_ARRAY - first):
         raise queue.conversion.refusal(queue.line, f"It must make from 1 to {MAX_ARRAY:,} jobs.")
-    for row, item in enumerate(items):
+    for row, item in items:
         values = _SEPARATOR.split(item, maxsplit=len(names) - 1) if len(names) > 1 else [item]
         own = dict.fromkeys(names, "") | dict(zip(names, values, strict=False))
         for step in range(int(count)):
-            numbers = {"process": str(first + len(queue.jobs)), "step": str(step), "row": str(row)}
-            queue.jobs.append(numbers | own)
+            process = first + len(queue.jobs)
+            numbers = {"process": process, "procid": process, "step": step, "row": row, "itemindex": row}
+            queue.jobs.append({k: str(n) for k, n in numbers.items() if k not in queue.statements} | own)
 
 
 def _items(queue: Queue, statement: re.Match[str], lines: Iterator[Statement]) -> list[str]:

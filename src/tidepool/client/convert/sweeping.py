@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
-from tidepool.model.rows import Row, filled, is_name, names_in
+from tidepool.model.rows import Row, as_sent, filled, may_be_a_column, names_in
 
 _MARKED = re.compile("\0([^\0]+)\0")
 _TASK = "task"
@@ -61,7 +61,9 @@ def sweep_of(
     def template(place: str, first: str) -> str:
         for guess in (first, guesses.get(place, first)):
             found = _template(guess, names)
-            if all(filled(found, row) == own[place] for row, own in zip(rows, texts, strict=True)):
+            if all(
+                filled(as_sent(found, row), row) == own[place] for row, own in zip(rows, texts, strict=True)
+            ):
                 return found
         column = place + "_" * any(place in row for row in rows)
         for row, own in zip(rows, texts, strict=True):
@@ -78,7 +80,7 @@ def sweep_of(
         if any(_TASK in names_in(path) for path in (*sweep.inputs, *sweep.results)):
             return vars(sweep) | {"array": len(jobs)}
         return vars(_numbered_by_shell(sweep)) | {"array": len(jobs)}
-    return vars(sweep) | {"each": [{name: row[name] for name in columns} for row in rows]}
+    return vars(sweep) | {"each": [{name: row.get(name, "") for name in columns} for row in rows]}
 
 
 def in_shell(words: Sequence[str], redirection: str = "") -> list[str]:
@@ -86,13 +88,13 @@ def in_shell(words: Sequence[str], redirection: str = "") -> list[str]:
 
 
 def _template(text: str, names: Mapping[str, str]) -> str:
-    escaped = re.sub(r"(?<!\$)\{([^{}]+)\}", lambda m: f"{{{m[0]}}}" if is_name(m[1]) else m[0], text)
+    escaped = re.sub(r"(?<!\$)\{([^{}]+)\}", lambda m: f"{{{m[0]}}}" if may_be_a_column(m[1]) else m[0], text)
     return _MARKED.sub(lambda m: f"{{{names.get(m[1], m[1])}}}", escaped)
 
 
 def _numbered_by_shell(sweep: Job) -> Job:
     """An array that names `{task}` in no path is not a sweep."""
-    job = sweep.changed(lambda _, text: filled(text, {_TASK: "\0"}))
+    job = sweep.changed(lambda _, text: filled(as_sent(text, ()), {_TASK: "\0"}))
     varying = [f"{name}={value}" for name, value in job.env.items() if "\0" in value]
     words = (
         '"$TIDEPOOL_TASK"'.join(part and shlex.quote(part) for part in word.split("\0")) or "''"
