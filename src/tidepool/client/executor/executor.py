@@ -1,6 +1,5 @@
 """`concurrent.futures` on a pool."""
 
-import os
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -13,9 +12,7 @@ from tidepool.client.client import Client
 from tidepool.client.config import ClientConfig
 from tidepool.client.executor.batching import Call
 from tidepool.client.executor.dispatcher import Dispatcher
-from tidepool.client.executor.own_modules import OwnModules
-from tidepool.client.executor.parcels import Packing
-from tidepool.client.executor.settings import library_settings
+from tidepool.client.executor.pickling import pickled
 from tidepool.client.session import Session
 
 Arguments = ParamSpec("Arguments")
@@ -51,7 +48,6 @@ class Executor(futures.Executor):
         session = Session(self._client, "an Executor", spec)
         self._dispatcher = Dispatcher(session, python, max_workers or sys.maxsize)
         self._has_ended = threading.Event()
-        self._process = os.getpid()  # a forked child has no dispatcher to wait for
         _open.add(self)
         threading.Thread(target=self._run, name="tidepool-executor", daemon=True).start()
 
@@ -62,8 +58,9 @@ class Executor(futures.Executor):
         self._dispatcher.require_open()
         function = fn if isinstance(fn, _Function) else _Function(fn, self._software)
         try:
-            arguments = Packing(function.packing.own, (args, kwargs), function.packing)
-            call = Call(function.kind, function.name, function.packing.packed, arguments.packed)
+            call = Call(
+                function.kind, function.name, function.pickled, pickled((args, kwargs), self._software)
+            )
         except Exception as error:
             (failed := futures.Future[Result]()).set_exception(error)
             return failed
@@ -88,8 +85,6 @@ class Executor(futures.Executor):
 
     def _end_after(self, error: BaseException | None) -> None:
         """Ctrl-C ends running calls too, as it does those of local processes."""
-        if self._process != os.getpid():
-            return
         if isinstance(error, KeyboardInterrupt):
             self._dispatcher.close(cancel=True, error=futures.BrokenExecutor("It was interrupted."))
             self._has_ended.wait()
@@ -119,8 +114,8 @@ class _Function:
         return self._function(*args)
 
     @cached_property
-    def packing(self) -> Packing:
-        return Packing(OwnModules(self._software), (self._function, library_settings()))
+    def pickled(self) -> bytes:
+        return pickled(self._function, self._software)
 
 
 def _finish_before_exit() -> None:
