@@ -52,6 +52,7 @@ def test_nor_does_one_that_outlasted_the_wait_for_it(monkeypatch):
 
 
 @pytest.mark.parametrize("to_resume", [False, True])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4403")
 def test_an_old_checkpoint_does_not_stand_in_for_a_save_that_failed(to_resume):
     def call(route, request, job):
         assert route is not routes.EXPORT

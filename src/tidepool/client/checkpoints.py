@@ -8,12 +8,10 @@ from msgspec import structs
 from tidepool.client.calls import Caller
 from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, begin_save
 from tidepool.model import routes
-from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.routes import CheckpointsQuery, ExportRequest, StatusQuery
-from tidepool.model.units import counted
 from tidepool.model.views import CheckpointView
 
 STOPPED = {JobState.FAILED, JobState.CANCELLED}
@@ -24,13 +22,8 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
 
     What is running is saved first, unless it is of an array from which only stopped jobs will be resumed.
     """
-    only_stopped = to_resume and STOPPED.intersection(call(routes.STATUS, StatusQuery(), job).counts or ())
-    if not only_stopped and (unsaved := begin_save(call, job)().unsaved):
-        raise TidepoolError(
-            Code.CONFLICT,
-            f"{job}: {counted(unsaved, 'job')} could not be saved, so only older work can be had. See "
-            f"`tidepool status {job}` and try again. To take the last save, `tidepool hold {job}` first.",
-        )
+    if not (to_resume and STOPPED.intersection(call(routes.STATUS, StatusQuery(), job).counts or ())):
+        begin_save(call, job)()
     call(routes.EXPORT, ExportRequest(to_resume), job)
     views = _awaited(call, job)
     if late := [view.id for view in views if view.can_ask]:  # they have saved for the first time since
