@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from drills.chaos.agent import Agent
 from drills.chaos.layout import SLOT, Desktop
 from drills.chaos.program import Program, digest_of
-from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.host.core import events
@@ -305,7 +304,6 @@ def test_a_copy_leaves_a_host_where_it_takes_the_room_for_a_snapshot(whose):
     pool.until_saved(job)
 
 
-@pytest.mark.xfail(strict=True, raises=Broken, reason="bug 3053: a host is believed 10 s after the order")
 def test_a_late_order_to_give_up_a_copy_costs_no_named_holder_its_copy(monkeypatch):
     def delay(agent, order):
         if agent is third.agent and isinstance(order, News) and (order.is_surplus or delayed):
@@ -328,3 +326,4 @@ def test_a_late_order_to_give_up_a_copy_costs_no_named_holder_its_copy(monkeypat
     pool.run(60)
     obey(third.agent, delayed[0])
     pool.run(10)
+    assert third in pool.holders(job) and third.disk.written

@@ -77,6 +77,7 @@ class Holding(Message, frozen=True):
     lost_save: CommittedSave | None = None  # of one of `copies`, if a recovered ledger has only earlier ones
     disk: int = 0  # that `copies` take
     largest: int = 0  # the disk that one of them would take alone. A host of 0.4.0 does not say.
+    recall: str | None = None  # the latest `Ask.recall` that it has obeyed. None from a host of 0.5.0.
 
     @property
     def disk_for_one(self) -> int:
@@ -204,6 +205,7 @@ class News(Message, frozen=True):
     stamp: Stamp
     is_surplus: bool = False  # the holders that it names have vouched, and this host's disk is wanted
     may_return: bool = False  # a broker that was given up may have its record: stop it, but keep its copies
+    seen: tuple[RunId, int] | None = None  # with `is_surplus`: the `Holding` by which that was decided
 
 
 class Prepare(Message, frozen=True):
@@ -323,6 +325,7 @@ class Ask(Message, frozen=True):
     """Send your holding of this job, even if it is empty."""
 
     job: JobId
+    recall: str = ""  # if set, every `News.is_surplus` decided so far is void, whenever it may arrive
 
 
 class AskTail(Message, frozen=True):

@@ -273,8 +273,10 @@ class Job:
         self.deadline = inf
         self.asked_remote_at = -inf
         self.shed_at = -inf  # when a host was last told to give up a surplus copy
-        self.shedding: dict[Host, Checkpoint] = {}  # who was told so, and has not yet said that it is gone
-        self.inherited: Checkpoint | None = None  # of which an earlier controller may have told any host so
+        self.shedding: dict[Host, Checkpoint] = {}  # who was told so
+        self.inherited = record.checkpoint  # of which another controller may have told any host so
+        self.recall = ""  # made since the last such order, or empty. See `Ask`.
+        self.recalled_at: dict[Host, float] = {}
         self.refused_export: set[Host] = set()
         self.watched: dict[Host, None] = {}  # hosts whose coming or going matters to it
         self.greeted_by: tuple[Host, ...] = ()  # they are told its record when it is next looked at

@@ -41,12 +41,9 @@ class Records:
         ours = {news.record.id for news in everything}
         for job in [job for job in state.jobs.values() if job.id not in ours]:
             self._forget(job)
-        inherited = ours - state.jobs.keys()
         for news in everything:
             self.take(news)
         for job in state.jobs.values():
-            if job.id in inherited:
-                job.inherited, job.shed_at = job.record.checkpoint, state.clock.now
             job.changing = False
             self._reconciler.reconsider_move(job)
             state.invite(job)
@@ -79,8 +76,6 @@ class Records:
         """Learn from a host's report, and tell it the record if it seems not to know it."""
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
-        if host in job.shedding and job.shedding[host] not in holding.copies:
-            del job.shedding[host]
         behind = not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY
@@ -127,6 +122,7 @@ class Records:
         run, now = job.run, state.clock.now
         if record.checkpoint != old.checkpoint:
             job.save.committed(now)
+            job.shedding, job.recalled_at = {}, {}
             run.trial_failed, job.errors = False, 0
             state.health.saved(job)
         if old.state is JobState.HELD and record.state is not JobState.HELD:

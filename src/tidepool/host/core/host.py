@@ -240,8 +240,8 @@ class HostCore:
             case News(record=record):
                 if record:
                     share.learn(record)
-                    if event.is_surplus:
-                        share.give_up_surplus(record)
+                    if event.is_surplus and event.seen and event.seen[0] == self.run:
+                        share.give_up_surplus(record, event.seen[1])
                 else:
                     share.remove_instance()
                     share.copies.clear(only_drafts=event.may_return)
@@ -261,6 +261,8 @@ class HostCore:
             case Abort():
                 share.copies.cancel(event.id)
             case Ask():
+                if event.recall:
+                    share.recall, share.recalled_at = event.recall, self._sequence
                 share.must_report = True
             case Persist():
                 share.must_report |= not share.copies.persist(event.checkpoint, self.would_write(0))
@@ -537,12 +539,21 @@ class HostCore:
         disk = share.copies.disk().kept
         largest = min(disk, max((share.copies.kept[each].size for each in on_disk), default=0))
         return Holding(
-            share.job, self.run, self._sequence, report, on_disk, in_memory, share.lost_save, disk, largest
+            share.job,
+            self.run,
+            self._sequence,
+            report,
+            on_disk,
+            in_memory,
+            share.lost_save,
+            disk,
+            largest,
+            share.recall,
         )
 
     def _share(self, job: JobId) -> Share:
         if job not in self._shares:
-            self._shares[job] = Share(self.name, job, self._effects)
+            self._shares[job] = Share(self.name, job, self._effects, self._sequence)
         return self._shares[job]
 
     def _with_instances(self) -> list[Share]:

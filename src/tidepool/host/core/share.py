@@ -9,13 +9,15 @@ from tidepool.model.job import CommittedSave, JobRecord
 
 
 class Share:
-    def __init__(self, host: HostName, job: JobId, effects: list[Effect]) -> None:
+    def __init__(self, host: HostName, job: JobId, effects: list[Effect], sequence: int) -> None:
         self.job = job
         self.record: JobRecord | None = None  # None until there is news; a holder needs none to keep a copy
         self.instance: Instance | None = None
         self.copies = Copies(host, job, effects)
         self.save: CommittedSave | None = None  # the latest that it has had on its disk
         self.must_report = False
+        self.recall = ""
+        self.recalled_at = sequence  # no report up to this one can be the ground for giving up a copy
         self.disk = DiskUse()  # as it was last counted
         self._host, self._effects = host, effects
         self._reported_instance: object = None
@@ -46,12 +48,12 @@ class Share:
         self.copies.prune(record)
         self.must_report |= self.lost_save is not None
 
-    def give_up_surplus(self, record: JobRecord) -> None:
+    def give_up_surplus(self, record: JobRecord, seen: int) -> None:
         saved = record.checkpoint
         instance = self.instance
         is_read = instance is not None and not (instance.is_runner and instance.phase is Phase.RUNNING)
         is_unneeded = record == self.record and self._host not in record.holders and not is_read
-        if saved and is_unneeded and self.copies.is_on_disk(saved):
+        if saved and is_unneeded and seen > self.recalled_at and self.copies.is_on_disk(saved):
             if instance:
                 instance.shared_disk = 0
             self.copies.drop(saved)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Ask, News, Persist
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Persist
 from tidepool.model.job import Checkpoint, JobState, beyond
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.policy.bandwidth import Priority
@@ -18,6 +18,7 @@ from tidepool.site.placement.disk import (
 from tidepool.site.placement.scoring import writes_are_dear
 from tidepool.site.reconcile.holders import HOLDERS, Holders
 from tidepool.site.reconcile.moves import leave_at
+from tidepool.site.reconcile.surplus import Surplus
 from tidepool.site.services.pacing import LATEST_SAVE
 from tidepool.site.state import CampusState
 
@@ -29,6 +30,7 @@ class Copies:
         self._state = state
         self._holders = holders
         self._transfers = transfers
+        self._surplus = Surplus(state)
 
     def save(self, job: Job, capture: Capture, runner: Host, priority: Priority) -> bool:
         """Bring the capture nearer to being saved. False if that cannot be done now."""
@@ -158,32 +160,8 @@ class Copies:
             is_cramped = disk_shared_with_copy(job, runner, holders) or lacks_disk_to_capture(job, runner)
             surplus += [runner] if is_cramped else []
         named = [host for host in holders if host.name in record.holders and host is not runner]
-        if (
-            surplus
-            and _span_two_labs(named)
-            and state.clock.reached(job.shed_at + state.tuning.recheck_seconds)
-        ):
-            job.shed_at = state.clock.now
-            for host in surplus:
-                state.order(host, News(job.id, record, state.stamp, is_surplus=True))
-                job.shedding[host] = checkpoint
-                # It must not be named while that is on its way. An older host keeps it, and says so.
-                holding = host.holdings[job.id]
-                host.holdings[job.id] = replace(
-                    holding, copies=tuple(c for c in holding.copies if c != checkpoint)
-                )
-                state.order(host, Ask(job.id))
-
-    def _may_have_shed(self, job: Job, checkpoint: Checkpoint, host: Host) -> bool:
-        """Its report may have crossed the order. One that is needed again is believed after a while.
-
-        An earlier controller's order can still be on its way only to a host of another campus.
-        """
-        is_doubted = not host.local and job.inherited == checkpoint and host.name not in job.record.holders
-        if job.shedding.get(host) != checkpoint and not is_doubted:
-            return False
-        answered_by = job.shed_at + self._state.tuning.recheck_seconds
-        return not (host in job.save.holders and self._state.clock.reached(answered_by))
+        if surplus and _span_two_labs(named):
+            self._surplus.shed(job, checkpoint, surplus)
 
     def _need_of_copies(self, job: Job, holders: list[Host]) -> Priority:
         """The background may never get a turn, so it will not do for a copy that must leave its host."""
@@ -285,12 +263,27 @@ class Copies:
     def _record_holders(
         self, job: Job, checkpoint: Checkpoint, found: list[Host], runner: Host | None
     ) -> None:
+        record, wanted = job.record, self._to_name(job, checkpoint, found, runner)
+        sure = [host for host in found if not self._surplus.may_yet_shed(job, checkpoint, host)]
+        if doubted := [host for host in wanted if host in found and host not in sure]:
+            for host in doubted:
+                if host in job.save.holders or host not in job.shedding or not _span_two_labs(sure):
+                    self._surplus.recall(job, host)
+            if not sure:
+                return
+            wanted = self._to_name(job, checkpoint, sure, runner)
+        names = tuple(host.name for host in wanted)
+        if set(names) != set(record.holders) or record.has_no_copy_left:
+            self._state.change(job, SetHolders(checkpoint, names))
+
+    def _to_name(
+        self, job: Job, checkpoint: Checkpoint, found: list[Host], runner: Host | None
+    ) -> list[Host]:
         record = job.record
         running = record.runner.host if record.runner else None
-        found = [host for host in found if not self._may_have_shed(job, checkpoint, host)] or found
         found = _unless_emptied(job, found) or found
         holders = [host for host in found if host.name != running]
-        at_home = [host for host in holders if host is not job.save.replica]
+        at_home = [host for host in holders if host is not job.save.replica or host in job.save.holders]
         if _span_two_labs(_counted(job, at_home, runner)):
             holders = at_home  # or each save would need a second write to name the replica
         staying = [host for host in _counted(job, holders, runner) if not _must_go(job, host)]
@@ -303,9 +296,7 @@ class Copies:
             holders += [host for host in found if host not in holders]
         # Those already named stay, or with more than fit the list could change for ever.
         holders.sort(key=lambda host: (host not in job.save.holders, host.name not in record.holders))
-        names = tuple(host.name for host in holders[:MOST_HOLDERS])
-        if set(names) != set(record.holders) or record.has_no_copy_left:
-            self._state.change(job, SetHolders(checkpoint, names))
+        return holders[:MOST_HOLDERS]
 
 
 def _span_two_labs(hosts: list[Host]) -> bool:

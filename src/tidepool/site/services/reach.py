@@ -13,14 +13,13 @@ from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
 
-from blake3 import blake3
-
 from tidepool.model.campuses import Campuses, allows
 from tidepool.model.host_messages import Rendezvous
 from tidepool.model.ids import Address, CampusName, LabName
 from tidepool.policy.links import Link, path
 from tidepool.site.clock import Clock
 from tidepool.site.fleet import Fleet, Host, Lab
+from tidepool.site.tokens import Tokens
 
 MEMORY_SECONDS = 1800.0  # then the direct way is tried again, which costs a transfer two seconds
 RELAY_MEMORY_SECONDS = 30.0
@@ -48,7 +47,7 @@ class Reach:
         self.walled: set[Lab] = set()  # two of its hosts that we cannot dial could not dial each other
         self._clock = clock
         self._fleet = fleet
-        self._tokens = blake3(repr(random.getstate()).encode())  # which uses up no draw
+        self._tokens = Tokens(random, clock.now)
         self._relays: dict[CampusName, Relay] = {}  # of the controller that serves each campus
         self._failed_at: dict[_Pair, dict[Relay | None, float]] = {}  # by hosts
         self._direct_at: dict[_Pair, float] = {}  # by places
@@ -111,8 +110,7 @@ class Reach:
             return None
         if way.relay is None and self._is_doubted(way.source, way.target):
             self._tried_at[_places(way.source, way.target)[-1]] = self._clock.now
-        self._tokens.update(b".")
-        return Rendezvous(self._tokens.hexdigest(16), way.relay.address if way.relay else None)
+        return Rendezvous(self._tokens.new(), way.relay.address if way.relay else None)
 
     def has_lost_relay(self, way: Way) -> bool:
         return way.relay is not None and way.relay not in self._relays_for(way)
