@@ -1,5 +1,8 @@
 """Jobs that wait for others. The harness checks after each step that a new leader would know the same."""
 
+import sys
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -163,3 +166,32 @@ def test_a_job_can_wait_for_many_single_jobs(pool):
     for parent in parents:
         finish(pool, parent)
     start(pool, child)
+
+
+@pytest.mark.parametrize("is_direct", [True, False])
+def test_a_rerun_cannot_wait_for_itself(pool, is_direct):
+    first = pool.submit()
+    child = pool.submit(after=(first,))
+    finish(pool, first, code=1)
+    request = RerunRequest(excerpts=(Excerpt(path="part", job=first if is_direct else child),))
+    refused(Code.CONFLICT, pool.core.admission.rerun, "ada", first, request)
+
+
+def test_requests_on_an_array_cost_no_more_for_each_of_its_jobs_that_is_waited_for(pool):
+    def count(frame, event, _):
+        lines[0] += 1
+        return count
+
+    size, lines = 2000, [0]
+    array = pool.submit(array=size)
+    child = pool.submit(after=tuple(f"{array}.{task}" for task in range(size - 500, size)))
+    for request in (pool.core.control.cancel, partial(pool.core.admission.rerun, request=RerunRequest())):
+        lines[0], before = 0, sys.gettrace()
+        sys.settrace(count)
+        try:
+            request("ada", array)
+        finally:
+            sys.settrace(before)
+        assert lines[0] < 100 * size
+        pool.flush()
+    assert code_of(pool, child) == "waiting_for_jobs"

@@ -232,6 +232,8 @@ class Admission:
         self._dependencies.require_parents(user, spec)
         self._dependencies.require_whole(spec, rerun_of)
         submission = replace(submission, spec=spec, is_waiting=bool(spec.parents))
+        if rerun_of:
+            self._dependencies.require_no_cycle(submission, rerun_of)
         require_offered(demand, self._directory)
         for bundle, owner in submission.uploads.items():
             self._storage.require_inputs(owner, bundle)
@@ -245,7 +247,7 @@ class Admission:
         if rerun_of is None:
             return Submitted(str(self._jobs.add(submission).number), count)
         family = self._jobs.add_rerun(submission, rerun_of)
-        self._dependencies.refresh(rerun_of.number)
+        self._dependencies.refresh(rerun_of.number, family.tasks)
         return Submitted(str(family.number), count)
 
     def _bound(self, submission: Submission) -> Submission:

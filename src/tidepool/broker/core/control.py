@@ -23,7 +23,7 @@ from tidepool.broker.core.schema import Sweep
 from tidepool.broker.core.storage import Storage
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId, UserName
+from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import VM
@@ -172,7 +172,7 @@ class Control:
         self._outbox.boundary()
         if record and left > 1:
             self._jobs.remove_task(family, record)
-            self._dependencies.refresh(family.number)
+            self._dependencies.refresh(family.number, [task_of(record.id)])
             return Affected(job, 1)
         self._jobs.remove_family(family)
         self._dependencies.refresh(family.number)

@@ -14,7 +14,8 @@ from tidepool.broker.core import transitions
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.parents import Parent
+from tidepool.broker.core.parents import Parent, ParentIndex
+from tidepool.broker.core.schema import Submission
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
@@ -33,7 +34,7 @@ class Dependencies:
         self._needs: dict[int, tuple[JobId, ...]] = {}  # by child: the parents that it still needs
         self._children: defaultdict[JobId, dict[int, None]] = defaultdict(dict)
         self._parents: dict[JobId, Parent] = {}
-        self._part_of: defaultdict[int, dict[JobId, None]] = defaultdict(dict)  # by submission: parents
+        self._index = ParentIndex()
         self._changed_parents: dict[JobId, None] = {}
         self._to_review: dict[int, None] = {}
         jobs.on_change = self._note_change
@@ -41,7 +42,7 @@ class Dependencies:
             self._note_change(family, ())
 
     def require_parents(self, user: UserName, spec: JobSpec) -> None:
-        """Only earlier submissions can be named, so there are no cycles."""
+        """Only earlier submissions can be named, so only a rerun could close a cycle."""
         read = set(spec.read_jobs)
         for name in spec.parents:
             family, record = self._jobs.owned(user, name)
@@ -58,6 +59,26 @@ class Dependencies:
                             f"{name} is an array. Name one of its jobs, as in job:{name}.0/{path[:80]}.",
                         )
                     self._jobs.owned(user, top)
+
+    def require_no_cycle(self, rerun: Submission, of: Family) -> None:
+        """A rerun stands for the jobs that it runs again, so it cannot wait for what waits for those."""
+        unseen = [(name, name) for name in rerun.spec.parents]  # each with the parent that leads to it
+        names, numbers, new = set(rerun.spec.parents), set[int](), Family.of(0, rerun) if unseen else None
+        while unseen:
+            name, first = unseen.pop()
+            parent = self._parents.get(name) or Parent(self._jobs, name)
+            if parent.has_succeeded():
+                continue
+            if of.number in parent.numbers and not all(map(parent.has_settled, parent.tasks_in(new))):
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"The rerun would wait for ever: it needs {first}, which cannot succeed before the rerun "
+                    "has. To use a failed job's file, fetch it and give it as an input.",
+                )
+            for number in sorted(set(parent.numbers) - numbers):
+                numbers.add(number)
+                unseen += [(each, first) for each in self._needs.get(number, ()) if each not in names]
+                names.update(self._needs.get(number, ()))
 
     def require_whole(self, spec: JobSpec, rerun_of: Family | None) -> None:
         """What is left of an array must not pass for all of it. A rerun may read what its first run did."""
@@ -87,9 +108,9 @@ class Dependencies:
 
     def require_removable(self, family: Family, only: JobRecord | None) -> None:
         """What failed can go, unless it is all that leads from a parent's name to its reruns."""
-        for name in self._part_of.get(family.number, ()):
+        for name in self._index.of(family.number, [task_of(only.id)] if only else None):
             parent = self._parents[name]
-            tasks = list(filter(parent.includes, [task_of(only.id)] if only else family.tasks))
+            tasks = [task_of(only.id)] if only else parent.tasks_in(family)
             is_link = family.number == parent.numbers[0] or bool(tasks and family.submission.reruns)
             if (only.id == name if only else is_link) or any(
                 map(parent.has_results_of, map(family.job_id, tasks))
@@ -100,9 +121,9 @@ class Dependencies:
                     f"{child} still needs {only.id if only else family.number}. Let it end, or cancel it.",
                 )
 
-    def refresh(self, number: int) -> None:
-        """That submission has gained a rerun, or lost jobs."""
-        for name in list(self._part_of.get(number, ())):
+    def refresh(self, number: int, tasks: Sequence[int] | None = None) -> None:
+        """Those jobs of that submission, or all of them, have gained a rerun or been removed."""
+        for name in self._index.of(number, tasks):
             self._unwatch(name)
             self._watch(name)
 
@@ -113,10 +134,8 @@ class Dependencies:
 
     def record_read_by(self, child: Family, job: JobId) -> JobRecord:
         if found := self._jobs.find(job):
-            for name in (
-                child.submission.gathered.keys() & self._part_of.get(int(submission_of(job)), {}).keys()
-            ):
-                if self._parents[name].has_results_of(job):
+            for name in self._index.of(int(submission_of(job)), [task_of(job)]):
+                if name in child.submission.gathered and self._parents[name].has_results_of(job):
                     return found[1]
         raise TidepoolError(Code.FORBIDDEN, f"Job {child.number} does not read {job[:80]}.")
 
@@ -160,10 +179,10 @@ class Dependencies:
             self._jobs.put(child, old, new)
 
     def _note_change(self, family: Family, ended: Sequence[int]) -> None:
-        for name in self._part_of.get(family.number, ()) if ended else ():
+        for name in self._index.of(family.number, ended) if ended else ():
             parent = self._parents[name]
             failed = parent.failed
-            parent.note_ends(ended)
+            parent.note_ends(ended if parent.is_array else parent.tasks)
             if parent.failed != failed or parent.has_succeeded():
                 self._changed_parents[name] = None
         submission = family.submission
@@ -188,14 +207,10 @@ class Dependencies:
     def _watch(self, name: JobId) -> None:
         parent = self._parents[name] = Parent(self._jobs, name)
         self._changed_parents[name] = None
-        for number in parent.numbers:
-            self._part_of[number][name] = None
+        self._index.add(parent)
 
     def _unwatch(self, name: JobId) -> None:
-        for number in self._parents.pop(name).numbers:
-            del self._part_of[number][name]
-            if not self._part_of[number]:
-                del self._part_of[number]
+        self._index.remove(self._parents.pop(name))
 
 
 def _read_whole(spec: JobSpec) -> set[JobId]:

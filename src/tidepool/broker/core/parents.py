@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 
+from tidepool.broker.core.family import Family
 from tidepool.broker.core.jobs import Jobs
 from tidepool.model.ids import JobId, submission_of, task_of
 from tidepool.model.job import JobState
@@ -23,17 +24,19 @@ class Parent:
 
     def __init__(self, jobs: Jobs, name: JobId) -> None:
         self._jobs, self.name = jobs, name
-        self.numbers = [int(submission_of(name))]  # of its submission, and of all reruns
+        self.numbers = [int(submission_of(name))]  # of its submission, and of the reruns of its tasks
         first = jobs.family(self.numbers[0])
         self._has_tasks = first.is_array if first else "." in name
         self.is_array = self._has_tasks and "." not in name
         self.tasks: Sequence[int] = first.tasks if first and self.is_array else [task_of(name)]
         self._reruns: defaultdict[int, list[int]] = defaultdict(list)  # by task
         for number in self.numbers:
-            if family := jobs.family(number):
-                self.numbers += family.submission.reruns
-                for task in family.tasks if number != self.numbers[0] else ():
-                    self._reruns[task].append(number)
+            family = jobs.family(number)
+            for rerun in family.submission.reruns if family else ():
+                if shared := self.tasks_in(jobs.family(rerun)):
+                    self.numbers.append(rerun)
+                for task in shared:
+                    self._reruns[task].append(rerun)
         self._succeeded = 0  # so many of its first tasks, at least
         self.failed: JobId | None = None if first else name  # one run that has no rerun
         if first and first.counts == {JobState.SUCCEEDED: len(first.tasks)}:
@@ -47,6 +50,16 @@ class Parent:
                 return
             if self.includes(task) and (run := self._decider(task)) and run[1] in UNSUCCESSFUL:
                 self.failed = run[0]
+
+    def tasks_in(self, run: Family | None) -> Sequence[int]:
+        """Of its submission, or of a rerun of that."""
+        if run is None:
+            return ()
+        return run.tasks if self.is_array else list(filter(run.has, self.tasks))
+
+    def has_settled(self, task: int) -> bool:
+        """So that no later run can stand for it."""
+        return (run := self._decider(task)) is not None and run[1] is JobState.SUCCEEDED
 
     def includes(self, task: int) -> bool:
         return self.is_array or task == self.tasks[0]
@@ -85,3 +98,36 @@ class Parent:
                 if state not in UNSUCCESSFUL:
                     break
         return run
+
+
+class ParentIndex:
+    """Finds the parents that a job is a run of, without looking at those of its array's other jobs."""
+
+    def __init__(self) -> None:
+        self._names: dict[
+            int, dict[int | None, dict[JobId, None]]
+        ] = {}  # by submission, and task if only one
+
+    def add(self, parent: Parent) -> None:
+        for number in parent.numbers:
+            self._names.setdefault(number, {}).setdefault(_only_task(parent), {})[parent.name] = None
+
+    def remove(self, parent: Parent) -> None:
+        for number in parent.numbers:
+            by_task, task = self._names[number], _only_task(parent)
+            del by_task[task][parent.name]
+            if not by_task[task]:
+                del by_task[task]
+            if not by_task:
+                del self._names[number]
+
+    def of(self, number: int, tasks: Sequence[int] | None = None) -> list[JobId]:
+        """With None, of all its tasks."""
+        if not (by_task := self._names.get(number)):
+            return []
+        keys = by_task if tasks is None else filter(by_task.__contains__, (None, *tasks))
+        return [name for key in keys for name in by_task[key]]
+
+
+def _only_task(parent: Parent) -> int | None:
+    return None if parent.is_array else parent.tasks[0]
