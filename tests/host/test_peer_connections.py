@@ -6,7 +6,7 @@ import os
 import secrets
 import signal
 import time
-from contextlib import AsyncExitStack, nullcontext
+from contextlib import AsyncExitStack, nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -322,3 +322,17 @@ async def test_reading_on_after_a_dropped_record_fails_again(hosts):
         with pytest.raises(ConnectionError, match="a record"):
             await far.receive(8)
     near.reset(), far.reset()
+
+
+@pytest.mark.parametrize("resets", [False, True])
+async def test_a_peer_is_unreachable_if_only_a_firewall_accepts_the_connection(hosts, monkeypatch, resets):
+    async def inspect(reader, writer):
+        with suppress(OSError):
+            await reader.read(1 if resets else -1)
+        writer.transport.abort()
+
+    monkeypatch.setattr(meetings, "ORDER_WAIT_SECONDS", 0.1)
+    async with await asyncio.start_server(inspect, "127.0.0.1", 0) as firewall:
+        peer = Peer("b", f"127.0.0.1:{firewall.sockets[0].getsockname()[1]}")
+        with pytest.raises(meetings.Unreachable):
+            await hosts[0].meetings.meet(peer, rendezvous(), leads=True)

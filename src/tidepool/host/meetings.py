@@ -52,6 +52,9 @@ class _Meeting:
     leads: bool
     line: asyncio.Future[SecureSocket] = field(default_factory=asyncio.Future)
     answers: int = 0  # connections that were accepted, and not by a stranger
+    has_spoken: bool = (
+        False  # the peer itself. A firewall may let a connection be made, and pass nothing on it.
+    )
 
 
 class Meetings:
@@ -80,7 +83,8 @@ class Meetings:
             if not meeting.line.done() and meeting.answers:
                 await asyncio.wait([meeting.line], timeout=ORDER_WAIT_SECONDS)
             if meeting.line.cancel():
-                raise ConnectionError("it did not come") if meeting.answers else Unreachable("no answer")
+                has_way = meeting.answers if rendezvous.relay else meeting.has_spoken
+                raise ConnectionError("it did not come") if has_way else Unreachable("no answer")
             line = meeting.line.result()
             self._was_relayed.put(peer.name, bool(rendezvous.relay))
             return line
@@ -119,6 +123,7 @@ class Meetings:
             meeting.answers += 1
             try:
                 async with self._secured(raw, meeting.peer.name) as (line, _):
+                    meeting.has_spoken = True
                     await line.send(meeting.token)
                     await _settle(meeting, line)
             except SSLError:  # private ranges overlap, so another machine may have that address here
@@ -150,6 +155,7 @@ class Meetings:
                     while key not in self._expected:
                         await self._ordered.wait()
                 self._expected[key].answers += 1
+                self._expected[key].has_spoken = True
                 await _settle(self._expected[key], line)
 
     @asynccontextmanager

@@ -1,6 +1,5 @@
 """Opens TCP connections that find a server from inside its NAT, and find out when they are dead."""
 
-import asyncio
 import socket
 
 import aiohttp
@@ -8,7 +7,8 @@ from aiohappyeyeballs import AddrInfoType, addr_to_addr_infos, start_connection
 from aiohttp.abc import ResolveResult
 
 from tidepool.model.ids import Address
-from tidepool.net.addresses import join_address, split_address
+from tidepool.net.addresses import join_address
+from tidepool.net.names import look_up
 
 NEXT_ADDRESS_SECONDS = 0.25
 UNACKNOWLEDGED_SECONDS = 4  # the peer's kernel acknowledges, however busy its process is
@@ -38,10 +38,10 @@ def outlast_cuts(line: socket.socket | None) -> None:
 
 async def places_of(address: Address) -> list[AddrInfoType]:
     """Where to dial it, the best first. A name is looked up each time, so a server can move under it."""
-    loop, places = asyncio.get_running_loop(), list[AddrInfoType]()
+    places = list[AddrInfoType]()
     for each in filter(None, (inside_addresses.get(address), address)):
         try:
-            places += await loop.getaddrinfo(*split_address(each), type=socket.SOCK_STREAM)
+            places += await look_up(each)
         except OSError:
             if not places:
                 raise

@@ -257,6 +257,8 @@ class Transfers:
         elif leg.is_chained and fault in _OF_ITS_FEED and (feed := self.of(job).get(leg.source)):
             feed.may_chain = False  # the fault may be its feed's, so nobody is blamed
         else:
+            if fault is TransferFault.BROKEN:
+                state.reach.broke(leg.way)
             sources = state.sources(job, shipment.checkpoint)
             state.health.transfer_failed(job, leg.source, shipment.target, fault, sources)
 

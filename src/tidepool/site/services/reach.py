@@ -8,6 +8,7 @@ Until then, two hosts of which neither seems able to dial the other are presumed
 one of their transfers, for which no job stands still, tries the direct way.
 """
 
+from collections import Counter
 from collections.abc import Hashable
 from math import inf
 from random import Random
@@ -23,6 +24,7 @@ from tidepool.site.tokens import Tokens
 
 MEMORY_SECONDS = 1800.0  # then the direct way is tried again, which costs a transfer two seconds
 RELAY_MEMORY_SECONDS = 30.0
+MANY_BREAKS = 3
 TRY_SECONDS = 10.0  # between direct tries for a pair of places, while it is not known how they end
 
 _Pair: TypeAlias = frozenset[Hashable]
@@ -52,6 +54,7 @@ class Reach:
         self._failed_at: dict[_Pair, dict[Relay | None, float]] = {}  # by hosts
         self._direct_at: dict[_Pair, float] = {}  # by places
         self._blocked_at: dict[_Pair, float] = {}
+        self._breaks = Counter[_Pair]()  # of direct transfers, since one arrived
         self._tried_at: dict[_Pair, float] = {}
         self._relayed_at: dict[tuple[LabName, CampusName], float] = {}
 
@@ -130,11 +133,19 @@ class Reach:
             self.walled.add(way.source.lab)
         return any(each not in failures for each in (None, *self._relays_for(way)))
 
+    def broke(self, way: Way) -> None:
+        """A firewall may cut connections only once they carry data. Then none ever gets through."""
+        if way.relay is None:
+            self._breaks[labs := _places(way.source, way.target)[0]] += 1
+            if self._breaks[labs] >= MANY_BREAKS:
+                self.failed(way)
+
     def worked(self, way: Way) -> None:
         source, target, relay, _ = way
         now, failures = self._clock.now, self._failed_at.get(frozenset((source, target)), {})
         failures.pop(relay, None)
         if relay is None:
+            del self._breaks[_places(source, target)[0]]
             self._direct_at.update(dict.fromkeys(_places(source, target), now))
             if source.lab is target.lab:
                 self.walled.discard(source.lab)
