@@ -92,3 +92,17 @@ def test_failures_on_one_host_do_not_keep_a_job_from_the_rest_of_its_lab_for_lon
     cancel(pool, blocker)
     pool.until(lambda: len(pool.starts(job)) > 8, 30)
     assert pool.starts(job)[8].machine is freed
+
+
+@pytest.mark.parametrize(("program", "runs"), [(Program(fail_chance=1.0), 2), (Program(starts=False), 7)])
+def test_a_failed_job_waits_for_a_busy_lab_and_does_not_repeat_where_it_failed(program, runs):
+    pool = Pool(grid("north", 3, 2))
+    others = [pool.saved_job() for _ in range(6)]
+    for other in others:
+        if pool.runner(other).desktop.lab == "north-a":
+            cancel(pool, other)
+    job = pool.submit(program)
+    pool.run(900)
+    pool.jobs_linger = False
+    pool.until_state(job, "failed", 400)
+    assert len(pool.starts(job)) <= runs

@@ -188,9 +188,10 @@ class Candidates:
         barred += state.named(job.run.reserved)
         if record.faults and state.health.bars_faults(job):
             barred += state.named(record.faults)
+        spent = state.health.spent_labs(job)
 
         def is_barred(host: Host) -> bool:
-            if host in barred or (is_move and state.health.bars_move(job, host)):
+            if host in barred or host.lab in spent or (is_move and state.health.bars_move(job, host)):
                 return True
             return no_better is not None and no_better(host)
 

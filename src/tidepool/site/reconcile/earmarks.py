@@ -82,7 +82,8 @@ class Earmarks:
         """The hosts on which it most nearly fits."""
         state, needs, saved = self._state, job.record.needs, job.record.checkpoint
         labs = labs_for(state, job.platform, state.fleet.home_labs)
-        free = (host for lab in labs if lab.closes > open_past for host in lab.free)
+        spent = state.health.spent_labs(job)
+        free = (host for lab in labs if lab.closes > open_past and lab not in spent for host in lab.free)
         suitable = [host for host in free if job.could_run_on(host)]
         if not suitable:
             return

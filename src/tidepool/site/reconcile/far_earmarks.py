@@ -34,7 +34,8 @@ def gather_afar(job: Job, waited: float, patience: float, open_past: float, stat
         if will_do(host) and (wanted := room_wanted(job, host, holders))
     }
     labs = labs_for(state, job.platform, state.fleet.other_labs)
-    labs = [lab for lab in labs if journey_seconds(state, job, holders, lab) < patience]
+    spent = state.health.spent_labs(job)
+    labs = [lab for lab in labs if lab not in spent and journey_seconds(state, job, holders, lab) < patience]
     for host in (host for lab in labs for host in lab.free):
         if len(kept) >= hosts_to_keep(waited, state):
             break

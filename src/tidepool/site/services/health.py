@@ -213,6 +213,19 @@ class Health:
         is_fresh = last is not None and not self._clock.reached(last.at + self._tuning.second_opinion_seconds)
         return is_fresh and self.has_untried_host(job) and not self.labs_to_return_to(job)
 
+    def spent_labs(self, job: Job) -> set[Lab]:
+        """Where one more failure would settle nothing, since another lab's word is awaited."""
+        record = job.record
+        has_exited = record.faults_until > 0 and bool(self._recorded(job, Kind.EXIT))
+        labs = {self._fleet.hosts[name].lab for name in record.faults}
+        if not (has_exited or (len(record.faults) >= PERSISTENT and len(labs) == 1)):
+            return set()
+        if self.labs_to_return_to(job):
+            return set()
+        useless = labs | self._closed_labs(job) | self._labs.keys()
+        hosts = (host for host in self._within_reach(job) if host.takes_more or self._failures(job))
+        return labs if any(host.lab not in useless for host in hosts) else set()
+
     def labs_to_return_to(self, job: Job) -> set[Lab]:
         """If it has failed at two different points, an upgrade may be going from lab to lab.
 
