@@ -6,8 +6,9 @@ from msgspec.structs import force_setattr, replace
 from drills.chaos import worker as workers
 from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_replicas import NORTH, SOUTH, plans, start_on_north
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import CampusPlan
+from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.views import ReleaseRequest
 
@@ -197,3 +198,65 @@ def test_a_heavy_job_among_hosts_that_lend_every_core_has_under_a_quarter_of_an_
     for _ in range(250):
         pool.run(10)
         assert (pool.status(job).draft_age_seconds or pool.status(job).at_risk_seconds) < 900
+
+
+def without_a_controller(pool, meanwhile):
+    [controller] = pool.controllers.values()
+    controller.process.kill()
+    meanwhile()
+    controller.start()
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_draft_outlasts_the_loss_of_its_runner_and_controller_together(pool, returns):
+    job = with_an_old_save(pool)
+    draft, runner = pool.oracle.records[job].draft, pool.runner(job)
+    without_a_controller(pool, runner.kill)
+    if returns:
+        runner.start()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin == draft
+
+
+def test_a_job_that_fails_while_its_controller_is_away_goes_on_from_its_draft(pool):
+    job = with_an_old_save(pool, retries=1)
+    draft, [worker] = pool.oracle.records[job].draft, pool.runner(job).agent.workers.values()
+    without_a_controller(pool, lambda: (worker.signal(Outcome(Cause.EXITED, 3)), pool.run(5)))
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin.number >= draft.number
+
+
+def test_the_last_capture_before_a_time_limit_waits_for_a_controller(pool):
+    job = with_an_old_save(pool, time_limit=4000.0)
+    pool.until(lambda: len(pool.starts(job)[0].lines) > 3800, 4000)
+    without_a_controller(pool, lambda: pool.run(220))
+    pool.until_state(job, "failed")
+    assert pool.oracle.records[job].saved.ran_seconds > 3800
+
+
+def test_an_agent_that_is_stopped_during_a_move_has_its_job_saved_first(pool, monkeypatch):
+    job = in_a_slow_move(pool, monkeypatch)
+    pool.runner(job).stop_agent()
+    pool.until(lambda: not pool.oracle.records[job].runner, 15)
+    assert pool.oracle.records[job].saved.ran_seconds > 90
+
+
+@pytest.mark.parametrize("waited", [10, 120])
+def test_an_agent_that_is_stopped_behind_a_first_replica_has_its_job_saved_first(waited):
+    pool = Pool((*NORTH, *SOUTH), plans(2 * MIB))
+    [job] = start_on_north(pool, replace(LONG, size=100 * MIB, delta_size=1000), checkpoint_every=None)
+    campus = pool.controllers["north-site"].core._campuses["north"]
+    pool.until(lambda: campus._reconciler.replicas.puts_off_saves(campus.state.jobs[job]), 600)
+    pool.run(waited)
+    pool.runner(job).stop_agent()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert lost_seconds(pool, job) < 10
+
+
+def test_the_last_save_before_a_lab_closes_allows_for_the_uplink():
+    stores = [Desktop(f"store{n}", "south", f"south-{n}", architecture="none") for n in range(2)]
+    north = CampusPlan("north", uplink=MIB, labs=(LabPlan("north-a", closes_at=7200),), daily_writes=10 * MIB)
+    pool = Pool((*grid("north", 1, 1), *stores), (north, CampusPlan("south")))
+    job = pool.saved_job(HEAVY, 600, checkpoint_every=None)
+    pool.run(7200 - pool.clock.now)
+    assert pool.status(job).at_risk_seconds < 300

@@ -323,6 +323,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     use: ResourceUse | None = None
     failed_restores: tuple[HostName, ...] = ()  # of its snapshot, since it was last saved, or held for them
     save_request: SaveRequest | None = None
+    draft_proposal: Proposal | None = None  # to save `draft` by, once its runner and controller are gone
 
     @property
     def pending_save(self) -> SaveRequest | None:

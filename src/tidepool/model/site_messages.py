@@ -33,6 +33,7 @@ class Draft(Message, frozen=True):
 
     checkpoint: Checkpoint
     age: float | None = None  # seconds since its safe point, if a peer has it
+    proposal: Proposal | None = None  # likewise
 
 
 class Claim(Message, frozen=True):

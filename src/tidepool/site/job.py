@@ -338,6 +338,12 @@ class Job:
             return min(self.save.safe_at, started_at + saved.ran_seconds)
         return self.save.safe_at
 
+    def work_in(self, capture: Capture) -> float:
+        """The seconds that saving it would keep, by its runner's clock."""
+        saved, proposal = self.record.saved, capture.proposal
+        is_own = saved is not None and saved.checkpoint.epoch == proposal.checkpoint.epoch
+        return proposal.ran_seconds - (saved.ran_seconds if saved and is_own else 0.0)
+
     @property
     def unprotected_since(self) -> float:
         """When the work began that is neither saved nor in a draft."""

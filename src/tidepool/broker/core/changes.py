@@ -28,6 +28,7 @@ from tidepool.model.job import (
     Outcome,
     Output,
     Placement,
+    Proposal,
     ResourceUse,
     Saved,
     SegmentReceipt,
@@ -112,9 +113,7 @@ class Changes:
             case Save():
                 return self._save(record, action)
             case Draft():
-                _check_is_next(record, action.checkpoint)
-                at = None if action.age is None else self._clock.wall - action.age
-                return replace(record, version=record.version + 1, draft=action.checkpoint, drafted_at=at)
+                return self._draft(record, action)
             case Claim():
                 return self._claim(record, spec, action)
             case SetHolders():
@@ -142,6 +141,24 @@ class Changes:
             case _:
                 assert_never(action)
 
+    def _draft(self, record: JobRecord, draft: Draft) -> JobRecord:
+        _check_is_next(record, draft.checkpoint)
+        at = None if draft.age is None else self._clock.wall - draft.age
+        kept = self._abridged(record, draft.proposal) if draft.proposal else None
+        return replace(
+            record, version=record.version + 1, draft=draft.checkpoint, drafted_at=at, draft_proposal=kept
+        )
+
+    def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
+        """With one receipt for each stream, so that the record stays small. None if it cannot be saved."""
+        try:
+            self._check_chain(record, beyond(record.output, proposal.receipts), proposal.output)
+        except RefusedError:
+            return None
+        steps = ((each, record.output.head(each), proposal.output.head(each)) for each in Stream)
+        receipts = (self._signer.segment(record.id, *step) for step in steps)
+        return replace(proposal, receipts=beyond(record.output, receipts))
+
     def _save(self, record: JobRecord, save: Save) -> JobRecord:
         proposal = save.proposal
         runner = _runner_of(record, proposal.checkpoint.epoch)
@@ -164,6 +181,7 @@ class Changes:
             trial=None,
             draft=None,
             drafted_at=None,
+            draft_proposal=None,
             saved=Saved(
                 proposal.checkpoint,
                 proposal.size,

@@ -267,7 +267,7 @@ class Copies:
         sure = [host for host in found if not self._surplus.may_yet_shed(job, checkpoint, host)]
         if doubted := [host for host in wanted if host in found and host not in sure]:
             for host in doubted:
-                if host in job.save.holders or host not in job.shedding or not _span_two_labs(sure):
+                if host in job.save.holders or not _span_two_labs(sure):
                     self._surplus.recall(job, host)
             if not sure:
                 return

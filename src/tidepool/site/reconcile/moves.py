@@ -1,8 +1,10 @@
 """Whether a healthy job should leave its host, and where it would be no better off."""
 
+from collections import Counter
 from math import inf
 from typing import NamedTuple
 
+from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName
 from tidepool.model.reasons import GAVE_ITS_SLOT
 from tidepool.site.fleet import Host
@@ -28,6 +30,17 @@ def leave_at(job: Job, host: Host, state: CampusState) -> float:
     return host.lab.closes - state.tuning.evacuate_seconds * (0.3 + 0.7 * job.turn)
 
 
+def stops_soon(job: Job, runner: Host, instance: InstanceReport, state: CampusState) -> bool:
+    """Its host makes a last capture only once the one before is answered, so none may be left lying now."""
+    if not runner.state.is_lent or (instance.proposal and instance.proposal.must_be_saved):
+        return True
+    limit, started_at = job.record.time_limit, job.run.started_at
+    if limit is None or started_at is None:
+        return False
+    lead = min(limit / 2, state.tuning.move_seconds)
+    return state.clock.reached(started_at + limit - job.record.ran_seconds - lead)
+
+
 def wanted_move(job: Job, runner: Host, state: CampusState) -> Move | None:
     clock, run, lab, tuning = state.clock, job.run, runner.lab, state.tuning
     if run.leaves_for:
@@ -45,7 +58,7 @@ def move_from_cut_off(job: Job, runner: Host, has_ended: bool, state: CampusStat
     """Such a host sends no output or results. It is awaited as long as one that is silent."""
     if runner.cut_off_since == inf or not (has_ended or job.record.saved):
         return None  # with nothing saved it would lose all its work, and it needs no broker yet
-    patience = state.tuning.trial_seconds(runner.cut_off_since - job.save.safe_at)
+    patience = state.tuning.trial_seconds(runner.cut_off_since - job.unsaved_since)
     if not state.detector.has_lacked_brokers(runner, patience):
         return None
     since = state.clock.now if job.run.move_after is None else job.run.move_after
@@ -68,7 +81,8 @@ def most_output(job: Job, runner: Host, state: CampusState) -> int:
     """That may wait on its host without delaying its last save. 0 until its time to leave has come."""
     if not state.clock.reached(leave_at(job, runner, state)):
         return 0
-    return max(1, int(state.tuning.recheck_seconds * min(link.outward.budget for link in runner.links[:2])))
+    to_vault = runner.links[:2] if state.fleet.has_broker else runner.links
+    return max(1, int(state.tuning.recheck_seconds * min(link.outward.budget for link in to_vault)))
 
 
 def needs_newer_save(job: Job, runner: Host, state: CampusState) -> bool:
@@ -99,11 +113,20 @@ def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
 
 
 def _save_before(stop: float, job: Job, runner: Host, state: CampusState) -> float:
-    """Early enough for all the lab's jobs to get a delta like its own out. So large ones go first."""
-    lab, delta = runner.lab, job.pace.delta_size or job.size
-    sent = state.tuning.last_save_margin * (lab.slots - lab.free_slots) * delta
-    crowd = min(sent / lab.link.outward.budget, state.tuning.evacuate_seconds)
-    alone = 3 * delta / runner.links[0].outward.budget + state.tuning.stay_seconds / 2
+    """Early enough for all that share its way to get a delta like its own out. So large ones go first."""
+    lab, delta, tuning = runner.lab, job.pace.delta_size or job.size, state.tuning
+    neighbours, wear = lab.slots - lab.free_slots, [host.wear for host in job.save.holders]
+    crossings = Counter(link for link in job.pace.route if link not in wear)
+    near = [each for host in (runner, *job.save.holders) for each in host.links[:2]]
+    of_labs = {link for each in near for link in (each.outward, each.inward)}
+    queues = [neighbours / lab.link.outward.budget] + [
+        (min(link.savers, neighbours) if link in of_labs else link.savers)
+        / link.budget  # other labs close too
+        for link in crossings
+    ]
+    crowd = min(tuning.last_save_margin * delta * max(queues), tuning.evacuate_seconds)
+    slowest = max((times / link.budget for link, times in crossings.items()), default=0.0)
+    alone = delta * max(3 / runner.links[0].outward.budget, slowest) + tuning.stay_seconds / 2
     return stop - alone - crowd * (0.3 + 0.7 * job.turn)
 
 

@@ -171,7 +171,7 @@ class Restoring:
             state.note(job, JobState.RESTORING, *reasons.on_trial(lost, host))
 
     def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
-        state, unsaved = self._state, lost.since - job.save.safe_at
+        state, unsaved = self._state, lost.since - job.unsaved_since
         patience = state.tuning.trial_seconds(unsaved)
         return (
             state.clock.reached(min(counted_from + min(unsaved, patience), lost.since + 2 * patience))

@@ -16,6 +16,7 @@ from tidepool.site.reconcile.moves import (
     last_save_due,
     move_from_cut_off,
     needs_newer_save,
+    stops_soon,
     wanted_move,
 )
 from tidepool.site.reconcile.replicas import Replicas
@@ -80,12 +81,13 @@ class Running:
         has_ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
         shown = JobState.FINISHING if has_ended else JobState.RUNNING
         is_at_work = bool(instance.epoch) and not has_ended
-        if has_ended or job.save.capture or job.record.pending_hold:
+        is_stopping = bool(job.record.pending_hold) or stops_soon(job, runner, instance, state)
+        if has_ended or job.save.capture or is_stopping:
             job.run.leaves_for = None
         # A move begins with a save, and would keep its slot for as long as there can be none.
         is_unsaved = instance.trouble or job.has_nowhere_to_save
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
-        move = wanted_move(job, runner, state) if may_move and not job.record.pending_hold else None
+        move = wanted_move(job, runner, state) if may_move and not is_stopping else None
         move = move_from_cut_off(job, runner, has_ended, state) or move
         if has_ended and not move:
             self._restoring.enter(job, RunPhase.FINISHING)
@@ -107,10 +109,10 @@ class Running:
         is_ready_to_move = move and saved and not job.save.capture and job.save.safe_at >= move.saved_after
         if job.run.candidate or job.run.leaves_for or is_ready_to_move:
             pass  # a save would undo the move, and wait for the links that it booked
-        elif is_at_work and not job.is_save_urgent and self._replicas.puts_off_saves(job):
+        elif is_at_work and not (job.is_save_urgent or is_stopping) and self._replicas.puts_off_saves(job):
             state.clock.again_in(state.tuning.retry_seconds)
         else:
-            self._saving.take(job, placement, runner, instance)
+            self._saving.take(job, runner, instance)
         if capture := job.save.capture:
             has_holders = self._saving.advance(job, capture, runner)
             if is_at_work and not job.changing and self._saving.wants_newer(job, capture):

@@ -8,6 +8,8 @@ may capture again, and the newer one takes its place in the queue. Nor does one 
 the way: it is shelved, so that the saved checkpoint can be repaired, and a newer capture may be smaller.
 """
 
+from math import inf
+
 from tidepool.model import job as ledger
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport
@@ -33,21 +35,20 @@ class Saving:
         self._pacer = pacer
         self._copies = copies
 
-    def take(self, job: Job, placement: ledger.Placement, runner: Host, instance: InstanceReport) -> None:
+    def take(self, job: Job, runner: Host, instance: InstanceReport) -> None:
         """Settle which capture is in hand, and what is to become of it, from a healthy runner's report."""
-        save, record = job.save, job.record
+        save = job.save
         save.rescued_since = None
-        if save.draft is None and instance.draft and instance.draft.checkpoint == record.draft:
-            save.draft = job.run.capture_of(instance.draft)  # an earlier controller made it
+        self._find_draft(job, instance)
         if save.is_of_draft and not self._can_save_draft(job, runner):
             save.stop()  # or it would hold up every later checkpoint
         if self.waits_for_repair(job, runner):
             return
-        if (proposal := instance.proposal) and (save.capture is None or self._may_be_replaced(job)):
-            checkpoint = proposal.checkpoint
-            if checkpoint.epoch == placement.epoch and checkpoint.number == record.next_number:
-                self._copies.withdraw(job)
-                self._begin(job, job.run.capture_of(proposal), runner)
+        if (proposal := _next_proposal(job, instance)) and (
+            save.capture is None or self._may_be_replaced(job)
+        ):
+            self._copies.withdraw(job)
+            self._begin(job, job.run.capture_of(proposal), runner)
         draft = save.capture if save.phase is SavePhase.DRAFTING else None
         if save.phase is SavePhase.IDLE and self._can_save_draft(job, runner):
             draft = save.draft
@@ -139,24 +140,56 @@ class Saving:
             save.stop()
             return False
         restore_has_begun = job.run.candidate is not None or job.record.trial is not None
-        if save.draft and not restore_has_begun and self._is_worth_rescuing(job, save.draft):
+        instance = job.instance_of(job.record.runner, runner) if job.record.runner else None
+        self._find_draft(job, instance)
+        last = _left_behind(job, instance) if instance and runner.in_touch else None
+        if last and not (save.capture and save.capture.proposal.checkpoint == last.checkpoint):
+            newer = job.run.capture_of(last)
+            if self._can_be_sent(job, newer, runner) or (state.detector.is_in_grace() and not save.capture):
+                save.begin(newer, SavePhase.REPLICATING)
+        if save.draft and not restore_has_begun and self._is_worth_rescuing(job, save.draft, runner):
             save.begin(save.draft, SavePhase.REPLICATING)
         if (capture := save.capture) is None:
             return False
         if save.rescued_since is None:
             save.rescued_since = state.clock.now if runner.in_touch else runner.since
-        is_late = restore_has_begun or state.clock.reached(save.rescued_since + capture.at - save.safe_at)
-        has_hope = self._can_be_sent(job, capture, runner) or state.detector.is_in_grace()
+        is_in_grace = state.detector.is_in_grace()
+        is_late = restore_has_begun or state.clock.reached(save.rescued_since + job.work_in(capture))
+        has_hope = self._can_be_sent(job, capture, runner) or is_in_grace
         can_be_saved = has_hope and not is_late and self._copies.save(job, capture, runner, Priority.RESTORE)
+        if not (can_be_saved or is_late) and is_in_grace and self._awaits_hosts(job, capture):
+            return True
         if can_be_saved and self._copies.crawls(job):  # and no quicker holder was found
             self._copies.withdraw(job)
-            save.draft, can_be_saved = None, False
+            save.rescued_since, can_be_saved = -inf, False  # so it is too late for another try
         if not can_be_saved:
             save.stop()  # a runner that returns lists it again
             return False
         if save.is_of_draft or state.detector.verdict(runner) is not Verdict.UNKNOWN:
             state.note(job, ledger.JobState.RESTORING, *reasons.rescuing(runner))
         return True
+
+    def _find_draft(self, job: Job, instance: InstanceReport | None) -> None:
+        """One that an earlier controller made."""
+        state, record, kept = self._state, job.record, job.record.draft_proposal
+        if job.save.draft:
+            return
+        if instance and instance.draft and instance.draft.checkpoint == record.draft:
+            job.save.draft = job.run.capture_of(instance.draft)
+        elif kept and kept.checkpoint == record.draft and record.drafted_at:
+            offset = state.clock.wall_offset if state.leader_offset is None else state.leader_offset
+            job.save.draft = Capture(kept, min(record.drafted_at - offset, state.clock.now))
+
+    def _awaits_hosts(self, job: Job, capture: Capture) -> bool:
+        """Unless all who had the capture were seen to go, hosts that are yet to call may make it savable."""
+        state, checkpoint = self._state, capture.proposal.checkpoint
+        had = [host for host in state.present.get(job.id, ()) if host.can_send(job.id, checkpoint)]
+        return any(host.in_touch for host in had) or not had
+
+    def _name_draft(self, job: Job, capture: Capture) -> None:
+        """A peer has it."""
+        age = max(0.0, self._state.clock.now - capture.at)
+        self._state.change(job, Draft(capture.proposal.checkpoint, age, capture.proposal))
 
     def _begin(self, job: Job, capture: Capture, runner: Host) -> None:
         can_wait = _is_staying(job, capture, runner) and job.save.wanted_since is None
@@ -179,7 +212,7 @@ class Saving:
             return  # a full disk would drop it from memory without a word, and be sent it again
         if peer and peer.can_send(job.id, checkpoint):
             if save.phase is SavePhase.DRAFTING:
-                self._state.change(job, Draft(checkpoint, max(0.0, self._state.clock.now - capture.at)))
+                self._name_draft(job, capture)
         elif peer and peer.takes_more and self._copies.send_draft(job, capture, runner, peer):
             return
         elif save.phase is SavePhase.DRAFTING and (
@@ -232,7 +265,7 @@ class Saving:
                 self._copies.send_draft(job, capture, runner, peer)
         peer = save.neighbour
         if peer and peer.can_send(job.id, checkpoint):
-            state.change(job, Draft(checkpoint, max(0.0, state.clock.now - capture.at)))
+            self._name_draft(job, capture)
         elif not self._copies.is_on_its_way(job, peer) and state.clock.reached(self._stale_at(job, capture)):
             state.change(job, Draft(checkpoint))
 
@@ -263,13 +296,26 @@ class Saving:
     def _can_save_draft(self, job: Job, runner: Host) -> bool:
         return job.save.draft is not None and self._can_be_sent(job, job.save.draft, runner)
 
-    def _is_worth_rescuing(self, job: Job, draft: Capture) -> bool:
+    def _is_worth_rescuing(self, job: Job, draft: Capture, runner: Host) -> bool:
         """If no newer capture got out, and saving it is quicker than doing its work again."""
         newer = job.save.capture
         if newer and self._state.sources(job, newer.proposal.checkpoint):
             return False
-        thinnest = min((link.budget for link in job.pace.route), default=0)
-        return HOLDERS * draft.proposal.delta_size < thinnest * (draft.at - job.save.safe_at)
+        route = job.pace.route or [link.outward for link in runner.links[:2]]  # a new controller has none
+        return HOLDERS * draft.proposal.delta_size < min(link.budget for link in route) * job.work_in(draft)
+
+
+def _next_proposal(job: Job, instance: InstanceReport) -> ledger.Proposal | None:
+    proposal, record = instance.proposal, job.record
+    place = proposal and (proposal.checkpoint.epoch, proposal.checkpoint.number)
+    return proposal if place == (record.epoch, record.next_number) else None
+
+
+def _left_behind(job: Job, instance: InstanceReport) -> ledger.Proposal | None:
+    """By an instance that has ended. A capture of its end is of no use once that end has been handed in."""
+    proposal, ending = _next_proposal(job, instance), instance.ending
+    is_needless = proposal and ending and proposal.end and proposal.end.cause is ending.outcome.cause
+    return None if is_needless else proposal
 
 
 def _neighbour_goes_first(job: Job) -> bool:
