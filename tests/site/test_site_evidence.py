@@ -145,7 +145,8 @@ def test_a_broken_lab_fails_no_job_that_saves_first():
         machine.start()
     job = pool.submit(checkpoint_every=1.0)
     fail_soon_after_each_save(pool, job, 60, lambda host: host.startswith("north-x"))
-    assert len(pool.starts(job)) > 2 and pool.status(job).state != "failed"
+    assert pool.oracle.records[job].faults and pool.status(job).state != "failed"
+    pool.finish(busy, job)
 
 
 def test_a_job_that_saves_and_then_fails_does_not_go_between_campuses_for_ever():
