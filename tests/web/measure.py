@@ -27,7 +27,7 @@ def median_ms(work, prepare=lambda: None):
 
 def measure_leader(pool):
     def answer():
-        return msgspec.json.encode(pool.core.surveyor.overview("admin"))
+        return msgspec.json.encode(pool.core.surveyor.overview("admin", for_admin=True))
 
     def scrape():
         return Reading.of(pool.core, Brokers("one", {"one": True}, [])).as_text()

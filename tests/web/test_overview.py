@@ -16,7 +16,7 @@ def core():
 
 def look(pool, user="ada"):
     pool.wait(FRESH_SECONDS)
-    return pool.core.surveyor.overview(user)
+    return pool.core.surveyor.overview(user, for_admin=pool.core.accounts.get(user).admin)
 
 
 def marks(overview):

@@ -130,8 +130,8 @@ class CommitLoop:
         """As `call`, but what it returns must not leave this process before `committed`."""
         if len(self._uncommitted) >= MAX_WAITING_CALLS:
             raise TidepoolError(Code.OVERLOADED, "The broker has too many requests waiting. Try again soon.")
-        self._core.require_running()
         try:
+            self._core.require_running()
             return self.apply(use)
         except TidepoolError:
             await self.committed()  # a refusal is also a fact about the ledger

@@ -45,6 +45,7 @@ class LoneLeader:
         self._peers = peers
         self._leadership = leadership
         self._is_new_start = True  # until the doubt that this raises is in the ledger
+        self._has_lost_files = False  # likewise
         self._first_brokers: set[str] = set()  # in the ledger as it was read
 
     async def run(self) -> NoReturn:
@@ -93,6 +94,8 @@ class LoneLeader:
                 core.trust.witness(last.read())
                 if self._is_new_start:
                     core.trust.begin(copied=self._origin.is_copy())
+                if self._has_lost_files:
+                    core.trust.void_receipts()
 
             self._peers.say("")
             leading = self._leadership.run(mirrors, prepare, last.write)
@@ -146,7 +149,7 @@ class LoneLeader:
     def _replace_with(self, records: list[Record]) -> None:
         create(self._storage.sqlite, records)
         self._origin.adopt()
-        self._is_new_start = True
+        self._is_new_start = self._has_lost_files = True
 
     async def _adopt(self) -> NoReturn:
         while True:
@@ -154,7 +157,7 @@ class LoneLeader:
             with suppress(TidepoolError, OSError):
                 await self._leadership.commit_loop().committed()
                 await asyncio.to_thread(self._origin.adopt)
-                self._is_new_start = False
+                self._is_new_start = self._has_lost_files = False
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _scrub(self, history: History) -> NoReturn:

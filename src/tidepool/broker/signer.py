@@ -28,11 +28,14 @@ class Signer:
     def __init__(self, pool_secret: bytes) -> None:
         self._secret = pool_secret
 
-    def segment(self, job: JobId, stream: Stream, before: Head, after: Head) -> SegmentReceipt:
-        return SegmentReceipt(stream, before, after, self._mac("segment", job, stream, before, after))
+    def segment(
+        self, job: JobId, stream: Stream, before: Head, after: Head, series: int = 0
+    ) -> SegmentReceipt:
+        mac = self._receipt_mac(series, "segment", job, stream, before, after)
+        return SegmentReceipt(stream, before, after, mac)
 
-    def results(self, job: JobId, bundle: Bundle) -> ResultsReceipt:
-        return ResultsReceipt(bundle, self._mac("results", job, bundle))
+    def results(self, job: JobId, bundle: Bundle, series: int = 0) -> ResultsReceipt:
+        return ResultsReceipt(bundle, self._receipt_mac(series, "results", job, bundle))
 
     def save(
         self,
@@ -72,11 +75,13 @@ class Signer:
             shown.mac, self._withdrawal_mac(shown.number, shown.kind, shown.name, shown.named_before)
         )
 
-    def made_segment(self, job: JobId, receipt: SegmentReceipt) -> bool:
-        return _same(receipt.mac, self.segment(job, receipt.stream, receipt.before, receipt.after).mac)
+    def made_segment(self, job: JobId, receipt: SegmentReceipt, series: int = 0) -> bool:
+        return _same(
+            receipt.mac, self.segment(job, receipt.stream, receipt.before, receipt.after, series).mac
+        )
 
-    def made_results(self, job: JobId, receipt: ResultsReceipt) -> bool:
-        return _same(receipt.mac, self.results(job, receipt.bundle).mac)
+    def made_results(self, job: JobId, receipt: ResultsReceipt, series: int = 0) -> bool:
+        return _same(receipt.mac, self.results(job, receipt.bundle, series).mac)
 
     def made_stamp(self, stamp: Stamp) -> bool:
         return _same(stamp.mac, self.stamp(stamp.sequence, stamp.term).mac)
@@ -85,8 +90,16 @@ class Signer:
         facts = ("withdrawal", number, kind, name)
         return f"{after}/{self._mac(*facts, after)}" if after else self._mac(*facts)
 
+    def _receipt_mac(self, series: int, *facts: object) -> str:
+        return f"{series}/{self._mac(*facts, series)}" if series else self._mac(*facts)
+
     def _mac(self, *facts: object) -> str:
         return blake3(msgspec.msgpack.encode(facts), key=self._secret).hexdigest(16)
+
+
+def is_of_series(receipt: SegmentReceipt | ResultsReceipt, series: int) -> bool:
+    """As far as it says itself."""
+    return (receipt.mac.rpartition("/")[0] or "0") == str(series)
 
 
 def _same(shown: str, expected: str) -> bool:

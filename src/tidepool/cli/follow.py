@@ -64,9 +64,7 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
         else:
             is_whole &= _print_output(client, view, stream, begun, follow=follow, live=live)
         if (client.status(view.id) if follow and not view.is_over else view).may_lack_end:
-            note(
-                f"Warning: {view.id} was cancelled after the pool's backup, and its last output may be lost."
-            )
+            note(f"Warning: {view.id} may have ended after the backup, and its last output may be lost.")
             is_whole = False
     if lagging and (whole.counts is not None or client.tail(job, stream, offset=_length(whole, stream)).data):
         note(

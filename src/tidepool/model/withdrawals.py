@@ -11,7 +11,7 @@ class Withdrawn(StrEnum):
     """Add no kind: a controller that is not yet upgraded would drop its link."""
 
     JOB = "job"  # named USER/ID, and then as in `broker/core/cancellations.py`
-    MEMBER = "member"
+    MEMBER = "member"  # NAME; or NAME ENROLMENT CAMPUS LAB, for a host's keys from before that enrolment
     TOKEN = "join"  # any one, by its hash; or the CAMPUS/NAME of the controller that has used one up
     USER_TOKENS = "tokens"
     ADMIN_ROLE = "admin"

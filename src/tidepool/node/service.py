@@ -68,7 +68,9 @@ def prepare_service(role: Role, path: Path) -> None:
 
 def start_service(role: Role) -> None:
     """Now, and at every boot. One that runs already is restarted, to read its settings again."""
-    _call("chown", "--recursive", "--no-dereference", f"{USER}:", str(HOME / role))
+    # Even a change to the same owner gives a running job's files a new time, and clears their setuid bits.
+    only_roots = ["--from=root"] if _is_the_services(HOME / role) else []
+    _call("chown", "--recursive", "--no-dereference", *only_roots, f"{USER}:", str(HOME / role))
     if is_packaged():
         _remove_files(role)  # of an installation by pip, which would hide the package's
     else:
@@ -105,6 +107,12 @@ def tell_systemd_ready() -> None:
     if address := os.environ.pop("NOTIFY_SOCKET", None):
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
             line.sendto(b"READY=1", address)
+
+
+def _is_the_services(folder: Path) -> bool:
+    with suppress(KeyError, OSError):
+        return folder.owner() == USER
+    return False
 
 
 def _write_files(role: Role) -> None:

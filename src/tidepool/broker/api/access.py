@@ -1,9 +1,10 @@
 """What the routes about users, tokens and the audit log do."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import groupby
 from typing import Any, TypeVar
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.tokens import hash_token, id_of
@@ -34,23 +35,31 @@ def audited(
     made: list[str] = []
 
     def record() -> None:
-        subject, detail = (job, f"as {made[0]}" if made else "") if job else (", ".join(made)[:80], "")
+        subject, detail = (job, f"as {made[0]}" if made else "") if job else ("".join(made), "")
         core.audit.record(act, subject, detail, "" if route.admin else user)
 
     with core.audit.acting(actor, id_of(hash_token(token))):
         if not (act and (route.admin or actor != user)):
             return step()
-        with core.audit.recording(record):
+        with core.audit.recording(record, only_if_cut=route is routes.SUBMIT_BATCH):
             answer = step()
             if isinstance(answer, Submitted):
                 made.append(answer.id)
-            elif isinstance(answer, BatchAnswer):
-                made += (each for each in answer.outcomes if isinstance(each, str))
-            return answer
+        for ids in _ranges(answer) if isinstance(answer, BatchAnswer) else ():
+            core.audit.record(act, ids, user=user)
+        return answer
+
+
+def _ranges(batch: BatchAnswer) -> Iterator[str]:
+    numbers = sorted({int(each) for each in batch.outcomes if isinstance(each, str)})
+    for _, run in groupby(enumerate(numbers), lambda each: each[1] - each[0]):
+        first, *others = (number for _, number in run)
+        yield f"{first}-{others[-1]}" if others else str(first)
 
 
 def me(core: BrokerCore, user: UserName, token: str) -> Me:
-    return Me(**asdict(core.reports.user(user)), token=core.accounts.token_view(hash_token(token)))
+    view = replace(core.reports.user(user), admin=core.accounts.rights_of(token, user).admin)
+    return Me(**asdict(view), token=core.accounts.token_view(hash_token(token)))
 
 
 def set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:

@@ -12,6 +12,7 @@ from tidepool.broker.api.dates import LEAST_POSITION_HEADER
 from tidepool.broker.api.subjects import subject_of_key, subjects_of
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.callers import ChangeId, ForgottenError, NeedsPositionError
+from tidepool.broker.core.schema import Account
 from tidepool.broker.departures import Departures
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
@@ -47,6 +48,10 @@ class Call:
 
     async def run(self, use: Use[T]) -> T:
         return await self.leadership.call(lambda core: use(core, self._user(core)))
+
+    async def show(self, read: Callable[[BrokerCore, Account], T]) -> T:
+        """As `run`, for an answer of which an administrator sees more."""
+        return await self.run(lambda core, user: read(core, core.accounts.rights_of(self.token, user)))
 
     async def change(self, route: Route[Q, A], request: Q, use: Use[A]) -> A:
         """As `run`, but never after a later change, and at most once if the caller has named it."""

@@ -148,7 +148,7 @@ async def _tail(call: Call, query: TailQuery) -> LiveTail:
 
 
 async def _overview(call: Call, _: Nothing) -> Overview:
-    overview = await call.run(lambda core, user: core.surveyor.overview(user))
+    overview = await call.show(lambda core, you: core.surveyor.overview(you.name, for_admin=you.admin))
     brokers = sorted(name for name, in_touch in call.brokers_in_touch().items() if not in_touch)
     return replace(overview, absent_servers=(*brokers, *overview.absent_servers))
 
@@ -246,16 +246,18 @@ _step(
     routes.JOBS, lambda core, user, _, q: core.reports.jobs(user, state=q.state, after=q.after, limit=q.limit)
 )
 _serve(routes.TASKS, _tasks)
-_step(
+_serve(
     routes.HOSTS,
-    lambda core, user, _, q: core.reports.hosts(
-        campus=q.campus, lab=q.lab, after=q.after, limit=q.limit, for_admin=core.accounts.get(user).admin
+    lambda call, q: call.show(
+        lambda core, you: core.reports.hosts(
+            campus=q.campus, lab=q.lab, after=q.after, limit=q.limit, for_admin=you.admin
+        )
     ),
 )
 _step(routes.POOL, lambda core, *_: core.reports.pool())
 _serve(routes.OVERVIEW, _overview)
 _serve(routes.ME, lambda call, _: call.run(lambda core, user: access.me(core, user, call.token)))
-_step(routes.USAGE, lambda core, user, _, q: core.meter.report(core.accounts.get(user), q.first, q.last))
+_serve(routes.USAGE, lambda call, q: call.show(lambda core, you: core.meter.report(you, q.first, q.last)))
 _step(routes.PLATFORMS, lambda core, *_: Platforms(core.drainer.platforms()))
 _step(routes.DRAINS, lambda core, *_: Drains(core.drainer.views()))
 _step(routes.DRAIN, lambda core, _, name, __: core.drainer.set(name, True))

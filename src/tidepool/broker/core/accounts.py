@@ -104,6 +104,11 @@ class Accounts:
                 self._outbox.put(Table.DEMOTED.key(digest), era)
         self.keep_an_admin()
 
+    def note_acceptance(self) -> None:
+        self._audit.record(
+            Act.POOL_RECOVER, "", "the ledger was accepted as it stood, so entries may be missing here"
+        )
+
     def reinstate_admin_tokens(self) -> None:
         """Those that the last recovery demoted."""
         for digest in [each for each, era in self._demoted.items() if era == self._outbox.floors.sequence]:
@@ -124,6 +129,11 @@ class Accounts:
                 )
             account.require_admin()
         return account.name if as_user is None else self.get(as_user).name
+
+    def rights_of(self, token: str, user: UserName) -> Account:
+        """The acting user's account, with no right that the token in hand lacks."""
+        account = self.get(user)
+        return replace(account, admin=account.admin and self.authenticate(token).admin)
 
     def note_read(self, token: str, owner: UserName, act: Act, job: JobId) -> None:
         """Call it once the read is allowed. Its answer then waits for the entry to be durable (rule 9)."""

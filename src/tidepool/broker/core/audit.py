@@ -79,13 +79,13 @@ class Audit:
             self._outbox.delete(_key(oldest))
 
     @contextmanager
-    def recording(self, record: Callable[[], None]) -> Iterator[None]:
+    def recording(self, record: Callable[[], None], *, only_if_cut: bool = False) -> Iterator[None]:
         """For a step that may take many writes. Its entry goes in the first, as any leader may finish it."""
         self._outbox.boundary()
         self._outbox.before_cut = record
         try:
             yield
-            if self._outbox.before_cut is not None:
+            if self._outbox.before_cut is not None and not only_if_cut:
                 record()
         finally:
             self._outbox.before_cut = None

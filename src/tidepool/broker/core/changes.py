@@ -9,13 +9,14 @@ from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.endings import Verdict
 from tidepool.broker.core.exports import Exports
+from tidepool.broker.core.family import stored_bytes
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import Storage
-from tidepool.broker.signer import Signer
+from tidepool.broker.signer import Signer, is_of_series
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo, bound_platform
 from tidepool.model.ids import CampusName, HostName, task_of
@@ -23,6 +24,7 @@ from tidepool.model.job import (
     FINAL_STATES,
     Cause,
     Checkpoint,
+    Ending,
     JobRecord,
     JobState,
     Outcome,
@@ -56,6 +58,7 @@ from tidepool.model.spec import JobSpec
 MAX_HOLDERS = 64
 MAX_CODE = 64
 MAX_FAULTS_KEPT = 16
+UPLOADS_LOST = "its latest output or results went to a broker's disk that the pool has since lost"
 
 
 class RefusedError(Exception):
@@ -109,6 +112,10 @@ class Changes:
             self._dispatcher.handed_back(campus, family.demand(new.needs))
 
     def _decide(self, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
+        if isinstance(action, Save | End) and self._rests_on_a_lost_disk(record, action):
+            _runner_of(record, action.epoch if isinstance(action, End) else action.proposal.checkpoint.epoch)
+            state = transitions.waiting_state(record)
+            return transitions.closed(record, state, UPLOADS_LOST, code=Reason.LEDGER_RECOVERED)
         match action:
             case Save():
                 return self._save(record, action)
@@ -158,6 +165,17 @@ class Changes:
         steps = ((each, record.output.head(each), proposal.output.head(each)) for each in Stream)
         receipts = (self._signer.segment(record.id, *step) for step in steps)
         return replace(proposal, receipts=beyond(record.output, receipts))
+
+    def _rests_on_a_lost_disk(self, record: JobRecord, action: Save | End) -> bool:
+        series = self._storage.series
+        if (
+            isinstance(action, End)
+            and action.ending.results
+            and not is_of_series(action.ending.results, series)
+        ):
+            return True
+        receipts = action.ending.receipts if isinstance(action, End) else action.proposal.receipts
+        return not all(is_of_series(each, series) for each in beyond(record.output, receipts))
 
     def _save(self, record: JobRecord, save: Save) -> JobRecord:
         proposal = save.proposal
@@ -258,6 +276,8 @@ class Changes:
             return _held_for(record, outcome)
         if verdict in (Verdict.SUCCEED, Verdict.FAIL):
             self._host(host)
+            if self._results_pass_quota(record, end.ending):
+                return _held_for(record, Outcome(Cause.OVER_QUOTA))
             if verdict is Verdict.SUCCEED:
                 return self._with_end(
                     transitions.closed(record, JobState.SUCCEEDED, outcome.detail, end.ran_seconds), end
@@ -285,11 +305,18 @@ class Changes:
             return replace(again, faults=faults[-MAX_FAULTS_KEPT:], failed_starts=starts[-MAX_FAULTS_KEPT:])
         return again
 
+    def _results_pass_quota(self, record: JobRecord, ending: Ending) -> bool:
+        """The vault had room for them, but another job's end may have taken it since."""
+        if not (ending.results and ending.results.bundle.size):
+            return False
+        ended = replace(record, output=ending.output or record.output, results=ending.results.bundle)
+        return stored_bytes(ended) - stored_bytes(record) > self._storage.quota_left(record.user)
+
     def _with_end(self, record: JobRecord, end: End) -> JobRecord:
         ending = end.ending
         if ending.output:
             self._check_chain(record, beyond(record.output, ending.receipts), ending.output)
-        if ending.results and not self._signer.made_results(record.id, ending.results):
+        if ending.results and not self._signer.made_results(record.id, ending.results, self._storage.series):
             raise RefusedError("the vault has not vouched for the results")
         if record.saved and ending.output not in (None, record.output):
             record = replace(record, saved=replace(record.saved, output=record.output))
@@ -306,7 +333,7 @@ class Changes:
         for receipt in receipts:
             if receipt.before != heads[receipt.stream]:
                 raise RefusedError("the output does not extend what is committed")
-            if not self._signer.made_segment(record.id, receipt):
+            if not self._signer.made_segment(record.id, receipt, self._storage.series):
                 raise RefusedError("the vault has not vouched for the output")
             heads[receipt.stream] = receipt.after
         if heads[Stream.STDOUT] != goal.stdout or heads[Stream.STDERR] != goal.stderr:
@@ -398,6 +425,6 @@ def _held_for(record: JobRecord, outcome: Outcome) -> JobRecord:
 
 def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outcome | None]:
     """What became of the old runner, for the history."""
-    if isinstance(action, End):
+    if isinstance(action, End) and new.reason != UPLOADS_LOST:
         return endings.describe(action.ending.outcome, old), action.ending.outcome
     return (action.why if isinstance(action, Claim) else new.reason), None

@@ -179,7 +179,7 @@ class Control:
         self._answer_early(Affected(job, left))
         for bundle, owner in family.submission.uploads.items():
             self._outbox.boundary()
-            self._storage.drop_if_unused(owner, bundle.digest)
+            self._storage.stop_charging(owner, bundle.digest)
         return Affected(job, left)
 
     def finish_sweeps(self) -> None:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
+from unicodedata import normalize
 
 from tidepool.broker.core.audit import Audit
 from tidepool.broker.core.directory import tally
@@ -26,11 +27,12 @@ class Groups:
 
     def named(self, text: str) -> GroupName:
         """An existing group's name if it differs only in case, since lists are typed by many hands."""
-        name = limits.group_name(text)
+        name = limits.group_name(normalize("NFC", text))
         if name in self._users or name in self._shares:
             return name
         folded = name.casefold()
-        return next((each for each in (*self._users, *self._shares) if each.casefold() == folded), name)
+        known = (*self._users, *self._shares)
+        return next((each for each in known if normalize("NFC", each).casefold() == folded), name)
 
     def count_user(self, group: GroupName, change: int) -> None:
         if group:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.archive import Archive
 from tidepool.broker.core.directory import Demand
-from tidepool.broker.core.family import REST, Family, Group, Volume, queue_place, stored_bytes
+from tidepool.broker.core.family import REST, Family, Volume, queue_place, stored_bytes
 from tidepool.broker.core.footprint import Footprint, weight_of
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.outbox import Outbox
@@ -187,14 +187,16 @@ class Jobs:
 
     def add_rerun(self, submission: Submission, of: Family) -> Family:
         """One write also lists it in the submission that it runs again."""
-        if not of.is_array and (volume := self.archive.unpack(of, 0)):
-            self._line_up_packed(volume.group, volume.members)
+        if not of.is_array:
+            self._unpack(of, 0)
         self._outbox.cut()
         family = self.add(submission)
         self.amend(of, replace(of.submission, reruns=(*of.submission.reruns, family.number)))
         return family
 
     def amend(self, family: Family, submission: Submission) -> None:
+        if not family.is_array:
+            self._unpack(family, 0)
         self._count_rest(family, -1)
         old, family.submission = family.submission, submission
         self._count_rest(family, +1)
@@ -334,16 +336,23 @@ class Jobs:
         )
         for owner, digest in volume.uploads:
             self.portfolios[owner].inputs[digest] += 1
-        self._line_up_packed(group, [min(members)])
+        if group.demand:  # as the release that packed them saw it. They may no longer be alike.
+            first = self.numbered(min(members))
+            is_current = first.demand(first.rest_limits[0]) == group.demand
+            self._line_up_packed([first.number] if is_current else members)
 
-    def _line_up_packed(self, group: Group, numbers: Iterable[int]) -> None:
-        if group.demand:
-            self._queue.add(group.user, group.demand, *[queue_place(number, REST) for number in numbers])
+    def _line_up_packed(self, numbers: Iterable[int]) -> None:
+        for family in map(self.numbered, numbers):
+            demand = family.demand(family.rest_limits[0])
+            self._queue.add(family.submission.user, demand, queue_place(family.number, REST))
             self.queue_grew = True
 
+    def _unpack(self, family: Family, task: int) -> None:
+        if (volume := self.archive.unpack(family, task)) and volume.state is JobState.QUEUED:
+            self._line_up_packed(volume.members)
+
     def _swap(self, family: Family, task: int, old: JobRecord, new: JobRecord | None) -> None:
-        if volume := self.archive.unpack(family, task):
-            self._line_up_packed(volume.group, volume.members)
+        self._unpack(family, task)
         if task not in family.records:
             self._count_state(family, family.submission.rest, -1)
             if family.rest_count == 1:

@@ -9,7 +9,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
-from tidepool.broker.core.family import raised
+from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
@@ -39,8 +39,6 @@ class LostSaves:
         if not (family and old):
             return
         submission = family.submission
-        if (submission.is_waiting and submission.spec.read_jobs) or _epoch(save) < submission.since_epoch:
-            return  # it was computed from results that were lost too, and that its parents make afresh
         names = tuple(each.name for each in holders)
         if names and not (old.holders or old.is_settled) and old.checkpoint == save.saved.checkpoint:
             self._outbox.boundary()  # it came from a label, which names no holders
@@ -56,7 +54,10 @@ class LostSaves:
             limits = ReleaseRequest(kept.memory, kept.disk, kept.cores, save.time_limit)
             needs, time_limit = raised(old.needs, old.time_limit, limits)
             new = replace(new, needs=needs, time_limit=time_limit)
-        if old.state is JobState.HELD and not old.waits_for_a_copy:
+        read = submission.spec.read_jobs
+        if read and (submission.is_waiting or _epoch(save) < submission.since_epoch):
+            new = transitions.held(new, transitions.read_lost_results(read), code=Reason.LEDGER_RECOVERED)
+        elif old.state is JobState.HELD and not old.waits_for_a_copy:
             new = replace(new, version=old.version + 1)
         else:
             new = transitions.closed(
@@ -73,6 +74,18 @@ class LostSaves:
             self._outbox.boundary()
             self._jobs.put(family, old, new)
             self._histories.follow(old, replace(new, saved=old.saved), REASON)
+            if submission.is_waiting and not read:
+                self._stop_waiting(family)
+
+    def _stop_waiting(self, family: Family) -> None:
+        """A save proves that its parents had succeeded."""
+        for old in [each for each in family.records.values() if isinstance(each, JobRecord)]:
+            if old.reason_code == Reason.DEPENDENCY_FAILED:
+                self._outbox.boundary()
+                self._jobs.put(family, old, transitions.released(old, ReleaseRequest()))
+        rest = JobState.QUEUED if family.submission.held_for else family.submission.rest
+        family.awaited = ""
+        self._jobs.amend(family, replace(family.submission, is_waiting=False, held_for=None, rest=rest))
 
 
 def _epoch(save: CommittedSave) -> int:

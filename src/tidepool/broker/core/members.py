@@ -235,6 +235,14 @@ class Members:
         with self._audit.acting(known.name, id_of(hash_token(token))):
             new = replace(known, key=key, revoked=False, enrolment=enrolment, hardware=hardware)
             self._store(new, Act.NODE_REPLACE)
+        self._outbox.withdraw(Withdrawn.MEMBER, f"{new.name} {enrolment} {new.campus} {new.lab}")
+
+    def replace_again(self, withdrawn: str) -> None:
+        """From the withdrawal of a host's earlier keys, which the ledger has lost."""
+        name, enrolment, campus, lab = withdrawn.split(" ")
+        known = self._members.get(name) or self.add(Member(name, Role.HOST, campus, lab))
+        if known.role is Role.HOST and int(enrolment) > known.enrolment:
+            self._store(replace(known, key="", revoked=False, enrolment=int(enrolment)), Act.NODE_REPLACE)
 
     def learn_replacement(self, name: str, enrolment: int) -> None:
         """From its certificate, if the ledger has lost it."""

@@ -4,8 +4,8 @@ This ledger skipped the numbers that the other may have issued, and vaults keep 
 they come back under their own ids. See journal/bugs/921-newest-disk-erased-on-its-return.md.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from functools import cache
 from typing import TypeAlias
 
 import msgspec
@@ -28,6 +28,7 @@ from tidepool.broker.core.schema import (
     Table,
 )
 from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.broker.core.stored_jobs import StoredJobs
 from tidepool.model.ids import UserName, submission_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
@@ -38,7 +39,6 @@ from tidepool.model.withdrawals import Withdrawal, Withdrawn
 Writes: TypeAlias = dict[str, bytes | None]
 
 CAME_BACK = "it came back from a broker that had been given up"
-_JOB_TABLES = (Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.KEPT)
 _encode = msgspec.msgpack.encode
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
@@ -48,7 +48,7 @@ def merge(ours: Iterable[tuple[str, bytes]], theirs: Iterable[tuple[str, bytes]]
     batches: list[Writes] = [{}]
     size = 0
     for step in _Merger(Snapshot(ours), Snapshot(theirs)).steps():
-        if len(batches[-1]) >= CUT_AT_WRITES or size >= CUT_AT_BYTES:
+        if batches[-1] and (len(batches[-1]) + len(step) > CUT_AT_WRITES or size >= CUT_AT_BYTES):
             batches.append({})
             size = 0
         batches[-1] |= step
@@ -61,6 +61,8 @@ class _Merger:
     def __init__(self, ours: Snapshot, theirs: Snapshot) -> None:
         self._ours = ours
         self._theirs = theirs
+        self._our_jobs, self._their_jobs = StoredJobs(ours), StoredJobs(theirs)
+        self._lacks_results = cache(self._compare_results)
         self._floors = ours.floors()
         self._skipped = SkippedNumbers(ours)
         self._keys = {
@@ -71,33 +73,51 @@ class _Merger:
                 self._keys[volume.group.user, key] = number
 
     def steps(self) -> Iterator[Writes]:
+        for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
+            ours, theirs = (each.row(Table.COUNTER, counter, int) or 0 for each in (self._ours, self._theirs))
+            if skip := self._skipped.add(counter, ours, theirs):  # its numbers have jumped further than ours
+                yield {Table.COUNTER.key(counter): _encode(theirs), **skip}
         for user, account in self._theirs.rows(Table.USER, Account):
             if user not in self._ours.raw(Table.USER):  # with no access, which nobody here could have revoked
                 yield {Table.USER.key(user): _encode(replace(account, admin=False))}
         for key, page in pages_to_add(self._ours, self._theirs).items():
             yield {key: page}
-        for number, rows in sorted(self._lost_submissions().items()):
-            yield from self._submission(number, rows)
+        lost = [each for each in self._their_jobs.numbers() if self._skipped.has(SUBMISSION_COUNTER, each)]
+        yield from self._links_to_reruns(set(lost))
+        for number in lost:
+            yield from self._submission(number, self._their_jobs.rows(number))
         for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):
             if self._skipped.has(WITHDRAWAL_COUNTER, withdrawal.number) and not self._is_of_a_server(
                 withdrawal
             ):
                 yield {Table.OWED.key(name): _encode(withdrawal)} | _claim(WITHDRAWAL_COUNTER, int(name))
 
-    def _lost_submissions(self) -> dict[int, dict[str, bytes]]:
-        """The rows of each, unpacked."""
-        found: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
-        rows = [
-            (table.key(job), row) for table in _JOB_TABLES for job, row in self._theirs.raw(table).items()
-        ]
-        for _, volume in self._theirs.rows(Table.VOLUME, Volume):
-            numbers = volume.members if volume.group.array is None else [volume.group.array]
-            if any(self._skipped.has(SUBMISSION_COUNTER, each) for each in numbers):
-                rows += rows_in(volume)
-        for key, row in rows:
-            if self._skipped.has(SUBMISSION_COUNTER, number := int(submission_of(key.partition("/")[2]))):
-                found[number][key] = row
-        return {number: its for number, its in found.items() if Table.SUBMISSION.key(str(number)) in its}
+    def _links_to_reruns(self, lost: set[int]) -> Iterator[Writes]:
+        """A job that both ledgers knew lists the reruns that come back, since those stand for it."""
+        unpacked: set[str] = set()
+        for number in self._their_jobs.that_may_have_reruns():
+            theirs = self._their_jobs.submission(number)
+            reruns = lost.intersection(theirs.reruns if theirs else ())
+            if not (reruns and (ours := self._our_jobs.submission(number))):
+                continue
+            # Its lower number would put it before a rerun made here, whose results may have been read.
+            taken = {
+                task for each in set(ours.reruns) - lost for task in self._our_jobs.tasks_not_failed(each)
+            }
+            reruns = {each for each in reruns if taken.isdisjoint(self._their_jobs.tasks_not_failed(each))}
+            if (volume := self._our_jobs.volume_of_single(number)) and volume.key not in unpacked:
+                unpacked.add(volume.key)
+                yield {volume.key: None, **dict(rows_in(volume))}
+            linked = replace(ours, reruns=tuple(sorted(reruns.union(ours.reruns))))
+            yield {Table.SUBMISSION.key(str(number)): _encode(linked)}
+
+    def _compare_results(self, number: int) -> bool:
+        """Whether it or a rerun had results there that it will not have here."""
+        theirs = self._their_jobs.submission(number)
+        if theirs and any(map(self._lacks_results, theirs.reruns)):
+            return True
+        comes_back = self._skipped.has(SUBMISSION_COUNTER, number)
+        return not (comes_back or self._their_jobs.results(number) <= self._our_jobs.results(number))
 
     def _submission(self, number: int, rows: dict[str, bytes]) -> Iterator[Writes]:
         """Its own row goes last. A leader ignores the records of a submission that is not there."""
@@ -112,6 +132,9 @@ class _Merger:
             if (upload := self._upload(owner, bundle)) is None:
                 hold = f"{CAME_BACK}, but its inputs have been removed since. Submit it again."
             yield upload or {}
+        rereads = any(self._lacks_results(int(submission_of(name))) for name in submission.gathered)
+        if rereads and not self._their_jobs.is_over(number):
+            submission = replace(submission, is_waiting=True, gathered={})
         if hold and submission.rest is JobState.QUEUED:
             submission = replace(submission, rest=JobState.HELD, rest_hold=Sweep(JobState.HELD, reason=hold))
         for key, row in rows.items():
@@ -119,7 +142,7 @@ class _Merger:
                 yield {key: row}
             elif key.startswith(Table.JOB.key("")):
                 record = _decode_record(row)
-                yield {key: _encode(record and self._stopped(record, hold))}
+                yield {key: _encode(record and self._stopped(record, submission, hold))}
             elif (kept := msgspec.msgpack.decode(row, type=Kept)).origin is None:
                 yield {key: row}
             elif (upload := self._upload(kept.user, kept.origin.bundle)) is not None:
@@ -137,14 +160,16 @@ class _Merger:
         row = _encode(replace(theirs, is_default_image=False, is_default_container=False))
         return {Table.INPUTS.key(name): row} | _claim(UPLOAD_COUNTER, theirs.number)
 
-    def _stopped(self, record: JobRecord, hold: str) -> JobRecord:
+    def _stopped(self, record: JobRecord, submission: Submission, hold: str) -> JobRecord:
         """Hosts were told that there was no such job, so none still runs it."""
         if record.state in FINAL_STATES:
             return record
+        if not hold and submission.is_waiting and record.saved and submission.spec.job_data:
+            hold = transitions.read_lost_results(submission.spec.read_jobs)  # a checkpoint has no `data`
         if hold:
             record = transitions.held(record, hold, code=Reason.LEDGER_RECOVERED)
         elif record.state is not JobState.HELD:
-            state = transitions.waiting_state(record)
+            state = JobState.QUEUED if submission.is_waiting else transitions.waiting_state(record)
             record = transitions.closed(record, state, CAME_BACK, code=Reason.LEDGER_RECOVERED)
         return replace(
             record,

@@ -10,7 +10,16 @@ from typing import TypeAlias
 
 import msgspec
 
-from tidepool.broker.core.schema import FORMAT_KEY, LEAST_SKIP, ONLY, Doubt, Halt, Snapshot, Table
+from tidepool.broker.core.schema import (
+    FORMAT_KEY,
+    LEAST_SKIP,
+    ONLY,
+    Doubt,
+    Halt,
+    SkippedNumbers,
+    Snapshot,
+    Table,
+)
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
@@ -68,6 +77,7 @@ class Outbox:
         self._terms = dict(snapshot.rows(Table.TERM, int))
         self._counters = dict(snapshot.rows(Table.COUNTER, int))
         self.floors = snapshot.floors()
+        self.skipped = SkippedNumbers(snapshot)
         self.halt = snapshot.row(Table.HALT, ONLY, Halt)
         self.doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
         self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
@@ -116,7 +126,10 @@ class Outbox:
 
     def skip_lost(self, counter: str) -> None:
         """Past the numbers that lost writes may have used, even if they skipped too."""
+        before = self.last_issued(counter)
         self.skip(counter, LEAST_SKIP + int(self.stamp().mac, 16) % LEAST_SKIP)  # as random as the term
+        for key, row in self.skipped.widen(counter, before, self.last_issued(counter)).items():
+            self.put_encoded(key, row)
 
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""

@@ -11,7 +11,15 @@ from msgspec.structs import replace
 from tidepool.broker.core import transitions
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
-from tidepool.broker.core.schema import MAX_REPORTED_BYTES, ONLY, Floors, Halt, Snapshot, Table
+from tidepool.broker.core.schema import (
+    MAX_REPORTED_BYTES,
+    ONLY,
+    Floors,
+    Halt,
+    SkippedNumbers,
+    Snapshot,
+    Table,
+)
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, JobRecord, JobState
@@ -65,10 +73,11 @@ def _job_rows(snapshot: Snapshot, floors: Floors) -> list[tuple[str, bytes | Non
 
 def _last_batch(snapshot: Snapshot, floors: Floors, era: int) -> dict[str, bytes | None]:
     batch = {Table.HALT.key(ONLY): None, Table.FLOORS.key(ONLY): msgspec.msgpack.encode(floors)}
-    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER):
+    skipped, step = SkippedNumbers(snapshot), era * NUMBERS_PER_ERA
+    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
         last = snapshot.row(Table.COUNTER, counter, int) or 0
-        batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + era * NUMBERS_PER_ERA)
-    # Withdrawals are compared by age, so those of a later era are higher, whichever ledger it began from.
-    last = max(snapshot.row(Table.COUNTER, WITHDRAWAL_COUNTER, int) or 0, era * NUMBERS_PER_ERA)
-    batch[Table.COUNTER.key(WITHDRAWAL_COUNTER)] = msgspec.msgpack.encode(last)
+        # Withdrawals are compared by age, so those of a later era are higher, whichever ledger it began from.
+        new = max(last, step) if counter == WITHDRAWAL_COUNTER else last + step
+        batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(new)
+        batch.update(skipped.widen(counter, last, new))
     return batch

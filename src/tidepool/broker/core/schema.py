@@ -336,6 +336,17 @@ class SkippedNumbers:
             counter, _, first = name.partition("/")
             self._ranges[counter].append(range(int(first), last + 1))
 
+    def add(self, counter: str, after: int, last: int) -> dict[str, bytes]:
+        """Returns the row that says so."""
+        if last <= after:
+            return {}
+        self._ranges[counter].append(range(after + 1, last + 1))
+        return {Table.SKIPPED.key(f"{counter}/{after + 1}"): msgspec.msgpack.encode(last)}
+
+    def widen(self, counter: str, after: int, last: int) -> dict[str, bytes]:
+        """As `add`, if a broker was given up. Its numbers may have jumped too, into any later skip."""
+        return self.add(counter, after, last) if self._ranges[counter] else {}
+
     def has(self, counter: str, number: int) -> bool:
         is_in_range = any(number in each for each in self._ranges[counter])
         return is_in_range and f"{counter}/{number}" not in self._merged

@@ -14,7 +14,7 @@ from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.family import Family
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER, Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import Inputs, SkippedNumbers, Snapshot, Table
+from tidepool.broker.core.schema import Inputs, Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.campuses import allows
@@ -27,6 +27,7 @@ from tidepool.model.units import format_size
 UPLOAD_COUNTER = "upload"
 HOUR_COUNTER = "hour"
 SKIPPED_UNTIL_COUNTER = "skipped-until"  # the hour until which hosts keep the copies of skipped ids
+SERIES_COUNTER = "series"  # of receipts. It changes when a disk is lost that may have been alone with files.
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
 HEADROOM_SHARE_OF_QUOTA = 0.25
@@ -59,7 +60,7 @@ class Storage:
         self.image_lender: UserName = ""
         self.default_container: Bundle | None = None
         self.container_lender: UserName = ""
-        self._skipped = SkippedNumbers(snapshot)
+        self._skipped = outbox.skipped
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
@@ -69,6 +70,10 @@ class Storage:
             self._enter(user, digest, inputs)
             if not jobs.portfolios[user].inputs[digest]:
                 self.pin(user, digest)
+
+    @property
+    def series(self) -> int:
+        return self._outbox.last_issued(SERIES_COUNTER)
 
     def used(self, user: UserName) -> int:
         return self._jobs.portfolios[user].stored_bytes + self._input_bytes[user]
@@ -295,6 +300,13 @@ class Storage:
     def let_go(self, user: UserName, bundle: Bundle) -> None:
         self._jobs.portfolios[user].inputs[bundle.digest] -= 1
         self.drop_if_unused(user, bundle.digest)
+
+    def stop_charging(self, user: UserName, digest: Digest) -> None:
+        """A job that used it was removed. If a pin keeps it, the submission that takes it pays."""
+        self.drop_if_unused(user, digest)
+        inputs = self._inputs.get((user, digest))
+        if inputs and inputs.whole and not (inputs.is_default or self._jobs.portfolios[user].inputs[digest]):
+            self._store(user, digest, replace(inputs, is_uncharged=True))
 
     def drop_if_unused(self, user: UserName, digest: Digest) -> None:
         inputs = self._inputs.get((user, digest))

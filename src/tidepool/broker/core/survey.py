@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import islice
 
+from msgspec.structs import replace
+
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.history import Histories
@@ -75,8 +77,8 @@ class Surveyor:
             self._stale_at = self._clock.now + FRESH_SECONDS
         return self._latest
 
-    def overview(self, user: UserName) -> Overview:
-        survey, you = self.survey(), self._reports.user(user)
+    def overview(self, user: UserName, *, for_admin: bool = False) -> Overview:
+        survey, you = self.survey(), replace(self._reports.user(user), admin=for_admin)
         risks = [risk for risk in survey.risks if you.admin or risk.user == user]
         return Overview(
             at=self._clock.wall,

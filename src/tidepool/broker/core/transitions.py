@@ -3,7 +3,7 @@
 A job with a saved checkpoint always keeps its campus, so that its copies are repaired even while it is held.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -27,6 +27,15 @@ def clipped(text: str) -> str:
 def dependency_failed(job: JobId) -> str:
     return (
         f"it needs {job}, which failed or was cancelled. It goes on by itself after `tidepool rerun {job}`."
+    )
+
+
+def read_lost_results(read: Sequence[JobId]) -> str:
+    parents = ", ".join(read[:5]) + " and others" * bool(read[5:])
+    return (
+        f"the pool went back to an earlier ledger, without results that this job read from {parents}. "
+        "Run `tidepool release` to go on from its checkpoint once they have been made again. If they may "
+        "differ, cancel it and run `tidepool rerun`."
     )
 
 

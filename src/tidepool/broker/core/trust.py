@@ -25,7 +25,7 @@ from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdra
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.storage import HOUR_COUNTER, SKIPPED_UNTIL_COUNTER, UPLOAD_COUNTER
+from tidepool.broker.core.storage import HOUR_COUNTER, SERIES_COUNTER, SKIPPED_UNTIL_COUNTER, UPLOAD_COUNTER
 from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
@@ -71,7 +71,12 @@ def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str
         last = snapshot.row(Table.COUNTER, counter, int) or 0
         for key in (Table.COUNTER.key(counter), Table.SKIPPED.key(f"{counter}/{last + 1}")):
             writes[key] = msgspec.msgpack.encode(last + skip)
-    return writes
+    return writes | past_lost_files(chance)
+
+
+def past_lost_files(chance: int) -> dict[str, bytes]:
+    """Voids the receipts that hosts have, if a disk is gone whose word alone was enough for one."""
+    return {Table.COUNTER.key(SERIES_COUNTER): msgspec.msgpack.encode(1 + chance % 10**9)}
 
 
 def review_of(
@@ -179,6 +184,10 @@ class LedgerTrust:
         """The ledger has just been read from a lone broker's disk."""
         doubt, is_read = self._outbox.doubt, not self._outbox.began_empty
         self._settle(replace(doubt, unwitnessed=is_read, copied=copied or doubt.copied))
+
+    def void_receipts(self) -> None:
+        """As `past_lost_files`."""
+        self._outbox.skip_lost(SERIES_COUNTER)
 
     def repeat_owed(self, snapshot: Snapshot) -> None:
         owed = sorted((each for _, each in snapshot.rows(Table.OWED, Withdrawal)), key=lambda w: w.number)
@@ -304,6 +313,8 @@ class LedgerTrust:
         if doubt == Doubt() or self._outbox.halt:
             return
         self._outbox.boundary()
+        if not doubt.review:  # whose beginning has an entry
+            self._accounts.note_acceptance()
         shown = (doubt.review and doubt.review.shown_by_admin) or 0
         self._outbox.skip(WITHDRAWAL_COUNTER, max(0, shown - self._outbox.last_issued(WITHDRAWAL_COUNTER)))
         for counter in _COUNTERS:
@@ -382,16 +393,24 @@ class LedgerTrust:
         """However late a controller shows them."""
         logged = self._outbox.withdrawals
         forgotten_below = min(logged) if len(logged) >= KEPT_WITHDRAWALS else 0
+        members = (each for each in (*logged.values(), *genuine) if each.kind is Withdrawn.MEMBER)
+        ordered = sorted(members, key=lambda each: each.number)
+        last = {each.name.partition(" ")[0]: each for each in ordered}
+        # A revocation shuts out every key of that name, and a replacement every earlier one.
+        overtaken = set(ordered).difference(last.values())
         for withdrawal in genuine:
             if withdrawal.number > forgotten_below and withdrawal.number not in logged:
                 with self._outbox.repeating(withdrawal), suppress(TidepoolError):
-                    self._repeat(withdrawal)
+                    if withdrawal not in overtaken:
+                        self._repeat(withdrawal)
 
     def _repeat(self, withdrawal: Withdrawal) -> None:
         name = withdrawal.name
         match withdrawal.kind:
             case Withdrawn.JOB:
                 self._control.cancel_again(name)
+            case Withdrawn.MEMBER if " " in name:
+                self._members.replace_again(name)
             case Withdrawn.MEMBER:
                 self._members.revoke(name)
             case Withdrawn.TOKEN if "/" in name:

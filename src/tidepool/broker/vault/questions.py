@@ -37,6 +37,7 @@ class Grant(Struct, frozen=True):
     committed: int = 0  # bytes of stdout and stderr
     disk: int = 0  # the job's limit
     label: bytes = b""  # to keep with a checkpoint, once all of it is stored
+    series: int = 0  # that its receipts must be of
 
 
 class Answer(Struct, frozen=True):
@@ -70,9 +71,18 @@ class WriteForJob(_Question, frozen=True):
             )
         committed = record.output.stdout.length + record.output.stderr.length
         namespace = Namespace.of_job(record.user, record.id)
-        return Answer(
-            Grant(namespace, None, core.storage.quota_left(record.user), committed, record.needs.disk)
-        )
+        room, series = core.storage.quota_left(record.user), core.storage.series
+        return Answer(Grant(namespace, None, room, committed, record.needs.disk, series=series))
+
+
+class AdmitHost(_Question, frozen=True):
+    host: HostName
+    enrolment: int
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        core.members.refuse_if_revoked(self.host)
+        core.members.refuse_if_replaced(self.host, self.enrolment)
+        return Answer()
 
 
 class ReadInputs(_Question, frozen=True):
@@ -238,6 +248,7 @@ Question: TypeAlias = (
     | OpenCheckpoint
     | WriteCheckpoint
     | Authenticate
+    | AdmitHost
     | OpenInputs
     | WriteInputs
     | FinishInputs

@@ -18,6 +18,7 @@ from tidepool.broker.vault.leader_client import Answering
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.peer_routes import peer_routes
 from tidepool.broker.vault.questions import (
+    AdmitHost,
     Authenticate,
     Brokers,
     Grant,
@@ -219,6 +220,8 @@ class _Public:
             require_member(request, Role.HOST).campus,
             min(request.content_length or 0, MAX_BLOB_BYTES),
         )
+        if refusal := await self._refusal_of_host(request):
+            return refusal
         try:
             async with asyncio.timeout(LEAVE_SECONDS):
                 await self._vault(Vault.await_room_to_receive, campus, size)
@@ -231,6 +234,8 @@ class _Public:
         """For a blob that is to come in another request. One that gets no turn gets too short an answer."""
         campus, size = require_member(request, Role.HOST).campus, _number(request, "size")
         check_range("size", size, 1, MAX_BLOB_BYTES)
+        if refusal := await self._refusal_of_host(request):
+            return refusal
         response = web.StreamResponse()
         with suppress(ConnectionError, TimeoutError, TidepoolError):
             await response.prepare(request)
@@ -241,6 +246,16 @@ class _Public:
                     await self._vault(Vault.await_room_to_receive, campus, min(PIECE_BYTES, size - start))
                     await response.write(b".")
         return response
+
+    async def _refusal_of_host(self, request: web.Request) -> web.Response | None:
+        """Any other trouble is left for the upload itself to meet."""
+        host = require_member(request, Role.HOST)
+        try:
+            await self._vault(Vault.ask, AdmitHost(host.name, host.enrolment))
+        except TidepoolError as error:
+            if error.code is Code.FORBIDDEN:
+                return json_response(Problem.of(error), 403)
+        return None
 
     async def put_segment(self, request: web.Request) -> web.Response:
         grant, brokers = await self._for_runner(request)

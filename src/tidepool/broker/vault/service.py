@@ -110,10 +110,12 @@ class Vault:
 
     async def health(self, age: float = 0.0, brokers: Sequence[str] = ()) -> tuple[list[str], list[str]]:
         """The brokers that lack what this one had `age` seconds ago, as in `hand_over`, and warnings."""
-        lost = sorted({str(each.namespace) for each in self.replicas.disk.lost.copy()})
-        which = ", ".join(lost[:5]) + (f" and {len(lost) - 5} more" if lost[5:] else "")
-        warnings = [f"No broker has a sound copy of part of {which}. Check the disks."] if lost else []
-        return [*self._unknown(brokers), *await self._levels.lagging(age)], warnings
+        lost = {each.namespace for each in self.replicas.disk.lost.copy()}
+        warning = (  # anyone may read it, so it names no user or job
+            f"No broker has a sound copy of part of {len(lost):,} of the pool's jobs and uploads. "
+            "Check the disks. This broker's log names them."
+        )
+        return [*self._unknown(brokers), *await self._levels.lagging(age)], [warning] if lost else []
 
     async def hand_over(self, leaver: str, brokers: list[str]) -> list[str]:
         """As `Levels.hand_over`. Of `brokers`, one that this vault has not heard of lags too."""
@@ -267,7 +269,7 @@ class Vault:
         await self.replicas.write(
             Write(grant.namespace, {digest: blob}), brokers, continues=before.length + grant.committed > 0
         )
-        return self._signer.segment(grant.namespace.name, stream, before, after)
+        return self._signer.segment(grant.namespace.name, stream, before, after, grant.series)
 
     async def offer_results(
         self, grant: Grant, brokers: Brokers, digest: Digest, blob: bytes, output_length: int
@@ -276,7 +278,9 @@ class Vault:
         _require_room_for_results(grant, manifest.size, output_length)
         if parts := await self._offer(grant.namespace, brokers, digest, blob, manifest):
             return Wanted(parts)
-        return Wanted((), self._signer.results(grant.namespace.name, Bundle(digest, manifest.size)))
+        return Wanted(
+            (), self._signer.results(grant.namespace.name, Bundle(digest, manifest.size), grant.series)
+        )
 
     async def put_small_results(
         self, grant: Grant, brokers: Brokers, digest: Digest, message: bytes, output_length: int
@@ -286,7 +290,7 @@ class Vault:
         bundle = await self.replicas.off_loop(_check_small_bundle, digest, given)
         _require_room_for_results(grant, bundle.size, output_length)
         await self.replicas.write(Write(grant.namespace, given), brokers, continues=output_length > 0)
-        return self._signer.results(grant.namespace.name, bundle)
+        return self._signer.results(grant.namespace.name, bundle, grant.series)
 
     async def put_results_part(
         self, grant: Grant, brokers: Brokers, bundle: Digest, digest: Digest, blob: bytes, output_length: int

@@ -1,0 +1,86 @@
+"""The rows of a ledger's jobs, packed or not, for work that no core does."""
+
+from collections import defaultdict
+from functools import lru_cache
+
+import msgspec
+
+from tidepool.broker.core.archive import rows_in
+from tidepool.broker.core.family import Family, Volume
+from tidepool.broker.core.schema import Snapshot, Submission, Table
+from tidepool.model.ids import JobId, submission_of, task_of
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.spec import Bundle
+
+_FAILED = (JobState.FAILED, JobState.CANCELLED)
+_decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
+
+
+class StoredJobs:
+    def __init__(self, ledger: Snapshot) -> None:
+        self._loose: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
+        self._volumes: defaultdict[int, list[Volume]] = defaultdict(list)
+        self._unpacked = set(map(int, ledger.raw(Table.SUBMISSION)))
+        self._open = lru_cache(8)(_by_submission)
+        for table in (Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.KEPT):
+            for job, row in ledger.raw(table).items():
+                self._loose[int(submission_of(job))][table.key(job)] = row
+        for _, volume in ledger.rows(Table.VOLUME, Volume):
+            for number in volume.members if volume.group.array is None else [volume.group.array]:
+                self._volumes[number].append(volume)
+
+    def numbers(self) -> list[int]:
+        return sorted(self._unpacked.union(filter(self.volume_of_single, self._volumes)))
+
+    def that_may_have_reruns(self) -> list[int]:
+        return [
+            n for n in self.numbers() if not (volume := self.volume_of_single(n)) or volume.state in _FAILED
+        ]
+
+    def volume_of_single(self, number: int) -> Volume | None:
+        return next((each for each in self._volumes.get(number, ()) if each.group.array is None), None)
+
+    def rows(self, number: int) -> dict[str, bytes]:
+        rows = dict(self._loose.get(number, {}))
+        for volume in self._volumes.get(number, ()):
+            rows |= self._open(volume)[number]
+        return rows
+
+    def submission(self, number: int) -> Submission | None:
+        key = Table.SUBMISSION.key(str(number))
+        row = self._loose.get(number, {}).get(key) or self.rows(number).get(key)
+        return msgspec.msgpack.decode(row, type=Submission) if row else None
+
+    def results(self, number: int) -> set[tuple[JobId, Bundle | None]]:
+        records = filter(None, self._records(number).values())
+        return {(each.id, each.results) for each in records if each.state is JobState.SUCCEEDED}
+
+    def is_over(self, number: int) -> bool:
+        return FINAL_STATES.issuperset(self._states(number).values())
+
+    def tasks_not_failed(self, number: int) -> set[int]:
+        """In it, or in any of its reruns."""
+        numbers = [number]
+        for each in numbers:
+            numbers += submission.reruns if (submission := self.submission(each)) else ()
+        return {
+            task for each in numbers for task, state in self._states(each).items() if state not in _FAILED
+        }
+
+    def _states(self, number: int) -> dict[int, JobState]:
+        if (submission := self.submission(number)) is None:
+            return {}
+        family = Family.of(number, submission)
+        family.records.update(self._records(number))
+        return {task: state for task in family.tasks if (state := family.state_of(task))}
+
+    def _records(self, number: int) -> dict[int, JobRecord | None]:
+        rows = ((key.partition("/"), row) for key, row in self.rows(number).items())
+        return {task_of(job): _decode_record(row) for (table, _, job), row in rows if table == Table.JOB}
+
+
+def _by_submission(volume: Volume) -> dict[int, dict[str, bytes]]:
+    found: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
+    for key, row in rows_in(volume):
+        found[int(submission_of(key.partition("/")[2]))][key] = row
+    return found
