@@ -1,10 +1,12 @@
 """What upgrades, restores and merges do with packed jobs, readers, reruns, receipts and replaced hosts."""
 
+from functools import partialmethod
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import SIGNER, Pool, commit, refused
+from tests.broker_core.harness import OFFER, SIGNER, Pool, commit, refused
 from tests.broker_core.test_core_cancellations import restore
 from tests.broker_core.test_core_trust import Witnessed, give_back, lose_saves
 from tests.server.test_merged_ledgers import go_back, merge
@@ -16,10 +18,16 @@ from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import CommittedSave
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import Bundle, Excerpt
+from tidepool.model.spec import Bundle, Excerpt, JobSpec
 from tidepool.model.views import RerunRequest
 
 RESULTS = Bundle("a" * 64, 100)
+
+
+@pytest.fixture(autouse=True)
+def hosts_that_read_results(monkeypatch):
+    offer = replace(OFFER, features=JobSpec(("work",), **reading("1")).features)
+    monkeypatch.setattr(Pool, "report", partialmethod(Pool.report, offer=offer))
 
 
 def reading(job):
@@ -92,7 +100,8 @@ def test_a_save_shows_that_a_job_no_longer_waits():
 
 def test_a_job_that_may_have_ended_since_the_backup_says_that_it_may_lack_output():
     pool = Pool()
-    assert not pool.save(job := pool.running())
+    job = pool.running()
+    assert not pool.save(job)
     lose_saves(pool, job, 0)
     assert not pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
     assert pool.status(job).may_lack_end
@@ -118,7 +127,8 @@ def test_a_job_comes_back_whose_id_had_jumped(halts):
 @pytest.mark.parametrize("step", ["save", "end", "results"])
 def test_the_receipts_of_a_broker_that_was_given_up_commit_nothing(step):
     pool = Pool()
-    assert not pool.save(job := pool.running())
+    job = pool.running()
+    assert not pool.save(job)
     before = pool.record(job)
     give_up(pool, pool.ledger.copy())
     if step == "results":
@@ -150,7 +160,8 @@ def test_a_merged_reader_waits_for_the_results_that_this_ledger_lacks(is_saved):
 @pytest.mark.parametrize("volume_jobs", [1, 64])
 def test_a_merged_rerun_stands_for_its_first_run(volume_jobs):
     pool = Pool(volume_jobs=volume_jobs)
-    assert not pool.end(first := pool.running(), code=1)
+    first = pool.running()
+    assert not pool.end(first, code=1)
     pool.wait(1)
     old = pool.ledger.copy()
     assert not pool.end(start(pool, pool.core.admission.rerun("ada", first, RerunRequest()).id))
@@ -160,7 +171,8 @@ def test_a_merged_rerun_stands_for_its_first_run(volume_jobs):
 
 def test_a_merged_cancellation_leaves_a_packed_job_that_has_succeeded():
     pool = Pool(volume_jobs=1)
-    assert not pool.save(job := pool.running())
+    job = pool.running()
+    assert not pool.save(job)
     old = pool.ledger.copy()
     assert not pool.save(job)
     pool.core.control.cancel("ada", job)
@@ -175,7 +187,8 @@ def test_a_merged_cancellation_leaves_a_packed_job_that_has_succeeded():
 def test_a_holder_that_the_ledger_never_knew_is_shown_as_away():
     pool = Pool()
     old = {key: value for key, value in pool.ledger.items() if not key.endswith("/north-c1")}
-    assert not pool.save(job := pool.running())
+    job = pool.running()
+    assert not pool.save(job)
     merge(pool, give_up(pool, old))
     assert len(pool.status(job).holders) == 2
 
