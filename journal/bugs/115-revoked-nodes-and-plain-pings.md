@@ -1,6 +1,6 @@
 # 115: a revoked node was still told where the servers are, and pings go without TLS
 
-State: fixed.
+State: partly fixed.
 
 Admitted in the journal.
 
@@ -22,3 +22,5 @@ Whoever can drop packets can still make a broker look dead, as with any protocol
 **Cost.** One more request before an agent's first, which waits up to 0.5 s for it, and two hashes for each ping. Under brokers of an earlier release, upgraded hosts ping over TLS.
 
 **Tests.** `tests/server/test_open_access_faults.py` and `tests/host/test_cut_off_host.py`. The expected failure, which demanded that a broker answer nothing without TLS, gave way to these.
+
+Independent testing of 0.5.0 showed that a revoked host still got leave to upload. The vault now asks the leader first (`AdmitHost`, in `test_core_rights_and_charges.py`), which costs one question for each leave. A revoked broker is still answered at `/peers`.

@@ -122,7 +122,7 @@ async def test_damage_is_owed_until_it_is_mended(three, either_way, finder):
     assert await three.running["b1"].health() == ([], [])
 
 
-async def test_a_file_that_no_broker_has_is_named_until_its_job_is_removed(one):
+async def test_a_file_that_no_broker_has_is_named_until_its_job_is_removed(caplog, one):
     job = one.run_job()
     [receipt] = await one.print(one.host(), job, random.Random(1).randbytes(100_000))
     one.end(job, [receipt])
@@ -130,7 +130,8 @@ async def test_a_file_that_no_broker_has_is_named_until_its_job_is_removed(one):
     await scrub(one.running["b1"].replicas, cycle=NO_REST)
     lag, [warning] = await one.running["b1"].health()
     assert not lag
-    assert f"ada/jobs/{job}" in warning
+    assert "part of 1 of" in warning and "ada" not in warning
+    assert f"ada/jobs/{job}" in caplog.text
     one.core.control.remove("ada", job)
     await one.collect()
     assert await one.running["b1"].health() == ([], [])
