@@ -1,0 +1,15 @@
+# Rehearsing snapshots
+
+"Saved" meant only that two labs hold the same bytes. Some thirty states passed every guard and restored nowhere, and a guard for each would not converge.
+So the runner restores each sealed snapshot, save or draft, beside the job and up to the moment before it would run. If that fails, the snapshot is declined.
+
+- **Without content.** Files are holes. Only the image, the memory index, the attributes, the vDSO and the shim are copied in the pause, since a delta may lack them.
+- **On the job's own file system,** by the real restore's code.
+- **Of over 2,000 names, only those that the image mentions are made.** In a prototype 50,000 files took 5.4 s, and a stopping agent has 20. If the thinned rehearsal fails, a full one decides.
+- **A rehearsal that the host kills** is a failed capture, and is not held against the snapshot.
+
+**Turned down:** rehearsing only some, and falling back to the last rehearsed one. The later checkpoint's output is already committed, so that breaks P2 and P3.
+
+**Cost.** The prototype took 0.12 to 0.25 s and 8 MB for each snapshot. The final code has not been measured.
+
+**Not covered:** pages, holders' copies, and hosts that differ from the runner. By reading, a rehearsal shares its user's quotas of pipes and inotify with the job, so one that uses over half may be falsely declined.
