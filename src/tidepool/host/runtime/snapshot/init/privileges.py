@@ -46,7 +46,10 @@ def read_clocks() -> "list[int]":
 
 def set_clocks(readings: "list[int]") -> None:
     """For this process, which must have one thread, and all that it starts."""
-    offsets = [divmod(then - now, 10**9) for then, now in zip(readings, read_clocks())]  # noqa: B905
+    # An offset counts from the machine's clock, and the agent may have one of its own.
+    with open("/proc/self/timens_offsets", "rb") as file:
+        own = [int(whole) * 10**9 + int(nano) for _, whole, nano in map(bytes.split, file)]
+    offsets = [divmod(readings[at] - now + own[at], 10**9) for at, now in enumerate(read_clocks())]
     checked(libc.unshare(_NEW_TIME))
     lines = (f"{clock} {offsets[at][0]} {offsets[at][1]}\n" for at, clock in enumerate(CLOCKS))
     write("/proc/self/timens_offsets", "".join(lines))
