@@ -27,6 +27,7 @@ CORES = ("model", "policy", "broker.core", "broker.replication.cold_start", "sit
 WITHOUT_IO = {
     *("__future__", "bisect", "collections", "contextlib", "dataclasses", "enum", "fractions", "functools"),
     *("heapq", "hmac", "itertools", "logging", "math", "operator", "re", "statistics", "typing", "zlib"),
+    "unicodedata",
     *("datetime", "pathlib.PurePosixPath", "random.Random", "signal", "zoneinfo"),
     *("blake3", "msgspec", "zstandard"),
 }
