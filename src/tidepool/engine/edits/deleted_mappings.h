@@ -1,14 +1,16 @@
 /* For files that have lost their names. Process 1 leaves a link for each in the work folder: see nameless.py. */
 #include <sys/syscall.h>
+#include "tidepool/windows.h"
 
-/* Returns 'f' with a descriptor of process 1, 's' with an id for shared memory, or 0. */
-static char way_to_nameless(dev_t dev, ino_t ino, unsigned long *number)
+/* 'f' and a descriptor of process 1, or a closed file's kind and path, or nothing. */
+static const char *way_to_nameless(dev_t dev, ino_t ino)
 {
-	char name[64], way[32] = {};
+	static char way[PATH_MAX + 1];
+	char name[64];
 
 	sprintf(name, "nameless-%lu-%lu", dev, ino);
-	*number = readlink(name, way, sizeof(way) - 1) > 0 ? strtoul(way + 1, NULL, 10) : 0;
-	return way[0];
+	way[max(readlink(name, way, PATH_MAX), 0L)] = 0;
+	return way;
 }
 
 static int borrow_from_process_1(int number)

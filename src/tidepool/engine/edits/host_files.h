@@ -1,8 +1,7 @@
 /* A regular file or a folder on a read-only mount is the host's. See host/runtime/snapshot/host_files.py. */
 #include <sys/statvfs.h>
 #include "memfd.h"
-#include "pagemap-cache.h"
-#include "mem.h"
+#include "tidepool/windows.h"
 
 #define HOST_FILES_USED "host-files.used"		 /* in the image: a dump writes it for the agent */
 #define HOST_FILES_PLAN "/run/tidepool/host/plan"	 /* the agent writes it for a restore */
@@ -10,7 +9,6 @@
 #define HOSTS_FOLDER	(S_IFDIR | 1 << 20)		 /* as a mode in the image */
 #define DELETED		" (deleted)"
 #define SYSFS_TYPE	0x62656572
-#define MOST_REBUILT	(2UL << 30)
 
 struct host_file {
 	struct host_file *next;
@@ -65,31 +63,6 @@ static bool was_hosts(const char *path)
 	return false;
 }
 
-/* A page that the job has written is left out: it is saved with the job's memory. */
-static int copy_mapping(int map_files, const VmaEntry *area, int to)
-{
-	int memory = openat(map_files, "../mem", O_RDONLY), pagemap = openat(map_files, "../pagemap", O_RDONLY);
-	bool is_good = memory >= 0 && pagemap >= 0;
-	char page[PAGE_SIZE];
-	struct stat st;
-
-	for (u64 at = area->start, entry; is_good && at < area->end; at += PAGE_SIZE) {
-		off_t offset = area->pgoff + at - area->start;
-
-		if (pread(pagemap, &entry, sizeof(entry), at / PAGE_SIZE * sizeof(entry)) != sizeof(entry))
-			is_good = false;
-		else if ((entry & (PME_PRESENT | PME_SWAP)) && !(entry & PME_FILE))
-			is_good = !fstat(to, &st) && (st.st_size > offset || !ftruncate(to, offset + PAGE_SIZE));
-		else if (pread(memory, page, PAGE_SIZE, at) == PAGE_SIZE)
-			is_good = offset < MOST_REBUILT && pwrite(to, page, PAGE_SIZE, offset) == PAGE_SIZE;
-		else
-			is_good = errno == EIO; /* past the file's end */
-	}
-	close(memory);
-	close(pagemap);
-	return is_good ? 0 : -1;
-}
-
 /*
  * Only real root can open a mapped file that an update has replaced, so it is rebuilt from its mappings.
  * Returns 1 if this mapping is of no such file.
@@ -97,22 +70,16 @@ static int copy_mapping(int map_files, const VmaEntry *area, int to)
 int rebuild_host_file(const char *name, dev_t dev, ino_t ino, int map_files, struct vma_area *area, int *fd)
 {
 	char path[PATH_MAX];
+	struct closed_file *closed;
 	struct host_file *file;
 
 	snprintf(path, sizeof(path), "%s", name);
 	if (is_memfd(dev) || !cut_deleted(path) || !was_hosts(path))
 		return 1;
-	if (!(file = host_file_of(dev, ino, false, true)) || !(area->vmst = xmalloc(sizeof(*area->vmst))))
+	if (!(file = host_file_of(dev, ino, false, true)) || !(closed = closed_file(dev, ino, 'h', path)))
 		return -1;
-	if (file->fd < 0)
-		file->fd = memfd_create("rebuilt", MFD_CLOEXEC), file->path = xstrdup(path);
-	if (!file->path || copy_mapping(map_files, area->e, file->fd)) {
-		pr_err("An update replaced %s, and what the job has mapped of it cannot be copied\n", path);
-		return -1;
-	}
-	*area->vmst = (struct stat){ .st_dev = dev, .st_ino = ino, .st_mode = S_IFREG };
-	close_safe(fd);
-	return (*fd = dup(file->fd)) < 0 ? -1 : 0;
+	file->fd = closed->stand_in, file->path = closed->path;
+	return stand_in_for(closed, area, fd);
 }
 
 static int write_host_file(u32 id, char *path, const struct fd_parms *p)

@@ -16,4 +16,4 @@ extern int pages_give_detached_segments(void);
 extern int pages_before_fork(struct pstree_item *child);
 extern int pages_fill_process(struct pstree_item *task);
 extern int pages_fill_object(int kind, uint64_t id, void *memory, uint64_t size);
-extern int pages_fill_deleted(uint64_t inode, uint64_t device, int file);
+extern int pages_fill_file(int kind, uint64_t id, uint64_t device, int file);

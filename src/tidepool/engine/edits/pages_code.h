@@ -4,6 +4,7 @@
 #include <sys/un.h>
 #include "tidepool/overcommit.h"
 #include "tidepool/pages.h"
+#include "tidepool/windows_code.h"
 
 #define PAGES_SOCKET "pages.socket"
 #define PAGES_HUGE (2UL << 20)
@@ -85,9 +86,12 @@ static int pages_tell(struct pages_request request, const void *rest, const int 
 
 int pages_give_file(int kind, uint64_t id, uint64_t device, int file)
 {
-	int own = open_proc(PROC_SELF, "fd/%d", file); /* with a position of its own */
-	int failed = own < 0 || pages_tell((struct pages_request){ kind, id, device }, NULL, &own, 1);
+	int own, failed;
 
+	if (closed_file_shown_as(device ?: kdat.shmem_dev, id)) /* its windows follow */
+		return 0;
+	own = open_proc(PROC_SELF, "fd/%d", file); /* with a position of its own */
+	failed = own < 0 || pages_tell((struct pages_request){ kind, id, device }, NULL, &own, 1);
 	close_safe(&own);
 	return -failed;
 }
@@ -105,7 +109,7 @@ static int pages_give_mappings(int pid, struct pages_source *mappings, int count
 
 /* Without privilege, shared memory can be read only through a mapping, and reading a hole there fills it. So the
  * process is asked which pages exist. With no `ctl` the mapping is our own. */
-static int pages_give_view(struct pages_request request, struct parasite_ctl *ctl, uint64_t start, uint64_t end, uint64_t offset)
+static int pages_give_view(struct pages_request request, struct parasite_ctl *ctl, uint64_t start, uint64_t end, uint64_t offset, bool is_on_disk)
 {
 	static struct { uint64_t start, offset; unsigned char resident[PAGES_PROBED_AT_ONCE]; } view;
 
@@ -116,8 +120,8 @@ static int pages_give_view(struct pages_request request, struct parasite_ctl *ct
 	for (uint64_t count; start < end; start += count * PAGE_SIZE, offset += count * PAGE_SIZE) {
 		count = min_t(uint64_t, (end - start) / PAGE_SIZE, PAGES_PROBED_AT_ONCE);
 		view.start = start, view.offset = offset, request.size = 16 + count;
-		if (count == 1) {
-			view.resident[0] = 1; /* a semaphore, mostly */
+		if (count == 1 || is_on_disk) { /* a semaphore, mostly, or pages that may exist and not be resident */
+			memset(view.resident, 1, count);
 		} else if (ctl) {
 			struct pages_probe *probe = compel_parasite_args_s(ctl, sizeof(*probe));
 
@@ -179,7 +183,17 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 		VmaEntry *e = vma->e;
 		struct pages_request request = { e->status & VMA_AREA_SYSVIPC ? PAGES_SEGMENT : PAGES_SHARED, e->shmid, 0, pid };
 
-		if (e->status & VMA_ANON_SHARED && pages_give_view(request, ctl, e->start, e->end, e->pgoff))
+		if (e->status & VMA_ANON_SHARED && pages_give_view(request, ctl, e->start, e->end, e->pgoff, false))
+			return -1;
+	}
+	for (struct window *it = windows; it && it->pid == pid; it = it->next) {
+		char kind = it->file->kind, empty_view[16] = {};
+		struct pages_request request = { PAGES_DELETED, it->file->shown.st_ino, it->file->dev, pid, sizeof(empty_view) };
+
+		if (kind == 'm')
+			request.kind = PAGES_SHARED, request.device = 0;
+		if (kind != 'h' && (it->readable ? pages_give_view(request, ctl, it->start, it->start + it->readable, it->offset, kind == 'd') :
+						   pages_tell(request, empty_view, NULL, 0)))
 			return -1;
 	}
 	return 0;
@@ -209,7 +223,7 @@ int pages_give_detached_segments(void)
 		if ((at = (long)shmat(id, NULL, SHM_RDONLY)) == -1)
 			return pages_fail("attach a segment");
 		if ((!given++ && pages_give_mappings(getpid(), NULL, 0)) ||
-		    pages_give_view(request, NULL, at, at + round_up(status.shm_segsz, PAGE_SIZE), 0))
+		    pages_give_view(request, NULL, at, at + round_up(status.shm_segsz, PAGE_SIZE), 0, false))
 			return -1;
 	}
 	return 0;
@@ -291,11 +305,11 @@ int pages_fill_object(int kind, uint64_t id, void *memory, uint64_t size)
 	return pages_finish(&reply, -1);
 }
 
-int pages_fill_deleted(uint64_t inode, uint64_t device, int file)
+int pages_fill_file(int kind, uint64_t id, uint64_t device, int file)
 {
 	struct pages_reply reply;
 
-	if (pages_begin(&reply, PAGES_DELETED, inode, device) || reply.count != 1 || ftruncate(file, reply.mappings->end))
+	if (pages_begin(&reply, kind, id, device) || reply.count != 1 || ftruncate(file, reply.mappings->end))
 		return -1;
 	return pages_finish(&reply, file);
 }

@@ -17,7 +17,7 @@ static int make_unnamed(char *path, struct file_remap *remap, GhostFileEntry *sa
 	*slash = '/';
 	if (file < 0)
 		return 1;
-	failed = pages_fill_deleted(saved->ino, saved->dev, file) || fchmod(file, saved->mode) ||
+	failed = pages_fill_file(PAGES_DELETED, saved->ino, saved->dev, file) || fchmod(file, saved->mode) ||
 		 (remap->stored = fdstore_add(file) + 1) <= 0 || mknod(path, S_IFREG, 0); /* for CRIU to remove */
 	close(file);
 	return -failed;

@@ -5,19 +5,14 @@ The other end is engine/edits/deleted_mappings.h.
 
 import os
 import stat
-import struct
 
-from tidepool.host.runtime.snapshot.init.job import Job, Mapping, Process, read
-from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
+from tidepool.host.runtime.snapshot.init.job import Job, Process, read
+from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import FOLDERS
 
 DELETED = " (deleted)"
-MOST_COPIED_BYTES = 256 << 20
 _TOPS = tuple(f"{top}/" for top in FOLDERS.values())
-_PAGE = 4096
 _LONGEST_NAME = 235
-_IN_USE, _OF_FILE = 3 << 62, 1 << 61  # in a page map: present or swapped, and not the process's own copy
-_OURS, _ON_DISK = 1 << 62, 1 << 63  # in the id of shared memory. On a disk, pages may not be resident.
 
 
 class Nameless(Part):
@@ -28,11 +23,11 @@ class Nameless(Part):
     def __init__(self) -> None:
         self._links: list[str] = []
         self._opened: list[int] = []
+        self._folders: set[str] = set()
 
     def check(self, job: Job) -> None:
         reachable: dict[int, list[str]] = {}  # by inode alone, as btrfs shows a mapping another device
-        views: dict[tuple[int, int], list[tuple[Process, Mapping]]] = {}
-        relinked = {}
+        mapped, relinked, self._folders = {}, {}, set()
         _check_places(job)
         for process in job.processes:
             for link in (f"/proc/{process.pid}/exe", *(each.path for each in process.descriptors)):
@@ -42,24 +37,20 @@ class Nameless(Part):
                         relinked[status.st_dev, status.st_ino] = path
             for mapping in process.mappings:
                 if _is_nameless(mapping.path):
-                    views.setdefault((mapping.device, mapping.inode), []).append((process, mapping))
+                    mapped[mapping.device, mapping.inode] = mapping.path
         names = _Names()
-        for file, path in (relinked | {file: seen[0][1].path for file, seen in views.items()}).items():
+        for file, path in (relinked | mapped).items():
             links = [each for each in reachable.get(file[1], ()) if _top(os.readlink(each)) == _top(path)]
             if way := links[0] if links and file not in relinked else names.find(_top(path), file[1]):
                 self._show(job, file, self._keep(os.open(way, os.O_RDONLY | os.O_NONBLOCK)))
-            elif all(mapping.rights[3] == "s" for _, mapping in views.get(file, ())):
-                number = (file[1] ^ file[0] << 44) % _OURS | _OURS | _ON_DISK * _is_on_disk(_top(path))
-                self._show(job, file, f"s{number}")
+            elif _top(path):
+                self._folders.add(os.path.dirname(place := _place_for(path)))
+                self._show(job, file, "td"[_is_on_disk(_top(path))] + place)
             else:
-                copy = os.memfd_create(
-                    os.path.basename(path.removesuffix(DELETED)).removeprefix("memfd:")[:50]
-                )
-                self._show(job, file, self._keep(copy))
-                _rebuild(copy, views[file])
+                self._show(job, file, "m" + path.removesuffix(DELETED).removeprefix("/memfd:"))
 
     def save(self, job: Job) -> "dict[str, int]":
-        paths = set()
+        paths = set(self._folders)
         for process in job.processes:
             for link, path in _deleted(process).items():
                 paths |= {link, nearest_folder(path)}
@@ -161,25 +152,9 @@ def _is_on_disk(top: str) -> bool:
     return bool(top) and f" {top} tmpfs " not in read("/proc/self/mounts")
 
 
-def _rebuild(copy: int, views: "list[tuple[Process, Mapping]]") -> None:
-    """From its private mappings, as of a library that was unpacked, loaded and deleted."""
-    sizes = {(mapping.offset, mapping.end - mapping.start) for _, mapping in views}
-    if sum(size for _, size in sizes) > MOST_COPIED_BYTES or any(each.rights[3] == "s" for _, each in views):
-        raise lasting(f"{views[0][0].name} has a private mapping of {views[0][1].path}")
-    os.ftruncate(copy, max(map(sum, sizes)))
-    done = set()
-    for process, mapping in views:
-        folder, count = f"/proc/{process.pid}", (mapping.end - mapping.start) // _PAGE
-        with open(f"{folder}/mem", "rb", 0) as memory, open(f"{folder}/pagemap", "rb", 0) as pages:
-            entries = os.pread(pages.fileno(), 8 * count, mapping.start // _PAGE * 8)
-            for at, entry in enumerate(struct.unpack(f"{count}Q", entries)):
-                if (offset := mapping.offset + at * _PAGE) in done or (
-                    entry & _IN_USE and not entry & _OF_FILE
-                ):
-                    continue
-                try:
-                    page = os.pread(memory.fileno(), _PAGE, mapping.start + at * _PAGE)
-                except OSError:  # past the file's end
-                    break
-                os.pwrite(copy, page, offset)
-                done.add(offset)
+def _place_for(path: str) -> str:
+    """Where to make again a file that only mappings hold. Any folder of its file system will do."""
+    folder, name = os.path.split(path.removesuffix(DELETED))
+    while not os.path.isdir(folder) or os.path.realpath(folder) != folder:
+        folder = os.path.dirname(folder)
+    return f"{folder}/{os.fsdecode(os.fsencode(name)[:_LONGEST_NAME])}"

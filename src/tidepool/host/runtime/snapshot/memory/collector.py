@@ -7,7 +7,6 @@ import socket
 import stat
 import struct
 import threading
-from bisect import bisect_left
 from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
@@ -113,8 +112,6 @@ class Collector(Server):
         elif request.pid:
             (start, offset), space = _VIEW.unpack_from(request.rest), self._spaces[request.pid][1]
             resident = request.rest[_VIEW.size :]
-            if request.is_on_disk:  # so a page may exist and not be resident
-                resident = _readable(space.memory, start, len(resident))
             self._views[request.name].append(_View(space, start // PAGE, offset // PAGE, resident))
         else:
             size = os.fstat(files[0]).st_size
@@ -218,18 +215,6 @@ def _ids_here(init: int) -> dict[int, int]:
         for pid in process_tree.tree(init)
     )
     return {int(ids[len(own) - 1]): int(ids[0]) for ids in others if len(ids) == len(own) > 0}
-
-
-def _readable(memory: int, start: int, count: int) -> bytes:
-    """A flag for each page of a mapping, which may reach past its file's end."""
-
-    def is_past_the_end(page: int) -> bool:
-        try:
-            return not os.pread(memory, 1, start + page * PAGE)
-        except OSError:
-            return True
-
-    return (b"\1" * bisect_left(range(count), True, key=is_past_the_end)).ljust(count, b"\0")
 
 
 def _counts(space: Space, pages: Array) -> Array:

@@ -27,7 +27,7 @@ class Kind(IntEnum):
     COMMON = 1  # the pages that forked processes share
     SHARED = 2  # anonymous shared memory, or a memfd
     SEGMENT = 3  # of System V
-    DELETED = 4  # a file that is still open
+    DELETED = 4  # a file that is still open or mapped
     FORK = 5  # what a process must add to the common pages before it forks
 
 
@@ -53,11 +53,6 @@ class Request(NamedTuple):
     pid: int
     rest: bytes
     files: list[int]  # closed once it has been served
-
-    @property
-    def is_on_disk(self) -> bool:
-        """It is a deleted file that is only mapped."""
-        return self.number >= 2**63
 
 
 class Server(ABC):
