@@ -206,3 +206,29 @@ async def test_leaving_empties_a_disk_of_its_own_and_deletes_the_key(pool, mount
     folder = pool.enrol(Role.HOST, "desk")
     disk = write(mount(folder.path / point, "-t", "tmpfs", "none"), {"jobs/7/pages": b"1"})
     assert leave(folder.path) == [folder.data] and not list(disk.iterdir())
+
+
+@pytest.mark.parametrize("what", ["record", "pages"])
+async def test_a_copy_that_met_an_io_error_is_kept_and_served_without_a_restart(pool, monkeypatch, what):
+    def opened(path, *given, real=Path.open, **named):
+        if path.suffix == ".version":
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return real(path, *given, **named)
+
+    site = await pool.controller()
+    record = await saved_on(await pool.start("a", site), await pool.start("b", site))
+    await pool.stop("b")
+    monkeypatch.setattr(store_adapter, "SWEEP_EVERY_SECONDS", 0.05)
+    monkeypatch.setattr(store_adapter, "REREAD_SECONDS", (0.1, 0.1))
+    with monkeypatch.context() as patch:
+        if what == "record":
+            patch.setattr(Path, "open", opened)
+        else:
+            patch.setattr(job_store.pages, "_LONG_RUN_PAGES", float("inf"))
+            patch.setattr(job_store.pages, "read_short_runs", lambda *_: errno.EIO)
+        holder = await pool.start("b", site)
+        assert holder.hello.holdings == ()
+        await asyncio.sleep(0.5)
+    assert list((pool.path / "b/data/copies/jobs/7").glob("*.version"))
+    await holder.says(Holding, lambda held: record.checkpoint in held.copies)
+    await serves(holder, await pool.start("c", site), record)

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from tidepool.checkpoint.file_systems import promises_direct_reads
-from tidepool.files.pack import pack_inputs
+from tidepool.files.pack import pack_inputs, pack_whole
 from tidepool.host import unpacked
 from tidepool.host.direct_reads import others_reads
 from tidepool.host.known_files import LEAST_BYTES
@@ -67,3 +67,20 @@ def test_one_sector_that_another_process_reads_is_noticed(tmp_path):
             if dd.returncode or not (before and promises_direct_reads(file.fileno())):
                 pytest.skip("this folder has no such reads, or is always compared")
         assert others_reads(tmp_path) != before
+
+
+@pytest.mark.parametrize("name", ["lock", "folder"])
+def test_rot_is_seen_beside_what_its_owner_may_not_read(tmp_path, monkeypatch, name):
+    (tmp_path / "source/folder").mkdir(parents=True)
+    for each in "folder/numbers", "lock":
+        (tmp_path / "source" / each).write_text("1000")
+    (tmp_path / "source" / name).chmod(0o100)
+    packed = pack_whole(tmp_path / "source")
+    monkeypatch.setattr(os, "geteuid", lambda: 1000)
+    monkeypatch.setattr(Unpacked, "_stamps_now", lambda _: b"")
+    files = Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+    files.check(time.monotonic())
+    assert not files.is_damaged
+    (files.folder / "folder/numbers").write_text("9000")
+    files.check(time.monotonic())
+    assert files.is_damaged

@@ -40,6 +40,10 @@ class BadCopy(TidepoolError):
         self.slots: list[int] = []  # of the store, among which the fault lies, if that is known
 
 
+class Unreadable(BadCopy):
+    """The disk gave an error in place of the bytes. That may be rot, and it may pass."""
+
+
 class Outgrown(TidepoolError):
     """A push is larger than its order said. `needs` bytes are enough for the rest."""
 

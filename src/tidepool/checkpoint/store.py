@@ -91,6 +91,11 @@ class CopyStore:
         job_store = self._job_stores.get(job)
         return job_store.listed(Standing.UNVERIFIED) if job_store else ()
 
+    def doubted(self, job: JobId) -> tuple[Checkpoint, ...]:
+        """Those, and what was set aside but may be sound all the same. See `reread`."""
+        job_store = self._job_stores.get(job)
+        return job_store.doubted() if job_store else ()
+
     def used(self, job: JobId | None = None) -> int:
         """Bytes of disk taken or reserved, by one job or by all."""
         return self._room.used(job)
@@ -197,6 +202,11 @@ class CopyStore:
             return True  # it is checked as it is sent
         job_store = self._job_stores.get(job)
         return job_store is not None and job_store.verify(checkpoint)
+
+    def reread(self, job: JobId, checkpoint: Checkpoint) -> bool:
+        """As `verify`, even if it was set aside."""
+        job_store = self._job_stores.get(job)
+        return job_store is not None and job_store.verify(checkpoint, Standing.SET_ASIDE)
 
     def drop(self, job: JobId, checkpoint: Checkpoint) -> None:
         """Deletes one version, if it is here. Those who are reading it finish undisturbed."""

@@ -206,6 +206,8 @@ class Agent:
                 self._do(effect)
         except Exception as error:
             raise CoreFailed(f"It could not handle {type(event).__name__}") from error
+        if isinstance(event, News) and event.record:
+            self.adapter.drop_outlived(event.job, event.record)
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
             self.adapter.tidy(event.job, is_settled=event.record is None or event.record.is_settled)
         if isinstance(event, News | events.TransferEnded) and not self._memory.has_noted(self._core.saves()):

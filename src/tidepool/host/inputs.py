@@ -194,7 +194,7 @@ class Inputs:
             if files := cached.files:
                 if not files.is_trusted(asked_at):
                     await self._download(order, bundle, cached, only_index=True)
-                if not (files.can_be_read and await self._is_intact(order.job, files, asked_at)):
+                if not await self._is_intact(order.job, files, asked_at):
                     cached.files = None
             if cached.files is None:
                 await self._download(order, bundle, cached)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +21,7 @@ log = logging.getLogger(__name__)
 Kept = TypeVar("Kept")
 
 WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
+REREAD_SECONDS = (0.0, 0.1, 1.0)
 
 
 class Known(Struct, frozen=True):
@@ -87,10 +89,13 @@ class Memory:
 
 def recall(path: Path, kind: type[Kept], on_damage: Callable[[str], None]) -> Kept:
     """What an earlier run wrote, or else the defaults, as on a new disk. 0.3.0 wrote no checksum."""
-    try:
-        return read_checked(path, kind)
-    except FileNotFoundError:
-        return kind()
-    except ValueError:
-        on_damage(path.name)  # the file stays until there is news to write, since a read error may pass
-        return kind()
+    for pause in REREAD_SECONDS:
+        time.sleep(pause)
+        try:
+            return read_checked(path, kind)
+        except FileNotFoundError:
+            return kind()
+        except ValueError:
+            continue
+    on_damage(path.name)  # the file stays until there is news to write, since a read error may pass
+    return kind()

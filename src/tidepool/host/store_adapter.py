@@ -12,7 +12,7 @@ from tidepool.host.mishaps import Mishaps
 from tidepool.host.tasks import Spawn, Tell, in_thread
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
-from tidepool.model.job import Checkpoint
+from tidepool.model.job import Checkpoint, JobRecord
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +26,7 @@ async def verify_what_is_left(store: CopyStore, mishaps: Mishaps) -> list[tuple[
     for job in store.jobs():
         for checkpoint in store.unverified(job):
             with mishaps.containing(job, "verifying a copy"):
-                await in_thread(_is_good, store, job, checkpoint)
+                await in_thread(_is_good, store.verify, job, checkpoint)
     return [
         (job, Copy(checkpoint, *store.sizes(job, checkpoint)))
         for job in store.jobs()
@@ -73,7 +73,7 @@ class StoreAdapter:
 
     async def verify(self, job: JobId, checkpoint: Checkpoint) -> None:
         with self.mishaps.containing(job, "verifying a copy"):
-            is_good = await in_thread(_is_good, self.store, job, checkpoint)
+            is_good = await in_thread(_is_good, self.store.verify, job, checkpoint)
             if not is_good and checkpoint not in self.store.in_memory(job):
                 self._tell(CopyDamaged(job, checkpoint))
 
@@ -99,6 +99,11 @@ class StoreAdapter:
             task.add_done_callback(lambda _: self._dropping.remove((job, checkpoint)))
         else:
             self._clear(job)
+
+    def drop_outlived(self, job: JobId, record: JobRecord) -> None:
+        """The core does this for the copies that it knows of, which the doubted are not."""
+        for checkpoint in filter(record.has_outlived, self.store.doubted(job)):
+            self.drop(job, checkpoint)
 
     def tidy(self, job: JobId, *, is_settled: bool = False) -> None:
         """Deletes the folder of a job that the host has nothing more to do with."""
@@ -143,21 +148,24 @@ class StoreAdapter:
     async def keep_rereading(self) -> None:
         """Vouches again for a copy that could not be read for a while, as for want of descriptors."""
         least, most = REREAD_SECONDS
-        pause = least
+        waits: dict[tuple[JobId, Checkpoint], tuple[float, float]] = {}  # each one's pause, and what is left
         while True:
-            await asyncio.sleep(pause)
-            doubted = [(job, each) for job in self.store.jobs() for each in self.store.unverified(job)]
-            for job, checkpoint in doubted:
+            await asyncio.sleep(least)
+            doubted = [(job, each) for job in self.store.jobs() for each in self.store.doubted(job)]
+            waits = {each: waits.get(each, (least, least)) for each in doubted}
+            for (job, checkpoint), (pause, left) in waits.items():
+                if left > least:
+                    waits[job, checkpoint] = pause, left - least
+                    continue
+                waits[job, checkpoint] = (longer := min(2 * pause, most)), longer
                 with self.mishaps.containing(job, "verifying a copy"):
-                    if await in_thread(_is_good, self.store, job, checkpoint) and self.will_keep(
-                        job, checkpoint
-                    ):
+                    is_good = await in_thread(_is_good, self.store.reread, job, checkpoint)
+                    if is_good and self.will_keep(job, checkpoint):
                         self._tell(Persisted(job, checkpoint, self.describe(job, checkpoint)))
-            pause = min(2 * pause, most) if doubted else least
 
     def _has_use_for(self, job: JobId) -> bool:
         """A copy that could not be read may be sound, and only the ledger may end it (rule 5)."""
-        return self._is_held(job) or bool(self.store.unverified(job))
+        return self._is_held(job) or bool(self.store.doubted(job))
 
     def _listed(self, job: JobId) -> tuple[Checkpoint, ...]:
         return self.store.in_memory(job) + self.store.versions(job)  # in the order in which one may move
@@ -175,9 +183,9 @@ class StoreAdapter:
                 log.warning("Job %s: cannot delete a copy: %s", job, error)
 
 
-def _is_good(store: CopyStore, job: JobId, checkpoint: Checkpoint) -> bool:
+def _is_good(read: Callable[[JobId, Checkpoint], bool], job: JobId, checkpoint: Checkpoint) -> bool:
     try:
-        return store.verify(job, checkpoint)
+        return read(job, checkpoint)
     except (OSError, MemoryError) as error:
         log.warning("Job %s: cannot read checkpoint %d: %s", job, checkpoint.number, error)
         return False

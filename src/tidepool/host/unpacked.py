@@ -8,13 +8,15 @@ from contextlib import suppress
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.files import tree
 from tidepool.files.blobs import BlobSource
-from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index
+from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index, read_manifest
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor, Place
-from tidepool.files.unpack import survey, unpack
+from tidepool.files.items import items_of
+from tidepool.files.unpack import Unpacking, survey
 from tidepool.host.direct_reads import is_cached_as_on_disk, others_reads
 from tidepool.host.known_files import KnownFiles
 from tidepool.host.opened_files import OpenedFiles
@@ -37,10 +39,9 @@ class Unpacked:
         self._bundle, self._source = bundle, source
         self._read_at = self._compared_at = time.monotonic()
         remove_tree(folder)  # whatever a broken attempt left
-        unpack(bundle, source, folder)
+        entries = self._entries()
+        Unpacking(items_of(entries, read_manifest(bundle, source).data), folder, bundle.digest).run(source)
         give_to_jobs(folder)
-        entries = read_index(bundle, source)
-        self.can_be_read = os.geteuid() == 0 or all(map(_is_readable, entries))
         self._stamps, self._known = self._stamps_now(), KnownFiles(folder)
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
         self._opened = OpenedFiles(folder, folders) if bundle.size > LARGE_BYTES else None
@@ -54,7 +55,7 @@ class Unpacked:
         """Finds out if anything that was read from it before that moment may have been wrong."""
         self.is_damaged |= self._stamps_now() != self._stamps  # even if it was undone, a job may have met it
         is_read = moment <= self._read_at if is_in_use else self.is_trusted(moment)
-        if self.is_damaged or is_read or not self.can_be_read:
+        if self.is_damaged or is_read:
             return
         began = time.monotonic()
         if self._is_intact():
@@ -64,13 +65,13 @@ class Unpacked:
 
     def compare_with_disk(self, moment: float) -> None:
         """`check` reads the page cache. A job that uses `O_DIRECT` sees the disk's bytes."""
-        if self.is_damaged or moment <= self._compared_at or not self.can_be_read:
+        if self.is_damaged or moment <= self._compared_at:
             return
         began, opened, reads = time.monotonic(), self._opened, others_reads(self.folder)
         if reads and reads == self._others_reads:
             return
         try:
-            entries = self._opened_among(read_index(self._bundle, self._source))
+            entries = self._opened_among(self._entries())
             with Cursor() as cursor:
                 for entry in (each for each in entries if each.kind is Kind.FILE):
                     with cursor.file(Place(self.folder, entry.path)) as file:
@@ -80,6 +81,9 @@ class Unpacked:
         if opened:
             opened.catch_up()
         self._compared_at, self._others_reads = began, reads
+
+    def _entries(self) -> list[Entry]:
+        return list(map(_readable, read_index(self._bundle, self._source)))
 
     def _opened_among(self, entries: list[Entry]) -> list[Entry]:
         if opened := self._opened:
@@ -116,7 +120,7 @@ class Unpacked:
 
     def _is_intact(self) -> bool:
         try:
-            entries = read_index(self._bundle, self._source)
+            entries = self._entries()
             with Cursor() as cursor:
                 found = {each.place.path: each.status for each in tree.walk(cursor, self.folder, fifos=True)}
             owner = self.folder.stat().st_uid
@@ -145,9 +149,10 @@ def _blocks_of(entry: Entry) -> int:
     return has_block + sum(-(-length // BLOCK_BYTES) for _, length in entry.extents)
 
 
-def _is_readable(entry: Entry) -> bool:
+def _readable(entry: Entry) -> Entry:
+    """Or an agent that is not root could not check it."""
     needed = {Kind.DIRECTORY: READ_AND_SEARCH, Kind.FILE: stat.S_IRUSR}.get(entry.kind, 0)
-    return entry.mode & needed == needed
+    return entry if entry.mode & needed == needed else replace(entry, mode=entry.mode | needed)
 
 
 def _has_rights(status: os.stat_result, entry: Entry, owner: int) -> bool:

@@ -56,6 +56,11 @@ class Heap:
             for masks in parts:
                 self._add(claim, masks)
 
+    def hold_all(self, claim: SlotSet, size: int) -> None:
+        """Every slot of a file of that size."""
+        with self._lock:
+            self._add(claim, np.full(-(-size // BLOCK), _ALL, "<u2"))
+
     def allocate(self, claim: SlotSet, count: int) -> Array:
         """Adds the lowest free zones to the claim, and returns their groups: at least `count` of them."""
         with self._lock:

@@ -23,7 +23,7 @@ from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import Table, read_record, record_bytes, write_record
 from tidepool.checkpoint.disk.room import Reservation, Rooms, unless_read_only
 from tidepool.checkpoint.disk.version import PendingVersion, Reader
-from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Unreadable
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, np
 from tidepool.checkpoint.tables.manifest import Manifest
@@ -55,6 +55,9 @@ class Version:
     added: int = 0  # to the disk, when it was written
     delta: Delta | None = None
     held: tuple[Manifest, Table, spill.Watch] | None = None  # in place of a record
+    claims_all: bool = False  # until its record has been read, any page may be its own
+    was_wrong: bool = False  # its bytes were read, and did not match
+    is_bad: bool = False  # so they were again later, since a disk may give wrong bytes just once
 
 
 class JobStore:
@@ -88,6 +91,11 @@ class JobStore:
         found = (checkpoint for checkpoint, its in self.versions.copy().items() if its.standing in standings)
         return tuple(sorted(found, key=lambda name: (name.number, name.epoch, name.root)))
 
+    def doubted(self) -> tuple[Checkpoint, ...]:
+        """Not vouched for, and yet not known to be bad."""
+        versions = self.versions.copy().items()
+        return tuple(each for each, its in versions if its.standing not in GOOD and not its.is_bad)
+
     def measure(self) -> None:
         with self._measuring:
             if self.deleted:
@@ -99,9 +107,9 @@ class JobStore:
             self._rooms.disk.set_stored(self.job, size)
             self._rooms.memory.set_stored(self.job, self._heaps.memory.stored_bytes() if self._heaps else 0)
 
-    def open(self, checkpoint: Checkpoint) -> Reader:
+    def open(self, checkpoint: Checkpoint, *also: Standing) -> Reader:
         with self._lock, self.guarding(checkpoint):
-            if checkpoint not in self.listed(*GOOD, Standing.UNVERIFIED):
+            if checkpoint not in self.listed(*GOOD, Standing.UNVERIFIED, *also):
                 raise NoCopy(
                     f"This host has no good copy of checkpoint {checkpoint.number} of job {self.job}."
                 )
@@ -112,6 +120,12 @@ class JobStore:
                     raise NoCopy("The table of a draft may have lost a page.")
                 return Reader(heaps, self.measure, held[2], *held[:2])
             encoded, table = read_record(self._record_path(checkpoint))
+            if (version := self.versions[checkpoint]).claims_all:
+                exact = Version(version.standing, was_wrong=version.was_wrong)
+                self._hold(exact, heaps, encoded, table)
+                watch.check()
+                self.versions[checkpoint] = exact
+                heaps.release(version.claim)
             return Reader(heaps, self.measure, watch, Manifest(encoded, self.job, checkpoint), table)
 
     def open_if_verified(self, checkpoint: Checkpoint | None) -> Reader | None:
@@ -152,7 +166,8 @@ class JobStore:
                 version = Version(Standing.VERIFIED, added=draft.written_bytes, delta=delta)
             self._list(version, draft, manifest, table)
             for bad in self.listed(Standing.SET_ASIDE):
-                if bad.number <= checkpoint.number and not draft.in_memory:
+                is_replaced = bad.number <= checkpoint.number and not draft.in_memory
+                if is_replaced and self.versions[bad].was_wrong:
                     self.drop(bad)
 
     def persist(self, checkpoint: Checkpoint) -> None:
@@ -165,21 +180,25 @@ class JobStore:
                 self.commit(draft, reader.manifest, Table.join([reader.table]), alarms, version.delta)
         self.sweep_if_worth_it()
 
-    def verify(self, checkpoint: Checkpoint) -> bool:
+    def verify(self, checkpoint: Checkpoint, *also: Standing) -> bool:
         """Reads a version whole, from the disk itself."""
         with suppress(OSError):  # `open` will say
             pages.evict(self._record_path(checkpoint))
         try:
-            with self.open(checkpoint) as reader, self.guarding(checkpoint):
+            with self.open(checkpoint, *also) as reader, self.guarding(checkpoint):
                 reader.verify()
-        except (NoCopy, BadCopy):
+        except (NoCopy, Unreadable):
+            return False
+        except BadCopy:
+            if Standing.SET_ASIDE in also and (version := self.versions.get(checkpoint)):
+                version.is_bad = version.standing is Standing.SET_ASIDE
             return False
         except (OSError, MemoryError):
             with self._lock:
                 if checkpoint in self.listed(Standing.VERIFIED):
                     self.versions[checkpoint].standing = Standing.UNVERIFIED
             raise
-        return self.credit(checkpoint)
+        return self.credit(checkpoint, *also)
 
     def recheck(self, reader: Reader, rows: list[int]) -> bool:
         """Whether those blocks of a version are right, as a reader sees them. Row -1 is none."""
@@ -188,11 +207,12 @@ class JobStore:
             return True
         return False
 
-    def credit(self, checkpoint: Checkpoint) -> bool:
+    def credit(self, checkpoint: Checkpoint, *also: Standing) -> bool:
         """Call once a version has been read whole. Says whether it is listed."""
         with self._lock:
-            if checkpoint in self.listed(Standing.UNVERIFIED):
-                self.versions[checkpoint].standing = Standing.VERIFIED
+            if checkpoint in self.listed(Standing.UNVERIFIED, *also):
+                version = self.versions[checkpoint]
+                version.standing, version.was_wrong, version.is_bad = Standing.VERIFIED, False, False
             return checkpoint in self.listed(*GOOD)
 
     @contextmanager
@@ -284,6 +304,8 @@ class JobStore:
                 try:
                     self._hold(version, heaps, *read_record(self._record_path(checkpoint)))
                 except BadCopy as error:
+                    heaps.disk.hold_all(version.claim, (self.directory / _PAGES).stat().st_size)
+                    version.claims_all = True
                     self._condemn(checkpoint, error)
             watch.check()
             heaps.disk.sweep(every_page=False)
@@ -356,7 +378,10 @@ class JobStore:
     def _condemn(self, checkpoint: Checkpoint, reason: BadCopy) -> None:
         log.warning("Setting aside checkpoint %d of job %s: %s", checkpoint.number, self.job, reason)
         if version := self.versions.get(checkpoint):
-            version.standing = Standing.SET_ASIDE
+            is_known, version.standing = version.standing is Standing.SET_ASIDE, Standing.SET_ASIDE
+            version.was_wrong |= not isinstance(reason, Unreadable)
+            if is_known:
+                return
             if version.held:
                 self.drop(checkpoint)
         self._on_damage(f"checkpoint {checkpoint.number} of job {self.job}")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.native import address
-from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.errors import BadCopy, Unreadable
 from tidepool.checkpoint.file_systems import promises_direct_reads
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, consecutive_runs, np
@@ -27,7 +27,6 @@ _CACHED_GAP_PAGES, _UNCACHED_GAP_PAGES = 4, 32
 _LONG_RUN_PAGES = 32  # on average; shorter ones are too many for a loop in Python
 _HUGE_BYTES, _NUMPY_HUGE_BYTES = 2 * 2**20, 4 * 2**20  # numpy asks for huge pages from this size on
 _LEAST_DIRECT_PAGES = 64  # a write past the cache waits for the disk
-_DAMAGE = {errno.EIO: "The disk cannot read a copy's pages.", errno.ENODATA: "A copy's pages are cut short."}
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -94,8 +93,10 @@ class PageFile:
             error = self._read_long_runs(slots, [0, *breaks.tolist(), len(slots)], pages)
         else:
             error = read_short_runs(self._descriptors, slots, pages, self._gap_pages)
-        if error in _DAMAGE:
-            raise BadCopy(_DAMAGE[error])
+        if error == errno.EIO:
+            raise Unreadable("The disk cannot read a copy's pages.")
+        if error == errno.ENODATA:
+            raise BadCopy("A copy's pages are cut short.")
         native.check(error)
         return pages
 

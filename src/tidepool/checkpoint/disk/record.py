@@ -13,7 +13,7 @@ import msgspec
 import zstandard
 
 from tidepool import durable
-from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.errors import BadCopy, Unreadable
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np
 from tidepool.checkpoint.tables.manifest import DIGEST_BYTES, Manifest, digest_of
@@ -77,7 +77,7 @@ def read_record(path: Path) -> tuple[memoryview, Table]:
     except OSError as error:
         if error.errno not in (errno.EIO, errno.ENOENT):
             raise
-        raise BadCopy(f"The record {path.name} cannot be read: {error.strerror}.") from error
+        raise Unreadable(f"The record {path.name} cannot be read: {error.strerror}.") from error
     if digest_of(spill.pieces(content[DIGEST_BYTES:])) != content[:DIGEST_BYTES]:
         raise BadCopy(f"The record {path.name} does not match its checksum.")
     manifest, table, *homes = msgspec.msgpack.decode(content[DIGEST_BYTES:], type=list[memoryview])
