@@ -8,6 +8,6 @@ State: fixed.
 
 **Weighed.** Skipping tasks after *any* rerun is simpler, but 0.4.0 lets a job be rerun twice. It had no `-i`, so its scripts see no change.
 
-**Left.** A rerun that has been removed no longer counts.
+**Later.** A rerun that had been removed no longer counted. That is fixed with [4605](4605-rerun-uses-the-wrong-inputs.md), which also takes the simpler rule.
 
 **Test.** `tests/cli/test_sweeps.py`.

@@ -164,3 +164,54 @@ def test_one_path_in_place_of_a_list_is_not_read_as_its_letters(client, tmp_path
     assert client.wait(job, timeout=120).state == "succeeded"
     assert client.fetch(job, tmp_path / "got", only="*.csv") == ["x.csv"]
     assert (tmp_path / "got/x.csv").read_text() == "bothboth"
+
+
+@pytest.mark.parametrize("others", [(), ("-i", "kept"), ("-i", "more/")])
+def test_a_rerun_has_no_file_that_was_taken_out_of_its_folder(run, submit, client, tmp_path, others):
+    write(tmp_path, {"in/bad": b"", "kept": b"", "more/kept": b""})
+    job = submit("-i", "in/", *others, "--", "sh", "-c", "ls; test -e good")
+    for old, new in (("bad", "better"), ("better", "good")):
+        client.wait(job, timeout=120)
+        os.rename(tmp_path / "in" / old, tmp_path / "in" / new)
+        client.wait(job := run("rerun", job, "-i", "in/").stdout.strip(), timeout=120)
+        assert run("logs", job).stdout.split() == [new, *["kept"] * bool(others)]
+
+
+@pytest.mark.parametrize("again", ["in/{n}/", "in/a/"])
+def test_a_rerun_has_no_file_that_was_taken_out_of_its_rows_folder(run, submit, client, tmp_path, again):
+    write(tmp_path, {"t.csv": b"n\na", "in/a/bad": b"", "more/a/kept": b""})
+    array = submit(
+        "--each", "t.csv", "-i", "in/{n}/", "-i", "more/{n}/", "--", "sh", "-c", "ls; test -e good"
+    )
+    client.wait(array, timeout=120)
+    os.rename(tmp_path / "in/a/bad", tmp_path / "in/a/good")
+    run("wait", mended := run("rerun", array, "-i", again).stdout.strip())
+    assert run("logs", f"{mended}.0").stdout == "good\nkept\n"
+
+
+def test_no_rerun_goes_back_to_inputs_that_were_mended(run, submit, client, tmp_path):
+    def rerun(job, *flags):
+        client.wait(again := run("rerun", job, *flags).stdout.strip(), timeout=120)
+        return again
+
+    write(tmp_path, {"value": b"bad"})
+    client.wait(first := submit("-i", "value", "--", "sh", "-c", "cat value; false"), timeout=120)
+    larger = rerun(first, "--memory", "1GB")
+    write(tmp_path, {"value": b"mended"})
+    mended = rerun(first, "-i", "value")
+    assert f"rerun {mended} --resume" in run("rerun", first, "--resume", check=False).stderr
+    later = rerun(larger)
+    run("remove", mended)
+    last = rerun(first)
+    assert run("logs", last).stdout == "mended" and client.spec(last).memory == client.spec(larger).memory
+    run("remove", later, last)
+    assert "has been removed" in run("rerun", first, check=False).stderr
+
+
+def test_a_second_rerun_leaves_out_what_the_first_has_finished(run, submit, client):
+    script = "test $TIDEPOOL_TASK = 0 -a $TIDEPOOL_MEMORY -gt 600000000"
+    client.wait(array := submit("--array", "2", "--memory", "512MB", "--", "sh", "-c", script), timeout=120)
+    client.wait(first := client.rerun(array, memory=1 << 30), timeout=120)
+    second = client.rerun(array)
+    assert [view.id for view in client.tasks(second)] == [f"{second}.1"]
+    assert client.spec(second).memory == client.spec(first).memory

@@ -46,7 +46,7 @@ from tidepool.model.routes import (
     TailQuery,
     TasksQuery,
 )
-from tidepool.model.spec import DATA_ENTRY, HOST_ARCHITECTURE, VM, Bundle, JobSpec
+from tidepool.model.spec import DATA_ENTRY, HOST_ARCHITECTURE, VM, Bundle, InputSource, JobSpec
 from tidepool.model.views import (
     CheckpointView,
     History,
@@ -125,14 +125,15 @@ class Client:
         has_files = inputs or data or is_numbered(spec, ()) or any(x is not None for x in named)
         may_upload_again = bool(has_files)
         while True:
-            complete = spec
+            complete, sources = spec, list[InputSource]()
             if has_files:
                 from tidepool.client.submission import uploading
 
                 with uploading(self._transport, progress) as uploads:
                     complete = uploads.for_submission(spec, inputs, each, software, data, guest_software)
+                sources = uploads.sources
             try:
-                return self._call(routes.SUBMIT, _submission_of(complete, key)).id
+                return self._call(routes.SUBMIT, _submission_of(complete, key, sources)).id
             except TidepoolError as error:
                 if not (may_upload_again and error.subcode == Subcode.INPUTS_GONE):
                     raise _with_key(error, key) from None
@@ -540,7 +541,9 @@ class Client:
             )
         with uploading(self._transport, progress) as uploads:
             request = structs.replace(request, excerpts=uploads.for_rerun(inputs, table))
-        return structs.replace(request, contents=contents.of(request, uploads.done))
+        row = table.rows[0] if table and uploads.sources and len(table.rows) == 1 else {}
+        request = structs.replace(request, contents=contents.of(request, uploads.done))
+        return structs.replace(request, sources=tuple(uploads.sources), row=row)
 
     def hosts(self, *, campus: CampusName | None = None) -> Iterator[HostInfo]:
         query = HostsQuery(campus)
@@ -566,8 +569,8 @@ class Client:
             query = structs.replace(query, after=page.next)
 
 
-def _submission_of(spec: JobSpec, key: str) -> SubmitRequest:
-    return SubmitRequest(spec, key, contents.of(spec, spec.uploads))
+def _submission_of(spec: JobSpec, key: str, sources: Iterable[InputSource] = ()) -> SubmitRequest:
+    return SubmitRequest(spec, key, contents.of(spec, spec.uploads), tuple(sources))
 
 
 def _new_key() -> str:

@@ -1,8 +1,9 @@
 """Sorts a submission's inputs into those that all its jobs share, each row's own, and other jobs' results."""
 
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,8 +15,9 @@ from tidepool.files.pack import Packed, pack
 from tidepool.files.sources import clash, gather
 from tidepool.files.tables import pages_of
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.limits import MAX_NAMES_BYTES
 from tidepool.model.rows import Row, as_sent, filled, names_in
-from tidepool.model.spec import CONTENTS, Bundle, Excerpt, lands_as
+from tidepool.model.spec import CONTENTS, Bundle, Excerpt, InputSource, lands_as
 
 ROW_PART_BYTES = 512 << 10  # a host downloads whole parts, so a small row costs it about this much
 _MADE_AT = 946_684_800  # of a file that is given as bytes: fixed, and late enough for a zip archive
@@ -33,6 +35,8 @@ class InputPlan:
         self.shared: list[tuple[str, Path]] = []
         self._table, self._scratch = table, scratch
         self._excerpts: list[tuple[Excerpt, dict[str, Path]]] = []  # with the sources of its bundle
+        self._folders: dict[int, str] = {}  # whose contents the excerpt at that position is
+        self.sources: list[InputSource] = []
         pairs = inputs.items() if isinstance(inputs, Mapping) else (("", source) for source in inputs)
         for number, (name, source) in enumerate(pairs):
             text = os.fspath(self._file(f"input{number}", source) if isinstance(source, bytes) else source)
@@ -46,6 +50,7 @@ class InputPlan:
             else:
                 [(own_name, path)] = input_sources([self._filled(text, {})])
                 self.shared.append((self._filled(name, {}) or own_name, path))
+        self._note_shared_sources()
         if table and self._excerpts:
             shared = dict(self.shared)
             for place, row in table:
@@ -53,12 +58,14 @@ class InputPlan:
 
     def upload_excerpts(self, upload: Upload) -> tuple[Excerpt, ...]:
         excerpts = []
-        for excerpt, sources in self._excerpts:
+        for position, (excerpt, sources) in enumerate(self._excerpts):
             if sources:
                 packed, sizes = pack(gather(sources.items()), cut_at=ROW_PART_BYTES), Counter[bytes]()
                 for entry in packed.entries:
                     sizes[entry.path.partition(b"/")[0]] += entry.data_bytes
-                excerpt = replace(excerpt, bundle=upload(packed), size=max(sizes.values()))
+                excerpt = replace(excerpt, bundle=(bundle := upload(packed)), size=max(sizes.values()))
+                if position in self._folders:
+                    self.sources.append(InputSource(self._folders[position], bundle.digest))
             excerpts.append(excerpt)
         return tuple(excerpts)
 
@@ -78,7 +85,23 @@ class InputPlan:
                     )
                 except TidepoolError as error:
                     raise TidepoolError(error.code, f"{place}: {error}".removeprefix(": ")) from None
+        if excerpt.lands_as == CONTENTS:
+            self._folders[len(self._excerpts)] = _folder_name(as_file_name(template))
         self._excerpts.append((excerpt, sources))
+
+    def _note_shared_sources(self) -> None:
+        tops, room = defaultdict[str, set[bytes]](set), MAX_NAMES_BYTES
+        for name, path in self.shared:
+            if (top := os.path.normpath(name).partition("/")[0]) == os.curdir and path.is_dir():
+                with suppress(OSError):  # which packing reports
+                    tops[_folder_name(path)].update(os.listdir(bytes(path)))
+            else:
+                tops[""].add(os.fsencode(top))
+        if any(tops):
+            for folder, names in sorted(tops.items(), key=lambda each: len(each[1])):
+                room -= sum(len(name) + 2 for name in names)
+                is_needed = len(tops) > 1 and room >= 0
+                self.sources.append(InputSource(folder, names=tuple(sorted(names)) if is_needed else None))
 
     def _check_row(self, place: str, row: Row, shared: Mapping[str, Path]) -> None:
         own: dict[str, object] = {}
@@ -104,3 +127,7 @@ class InputPlan:
         path.chmod(0o644)
         os.utime(path, (_MADE_AT, _MADE_AT))
         return path
+
+
+def _folder_name(path: Path | str) -> str:
+    return os.fsencode(os.path.realpath(path)).decode(errors="replace")

@@ -27,13 +27,14 @@ from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
 from tidepool.model.rows import spec_as_sent, spec_for
-from tidepool.model.spec import DATA_ENTRY, VM, Bundle, Excerpt, JobSpec
+from tidepool.model.spec import DATA_ENTRY, VM, Bundle, Excerpt, InputSource, JobSpec
 
 
 class Uploads:
     def __init__(self, transport: Transport, progress: Progress, scratch: Path) -> None:
         self._transport, self._progress, self._scratch = transport, Batch(transport, progress), scratch
         self.done: list[Bundle] = []
+        self.sources: list[InputSource] = []
 
     def for_submission(
         self,
@@ -56,6 +57,9 @@ class Uploads:
             each = Table.of_tasks(spec.array or 0)
         table = None if each is None else _table_for(spec, inputs, each)
         plan = InputPlan(inputs, table, self._scratch)
+        self.sources = plan.sources
+        if plan.shared and spec.inputs:
+            raise TidepoolError(Code.INVALID, "The spec has uploaded `inputs` already. Give all in one way.")
         if image:
             self.done.append(upload_container(self._transport, image, spec.architecture, self._progress))
             spec = replace(spec, container=self.done[-1])
@@ -70,7 +74,9 @@ class Uploads:
         return replace(spec, inputs=self._upload(pack_inputs(plan.shared))) if plan.shared else spec
 
     def for_rerun(self, inputs: Inputs, table: Table | None) -> tuple[Excerpt, ...]:
-        return InputPlan(inputs, table, self._scratch, is_rerun=True).upload_excerpts(self._upload)
+        plan = InputPlan(inputs, table, self._scratch, is_rerun=True)
+        self.sources = plan.sources
+        return plan.upload_excerpts(self._upload)
 
     def _data(
         self, spec: JobSpec, sources: dict[str, Path], guest_software: Path | str | None

@@ -28,6 +28,11 @@ class Tree:
         self._items = {item.path: item for item in items}
         self._children = children_of(self._items)
 
+    def only(self, names: Iterable[bytes]) -> list[Item]:
+        """What is at or below those names, or everything if there are none."""
+        kept = set(names)
+        return [each for each in self.items if each.path.partition(b"/")[0] in kept] if kept else self.items
+
     def excerpt(self, wanted: Excerpt) -> list[Item]:
         """At the paths that the job has them. As with any input, a link that would break becomes a copy."""
         links = links_in(self._items)

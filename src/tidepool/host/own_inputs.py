@@ -56,7 +56,7 @@ class OwnInputs(AsyncExitStack):
         spec, shared, excerpts = self._order.spec, [], []
         if spec.inputs:
             source = await self._uploaded(spec.inputs)
-            self._sources.append((source, shared := (await source.tree()).items))
+            self._sources.append((source, shared := (await source.tree()).only(spec.only_inputs)))
         for excerpt in spec.excerpts:
             source = await (self._uploaded(excerpt.bundle) if excerpt.bundle else self._results(excerpt))
             items = await _arranged(partial((await source.tree()).excerpt, excerpt))

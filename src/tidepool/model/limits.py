@@ -18,6 +18,7 @@ from tidepool.model.spec import (
     SNAPSHOT,
     VM,
     Bundle,
+    InputSource,
     JobSpec,
     Resources,
 )
@@ -57,6 +58,7 @@ MIN_VM_MEMORY_BYTES = 256 << 20
 MAX_VM_CORES = 255
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _KILLING_SIGNALS = (1, 2, 3, 9, 15)
+MAX_NAMES_BYTES = 16 << 10  # in the sources of one submission
 _UNCATCHABLE_SIGNALS = ("SIGKILL", "SIGSTOP")
 
 
@@ -234,9 +236,16 @@ def _check_container(spec: JobSpec) -> None:
         raise _invalid("A VM has an `image`, and cannot have a `container`.")
 
 
+def check_sources(sources: tuple[InputSource, ...]) -> None:
+    check_range("the number of folders of inputs", len(sources), 0, 1000)
+    check_range("the list of inputs, in bytes,", len(msgspec.msgpack.encode(sources)), 0, 2 * MAX_NAMES_BYTES)
+
+
 def _check_excerpts(spec: JobSpec) -> None:
     if spec.gathered or spec.excerpted:
         raise _invalid("The pool sets `gathered` and `excerpted`.")
+    if spec.only_inputs and not spec.excerpts:
+        raise _invalid("Only a rerun with new inputs has `only_inputs`.")
     if spec.each is not None and not (spec.table and spec.array):
         raise _invalid("`each` must be an uploaded table, and `array` the number of its rows.")
     check_range("the number of inputs from rows and jobs", len(spec.excerpts), 0, MAX_EXCERPTS)

@@ -42,6 +42,7 @@ FEATURES = (
     "job_data",
     "container",
     "campuses",
+    "only_inputs",
 )
 _features_of = attrgetter(*FEATURES)
 UNKNOWN_TO_0_4 = frozenset(FEATURES[FEATURES.index(CHECKPOINT) :]) - {SNAPSHOTS}  # which is no field
@@ -97,6 +98,14 @@ class Excerpt(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         return self.name or lands_as(self.path)
 
 
+class InputSource(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Which inputs are the contents of one `folder` of the submitter's, so that a rerun can replace them."""
+
+    folder: str = ""  # empty for those that were given by name
+    excerpt: Digest | None = None  # its bundle, unless they are among the shared inputs
+    names: tuple[bytes, ...] | None = None  # at the top of the shared inputs. None if they are too many.
+
+
 class Resources(Struct, frozen=True):
     memory: int = 2 * GIB
     disk: int = 6 * GIB
@@ -137,6 +146,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     job_data: tuple[JobId, ...] = ()  # whose results it sees at /data/ID
     container: Bundle | str | None = None  # its read-only root. The client uploads a path or a name.
     campuses: Campuses = ()  # whose hosts alone get its bytes. The broker narrows it to its parents'.
+    only_inputs: tuple[bytes, ...] = ()  # the names in `inputs` that a rerun's `excerpts` have left it
     # The broker sets these two for hosts. Their digests only tell sets of files apart, and name no blob.
     gathered: dict[JobId, Bundle] = {}  # the results of each of `read_jobs`
     excerpted: Bundle | None = None  # the most that this job's excerpts take

@@ -10,7 +10,7 @@ from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address, CampusName, GroupName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
 from tidepool.model.network import NetworkReport
-from tidepool.model.spec import FILES, Bundle, Excerpt, JobSpec, Resources
+from tidepool.model.spec import FILES, Bundle, Excerpt, InputSource, JobSpec, Resources
 
 # A hash of a request that leaves out its files' times. With the same key and contents, it is a repeat.
 Contents: TypeAlias = Annotated[str, Meta(max_length=64)]
@@ -28,6 +28,7 @@ class SubmitRequest(Request, frozen=True, omit_defaults=True):
     spec: JobSpec
     key: str | None = None  # the same key from the same user gives the same job
     contents: Contents | None = None
+    sources: tuple[InputSource, ...] = ()
 
 
 class RerunRequest(Request, frozen=True, omit_defaults=True):
@@ -46,6 +47,8 @@ class RerunRequest(Request, frozen=True, omit_defaults=True):
     excerpts: tuple[Excerpt, ...] = ()  # more inputs
     tasks: tuple[int, ...] = ()  # of an array, only these, since `excerpts` may hold no others' files
     contents: Contents | None = None
+    sources: tuple[InputSource, ...] = ()
+    row: dict[str, str] = {}  # if it is of one job of a sweep, whose folder may be given in full
 
 
 class ReleaseRequest(Request, frozen=True):

@@ -15,7 +15,8 @@ from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.exports import Exports
 from tidepool.broker.core.family import Family, to_bitmap
 from tidepool.broker.core.jobs import Jobs
-from tidepool.broker.core.mending import still_failing
+from tidepool.broker.core.mending import Runs
+from tidepool.broker.core.old_inputs import without_folders
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.parents import UNSUCCESSFUL
 from tidepool.broker.core.schema import Submission
@@ -118,6 +119,7 @@ class Admission:
 
     def submit(self, user: UserName, request: SubmitRequest) -> Submitted:
         submission = Submission(user, request.spec, self._clock.wall, request.key, contents=request.contents)
+        submission = replace(submission, sources=request.sources)
         with self._settling(user, request.spec.uploads):
             limits.check_spec(request.spec)
             return self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
@@ -146,26 +148,22 @@ class Admission:
     def _start_over(
         self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest
     ) -> Submitted:
-        if only:
-            failed = [task_of(only.id)] if only.state in UNSUCCESSFUL else []
-        elif family.counts.get(JobState.CANCELLED) and not family.counts.get(JobState.FAILED):
-            asked = set(request.tasks)
-            chosen_tasks = (task for task in family.tasks if not asked or task in asked)
-            failed = [task for task in chosen_tasks if family.state_of(task) is JobState.CANCELLED]
-        else:
-            tasks = family.records.keys() & request.tasks if request.tasks else family.records
-            failed = [task for task in tasks if family.state_of(task) is JobState.FAILED]
+        tasks = [task_of(only.id)] if only else sorted(filter(family.has, set(request.tasks)))
+        tasks = tasks if only or request.tasks else list(family.tasks)
+        failed = [task for task in tasks if family.state_of(task) in UNSUCCESSFUL]
         if not failed:
             advice = " `tidepool release` gives a held job other limits." * (JobState.HELD in family.counts)
             raise TidepoolError(
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
             )
-        family, failed = still_failing(self._jobs, family, failed)
-        old = family.submission
-        limits.check_spec(spec := _as_asked(old.spec, request))
+        runs = Runs(self._jobs, family)
+        failed, last, listed_in = runs.still_failing(failed, has_new_inputs=bool(request.excerpts))
+        old = without_folders(last.submission, request)
+        limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), request))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
         new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
-        return self._admit(replace(new, contents=request.contents), len(failed), family)
+        new = replace(new, contents=request.contents, sources=(*old.sources, *request.sources))
+        return self._admit(new, len(failed), listed_in)
 
     def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
         old = family.submission
@@ -176,6 +174,7 @@ class Admission:
         tasks = self._exports.to_resume(family, only)
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
+        Runs(self._jobs, family).require_unmended(tasks)
         origins = self._exports.origins(job, request.key, family, tasks)
         untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
         known = (*filter(family.records.__contains__, tasks), *untouched)
@@ -219,6 +218,7 @@ class Admission:
 
     def _admit(self, submission: Submission, count: int, rerun_of: Family | None = None) -> Submitted:
         self._outbox.refuse_if(self._outbox.doubt.explain())
+        limits.check_sources(submission.sources)
         if rerun_of:
             self._dependencies.require_unchanged(rerun_of.submission.gathered, submission.spec)
         submission = self._bound(confined(submission, self._jobs, self._directory))

@@ -18,6 +18,7 @@ from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.lost_saves import gaps_up_to
+from tidepool.broker.core.mending import Runs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Sweep
 from tidepool.broker.core.storage import Storage
@@ -174,6 +175,8 @@ class Control:
             self._jobs.remove_task(family, record)
             self._dependencies.refresh(family.number, [task_of(record.id)])
             return Affected(job, 1)
+        if family.submission.rerun_of:
+            Runs(self._jobs, family).outlast_removal()
         self._jobs.remove_family(family)
         self._dependencies.refresh(family.number)
         self._answer_early(Affected(job, left))

@@ -23,7 +23,7 @@ ORDINARY_ROWS_BYTES = 1 << 10
 
 
 def weight_of(submission: Submission) -> int:
-    spec = len(msgspec.msgpack.encode(submission.spec))
+    spec = sum(len(msgspec.msgpack.encode(each)) for each in (submission.spec, *submission.sources))
     return spec + len(submission.only or b"") + ORIGIN_BYTES * len(submission.origins)
 
 

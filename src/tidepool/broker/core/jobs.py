@@ -194,6 +194,13 @@ class Jobs:
         self.amend(of, replace(of.submission, reruns=(*of.submission.reruns, family.number)))
         return family
 
+    def relink(self, family: Family, submission: Submission) -> None:
+        """Amends one that may be packed."""
+        if not family.is_array:
+            self._unpack(family, 0)
+        self.amend(family, submission)
+        self._outbox.boundary()
+
     def amend(self, family: Family, submission: Submission) -> None:
         if not family.is_array:
             self._unpack(family, 0)

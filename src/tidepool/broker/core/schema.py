@@ -16,7 +16,7 @@ from tidepool.model.ids import Address, GroupName, JobId, UserName
 from tidepool.model.job import JobState
 from tidepool.model.problem import Problem
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import RESUME, RESUME_END, Bundle, JobSpec, Origin
+from tidepool.model.spec import RESUME, RESUME_END, Bundle, InputSource, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest
 
 T = TypeVar("T")
@@ -250,6 +250,8 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     resumes_nothing: bool = False  # it was asked to resume, and none of its jobs had saved
     contents: str | None = None  # as in its request
     reruns: tuple[int, ...] = ()  # the submissions that run some of its jobs again
+    removed_mend: int = 0  # the latest of them that had other inputs, and is gone
+    sources: tuple[InputSource, ...] = ()
     # See `dependencies` for the rest.
     is_waiting: bool = False  # for its parents
     held_for: JobId | None = None  # the failed job because of which `rest` is held

@@ -1,0 +1,37 @@
+"""Takes out of a rerun what came from the folders whose contents it is given again."""
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.schema import Submission
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.rows import filled
+from tidepool.model.spec import CONTENTS, InputSource
+from tidepool.model.views import RerunRequest
+
+
+def without_folders(old: Submission, request: RerunRequest) -> Submission:
+    """Laying the new contents over the old would keep a file that has been deleted or renamed."""
+    gone = [each for each in old.sources if _is_given(each, request)]
+    kept = tuple(each for each in old.sources if each not in gone)
+    bundles = {each.excerpt for each in gone} - {each.excerpt for each in kept}
+    excerpts = (
+        x
+        for x in old.spec.excerpts
+        if not (x.bundle and x.bundle.digest in bundles and x.lands_as == CONTENTS)
+    )
+    spec = replace(old.spec, excerpts=tuple(excerpts))
+    if any(not each.excerpt for each in gone):
+        names = [each.names for each in kept if not each.excerpt]
+        if None in names:
+            raise TidepoolError(
+                Code.TOO_LARGE,
+                "Its other inputs have too many names to be told from this folder's. Submit a new job.",
+            )
+        only = tuple(sorted({name for each in names for name in each or ()}))
+        spec = replace(spec, inputs=spec.inputs if only else None, only_inputs=only)
+    return replace(old, spec=spec, sources=kept)
+
+
+def _is_given(old: InputSource, request: RerunRequest) -> bool:
+    spellings = {old.folder, filled(old.folder, request.row) if request.row else old.folder}
+    return any(each.folder in spellings for each in request.sources)
