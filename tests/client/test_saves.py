@@ -52,12 +52,25 @@ def test_nor_does_one_that_outlasted_the_wait_for_it(monkeypatch):
 
 
 @pytest.mark.parametrize("to_resume", [False, True])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4403")
 def test_an_old_checkpoint_does_not_stand_in_for_a_save_that_failed(to_resume):
     def call(route, request, job):
         assert route is not routes.EXPORT
-        return Mock(counts=None) if route is routes.STATUS else broker(route, request, job)
+        return Mock(counts=None) if route in (routes.STATUS, routes.SPEC) else broker(route, request, job)
 
     broker = Broker(loses_the_host=True)
     with pytest.raises(TidepoolError, match="could not be saved"):
         exported(call, "7", to_resume=to_resume)
+
+
+def test_a_job_that_is_cancelled_meanwhile_is_not_called_saved():
+    assert saves.awaited(lambda *_: Saving(stopped=3), "7", Saving(1, 1, stopped=2)).unsaved == 1
+
+
+def test_the_wait_for_a_controller_begins_when_the_brokers_are_back(monkeypatch):
+    def call(*_):
+        clock.monotonic.return_value += 60
+        return answers.pop(0)
+
+    monkeypatch.setattr(saves, "time", clock := Mock(**{"monotonic.return_value": 0}))
+    answers = [Saving(pending=1, unserved=1), Saving()]
+    assert saves.awaited(call, "7", Saving(1, 1)).unsaved == 0

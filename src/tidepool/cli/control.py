@@ -103,7 +103,8 @@ def rerun(job: str, as_json: bool, **options: Any) -> None:
     new = client.rerun(job, **options)
     with suppress(TidepoolError):  # the old job may be gone, and a remark must not cost the new id
         if options["resume"] and not (old := client.status(job)).is_over and old.counts is None:
-            note(f"{job} is still {old.state}. If {new} is to replace it, run `tidepool cancel {job}`.")
+            advice = f"If {new} is to replace it, run `tidepool cancel {job}`"
+            note(f"{job} is still {old.state}. {advice}, which drops its work since that save.")
     if as_json:
         print_json({"id": new})
     else:

@@ -1,5 +1,6 @@
 """Having saved checkpoints brought to the vault, from where they can be fetched or resumed."""
 
+import logging
 import time
 from collections.abc import Iterator
 
@@ -8,11 +9,15 @@ from msgspec import structs
 from tidepool.client.calls import Caller
 from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, begin_save
 from tidepool.model import routes
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE
-from tidepool.model.routes import CheckpointsQuery, ExportRequest, StatusQuery
+from tidepool.model.routes import CheckpointsQuery, ExportRequest, Nothing, StatusQuery
+from tidepool.model.spec import FILES
 from tidepool.model.views import CheckpointView
+
+log = logging.getLogger(__name__)
 
 STOPPED = {JobState.FAILED, JobState.CANCELLED}
 
@@ -23,7 +28,7 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
     What is running is saved first, unless it is of an array from which only stopped jobs will be resumed.
     """
     if not (to_resume and STOPPED.intersection(call(routes.STATUS, StatusQuery(), job).counts or ())):
-        begin_save(call, job)()
+        _save_first(call, job)
     call(routes.EXPORT, ExportRequest(to_resume), job)
     views = _awaited(call, job)
     if late := [view.id for view in views if view.can_ask]:  # they have saved for the first time since
@@ -31,6 +36,19 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
             call(routes.EXPORT, ExportRequest(to_resume), each)
         views = _awaited(call, job)
     return [view for view in views if view.id == job or not view.can_ask]
+
+
+def _save_first(call: Caller, job: JobId) -> None:
+    if not begin_save(call, job)().unsaved:
+        return
+    if call(routes.SPEC, Nothing(), job).checkpoint != FILES:
+        raise TidepoolError(
+            Code.CONFLICT,
+            f"{job} could not be saved, and has work that its last save lacks. See `tidepool status {job}`, "
+            "and try again. To give that work up, `hold` it first.",
+        )
+    # It can be saved only at a safe point, and may never offer another.
+    log.warning("%s could not be saved now, so this is an older save, without its work since.", job)
 
 
 def _awaited(call: Caller, job: JobId) -> list[CheckpointView]:

@@ -47,15 +47,15 @@ def _ask(call: Caller, job: JobId, then_hold: bool) -> Callable[[], Saving]:
 
 
 def awaited(call: Caller, job: JobId, asked: Saving, seconds: float = float("inf")) -> Saving:
-    now, pause = asked, 0.02
-    began = served_at = time.monotonic()
-    while now.pending and time.monotonic() < min(began + seconds, served_at + TROUBLE_SECONDS):
+    now, pause, unserved_for = asked, 0.02, 0.0
+    began = time.monotonic()
+    while now.pending and time.monotonic() < began + seconds and unserved_for < TROUBLE_SECONDS:
         time.sleep(pause)
-        pause = min(1.3 * pause, LONGEST_PAUSE_SECONDS)
         now = call(routes.SAVING, Nothing(), job)
-        if now.pending > now.unserved:
-            served_at = time.monotonic()
-    return Saving(asked.jobs, now.pending, now.unserved, now.failed)
+        # Time without a broker does not count, as controllers can return only after it.
+        unserved_for = 0.0 if now.pending > now.unserved else unserved_for + pause
+        pause = min(1.3 * pause, LONGEST_PAUSE_SECONDS)
+    return Saving(asked.jobs, now.pending, now.unserved, now.failed + max(0, now.stopped - asked.stopped))
 
 
 def has_old_work(view: JobView) -> bool:

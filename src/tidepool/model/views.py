@@ -80,6 +80,7 @@ class Saving(Struct, frozen=True):
     pending: int = 0
     unserved: int = 0  # of those, on campuses without a controller
     failed: int = 0  # and not saved since
+    stopped: int = 0  # for good, with a request unmet, whenever that was made
 
     @property
     def unsaved(self) -> int:

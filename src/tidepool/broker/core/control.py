@@ -81,7 +81,8 @@ class Control:
         asked = [each for each in records if each.save_request and each.state not in FINAL_STATES]
         pending = [each for each in asked if each.pending_save]
         unserved = sum(not self._assignments.hears_save_requests(each.campus) for each in pending)
-        return Saving(0, len(pending), unserved, len(asked) - len(pending))
+        stopped = sum(1 for x in records if x.save_request and x.state in FINAL_STATES and not x.results)
+        return Saving(0, len(pending), unserved, len(asked) - len(pending), stopped)
 
     def cancel(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
         family, record = self._jobs.owned(user, job)
