@@ -83,6 +83,9 @@ class Agent(Shell):
     def _do(self, effect: effects.Effect) -> None:
         match effect:
             case Holding() | Vitals() | TransferFailed():
+                if isinstance(effect, Holding) and effect.instance and effect.instance.proposal:
+                    proposed = effect.instance.proposal.checkpoint
+                    self.world.oracle.proposing(effect.job, proposed.epoch, proposed.number)
                 self.link.send(effect)
             case effects.MakeCandidate():
                 self.workers[effect.ticket] = Worker(self, effect)

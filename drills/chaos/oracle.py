@@ -209,10 +209,14 @@ class Oracle:
     def uploading(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
 
-    def capturing(self, run: Run, epoch: int, number: int) -> None:
+    def capturing(self, run: Run, epoch: int, number: int, is_near_limit: bool) -> None:
+        """One capture may be made ahead of its turn, since a time limit cannot wait. None is proposed so."""
         self.uploading(run, epoch)
-        in_turn = number <= self._answered.get((run.job, epoch), 0) + 1
-        self._require(in_turn, "rule 10", f"{run.job} has two saves in flight")
+        self.proposing(run.job, epoch, number - 1 if is_near_limit else number)
+
+    def proposing(self, job: JobId, epoch: int, number: int) -> None:
+        in_turn = number <= self._answered.get((job, epoch), 0) + 1
+        self._require(in_turn, "rule 10", f"{job} has two saves in flight")
 
     def captured(self, run: Run, checkpoint: Checkpoint, state: State) -> None:
         self._captures[run.job, checkpoint] = (run, state)

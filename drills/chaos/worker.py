@@ -61,7 +61,9 @@ class Worker:
                 self._answer_soon()
             case effects.Capture():
                 self._is_due = False
-                self._world.oracle.capturing(self.run, effect.epoch, effect.number)
+                self._world.oracle.capturing(
+                    self.run, effect.epoch, effect.number, self._is_near_limit(effect)
+                )
                 self._begin(self._save, effect, self.run.lines)
                 self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
             case effects.UploadEnd():
@@ -70,6 +72,15 @@ class Worker:
             case effects.Kill():
                 self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)
                 self._halt()
+
+    def _is_near_limit(self, capture: effects.Capture) -> bool:
+        record = self._world.oracle.records.get(self.run.job, self._order.record)
+        limits = [
+            each.time_limit * 0.75 - each.ran_seconds
+            for each in (record, self._order.record)
+            if each.time_limit
+        ]
+        return capture.ran_seconds >= min(limits, default=inf)
 
     def remove(self) -> None:
         self._world.oracle.removing(self.run)

@@ -16,7 +16,7 @@ The tables also have 423013 and 426106, which ran without `--networks`, and 303,
 | 50003162 | `--snapshots --dear-writes` | **Against rule 5.** A third copy was ordered off a disk. An earlier report from that host crossed the order, so the ledger named it as a holder again, just as it deleted the copy. Two other labs had theirs. | Such a host is not named until it reports the copy gone, or is needed as a holder and has had time to answer. |
 
 A new controller does not know of such an order, and a scripted failover broke rule 5 again. Its own hosts have dropped their old connections, but an order to another campus may still be on its way. So, until the job next saves, it treats every unnamed holder there as if it had been told.
-This is still a matter of time, and no proof: a host that is needed again is believed after 10 s, and a job that changes campus takes no word of the order along. [3053](3053-a-late-order-deletes-a-named-copy.md) has since shown the first.
+That was a matter of time, and no proof. [3053](3053-a-late-order-deletes-a-named-copy.md) showed it, and replaced it with a recall.
 
 **The checks' faults.** Each has a test in `tests/chaos/test_checks_are_fair.py`.
 

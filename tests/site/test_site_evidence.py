@@ -133,7 +133,10 @@ def fail_soon_after_each_save(pool, job, seconds, is_broken):
                     worker._exit(Outcome(Cause.EXITED, 1))
 
 
-def test_a_broken_lab_fails_no_job_that_saves_first():
+@pytest.mark.parametrize("goes_back", [False, True])
+def test_a_broken_lab_fails_no_job_that_saves_first(monkeypatch, goes_back):
+    if goes_back:  # however often it fails there, that is one lab's word
+        monkeypatch.setattr("tidepool.site.services.health.Health.spent_labs", lambda *_: set())
     pool = Pool((*lab("north-x", 3), *grid("north", 3, 1)))
     broken = [machine for name, machine in pool.machines.items() if name.startswith("north-x")]
     for machine in broken:
@@ -146,6 +149,7 @@ def test_a_broken_lab_fails_no_job_that_saves_first():
     job = pool.submit(checkpoint_every=1.0)
     fail_soon_after_each_save(pool, job, 60, lambda host: host.startswith("north-x"))
     assert pool.oracle.records[job].faults and pool.status(job).state != "failed"
+    assert (len(pool.starts(job)) > 2) is goes_back
     pool.finish(busy, job)
 
 

@@ -7,6 +7,7 @@ from drills.chaos import worker as workers
 from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import NORTH, SOUTH, plans, start_on_north
+from tidepool.host.core import events
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Cause, Outcome
@@ -260,3 +261,46 @@ def test_the_last_save_before_a_lab_closes_allows_for_the_uplink():
     job = pool.saved_job(HEAVY, 600, checkpoint_every=None)
     pool.run(7200 - pool.clock.now)
     assert pool.status(job).at_risk_seconds < 300
+
+
+@pytest.mark.parametrize("asked", [None, 20.0])
+def test_a_capture_that_waits_for_a_controller_does_not_keep_out_the_last_before_a_time_limit(pool, asked):
+    job = pool.saved_job(HEAVY, checkpoint_every=asked, time_limit=2000.0)
+    pool.run(1000)
+    without_a_controller(pool, lambda: pool.run(1100))
+    pool.until_state(job, "failed")
+    assert pool.oracle.records[job].saved.ran_seconds > 1950
+
+
+def test_a_draft_is_saved_before_its_job_leaves_a_host_that_reaches_no_broker(pool):
+    job = with_an_old_save(pool)
+    draft = pool.oracle.records[job].draft
+    pool.cut([pool.runner(job).node], pool.brokers)
+    pool.runner(job).has_been_broken = True  # so it may be benched
+    pool.runner(job).agent.tell(events.CutOff(True))
+    pool.until(lambda: len(pool.starts(job)) == 2, 2000)
+    assert pool.starts(job)[1].origin.number >= draft.number
+
+
+def test_a_draft_is_saved_though_a_holder_has_a_limit_on_writes():
+    limited = [Desktop(f"store{n}", "north", f"lab{n}", 0, daily_writes=1000 * MIB) for n in range(2)]
+    pool = Pool((*grid("north", 1, 3), *limited), (CampusPlan("north", daily_writes=100 * MIB),))
+    job = with_an_old_save(pool)
+    draft = pool.oracle.records[job].draft
+    pool.runner(job).kill()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin == draft
+
+
+def test_a_new_controller_waits_as_long_for_a_paused_runner(pool):
+    job = with_an_old_save(pool)
+    force_setattr(pool.starts(job)[0].program, "safe_every", 0)
+    save(pool, job)
+    pool.run(600)
+    without_a_controller(pool, lambda: None)
+    pool.run(12)
+    (runner := pool.runner(job)).pause()
+    pool.run(35)
+    runner.resume()
+    pool.run(10)
+    assert len(pool.starts(job)) == 2 and pool.status(job).epoch == 1

@@ -338,6 +338,12 @@ class Job:
             return min(self.save.safe_at, started_at + saved.ran_seconds)
         return self.save.safe_at
 
+    @property
+    def way_to_holders(self) -> list[Link]:
+        """An owner's limit on writes is no part of it: that makes saves rare, but none of them slow."""
+        wear = [host.wear for host in self.save.holders]
+        return [link for link in self.pace.route if link not in wear]
+
     def work_in(self, capture: Capture) -> float:
         """The seconds that saving it would keep, by its runner's clock."""
         saved, proposal = self.record.saved, capture.proposal

@@ -163,7 +163,7 @@ class Changes:
         except RefusedError:
             return None
         steps = ((each, record.output.head(each), proposal.output.head(each)) for each in Stream)
-        receipts = (self._signer.segment(record.id, *step) for step in steps)
+        receipts = (self._signer.segment(record.id, *step, self._storage.series) for step in steps)
         return replace(proposal, receipts=beyond(record.output, receipts))
 
     def _rests_on_a_lost_disk(self, record: JobRecord, action: Save | End) -> bool:

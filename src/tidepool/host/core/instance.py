@@ -98,6 +98,7 @@ class Instance:
         self._freshness = Freshness()
         self._has_tried_to_move = self._lost_its_end = False
         self.proposal: Proposal | None = None
+        self._next_proposal: Proposal | None = None  # the last before a time limit, until it is its turn
         self.draft: Proposal | None = None
         self.trouble = ""
         self._is_declined = False
@@ -127,6 +128,7 @@ class Instance:
         self._shown_at = self._captured_at = -inf
         self._answer_seconds = 0.0  # the longest from being due to a safe point
         self._last_call_at = inf  # for a safe point before its time limit
+        self._last_call_patience = inf  # for which that waits for the answer to an earlier capture
 
         first_end = Outcome(Cause.EXITED, 0) if order.spec.resume_end else None
         self._saved_end = record.saved.end if record.saved else first_end
@@ -208,7 +210,7 @@ class Instance:
             is_saved = self.proposal.checkpoint == record.checkpoint
             self._is_saved_to_move = self._move is not None and is_saved
             self._lost_its_end = self.proposal.end is not None and not is_saved
-            self.draft, self.proposal = self.proposal, None
+            self.draft, self.proposal, self._next_proposal = self.proposal, self._next_proposal, None
         if self.draft and self.draft.checkpoint == record.checkpoint:
             self._saved_end = self.draft.end
             self._saved_at, self._thinned_until = self.draft.ran_seconds, -inf
@@ -291,7 +293,11 @@ class Instance:
             self._answer_seconds = max(self._answer_seconds, proposal.pause_seconds)
         if self.phase is not Phase.ENDED:
             is_last = self._move is not None or self._captured_at >= self._last_call_at
-            self.proposal = replace(proposal, must_be_saved=True) if is_last else proposal
+            proposal = replace(proposal, must_be_saved=True) if is_last else proposal
+            if self.proposal:
+                self._next_proposal = proposal
+            else:
+                self.proposal = proposal
 
     def capture_failed(self, failure: CaptureFailed, now: float) -> None:
         """Tries thin out, as each may cost the job."""
@@ -371,6 +377,7 @@ class Instance:
         limit = None if self._parting else record.time_limit
         if limit is not None:
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
+            self._last_call_patience = self._lead(limit) / 2
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):
             self._effects.append(Kill(self.job, self.ticket))
             if self.is_runner:
@@ -434,7 +441,7 @@ class Instance:
         # A failed job's directory must not take the place of a checkpoint that it could be resumed from.
         may_save_end = outcome.is_success or (outcome.cause in _FINAL_CAUSES and not self._has_safe_point)
         if self._ending:
-            if may_save_end or not self._capturing:
+            if may_save_end or not (self._capturing or self._next_proposal):
                 self.phase = Phase.ENDED
         elif self._saved_end or not may_save_end:
             if self._refusal:
@@ -443,11 +450,16 @@ class Instance:
             self._capture(record, now)
 
     def _can_capture(self, now: float) -> bool:
-        saving = self._capturing or self.proposal is not None
+        saving = self._capturing or (self.proposal is not None and not self._is_last_chance(now))
         after = self._capture_after if self._outcome else max(self._capture_after, self._thinned_until)
         if self.spec.snapshots and not self._outcome and self._shown_at < self._last_call_at:
             after = min(after, self._last_call_at)  # its last chance is worth any pause
         return self.is_runner and not saving and self._has_come(after, now)
+
+    def _is_last_chance(self, now: float) -> bool:
+        """The time limit does not wait for a controller, so nor can the capture before it."""
+        is_owed = not (self._outcome or self._next_proposal) and self._captured_at < self._last_call_at
+        return is_owed and self._has_come(self._last_call_at + self._last_call_patience, now)
 
     def _capture(self, record: JobRecord, now: float) -> None:
         self._number += 1
@@ -458,7 +470,8 @@ class Instance:
         self._owes_capture = self._due_shown = self._is_piled_up = False
         is_whole = self._due is not None and self._due.whole and self._due.number >= self._number
         self._has_tried_to_move = self._move is not None
-        base = None if is_whole or self._lost_its_end else record.checkpoint
+        # Behind an open proposal, nobody knows which checkpoint the holders will have.
+        base = None if is_whole or self._lost_its_end or self.proposal else record.checkpoint
         is_last = self._outcome is not None or self._move is not None
         self._effects.append(
             Capture(

@@ -91,7 +91,7 @@ def needs_newer_save(job: Job, runner: Host, state: CampusState) -> bool:
     age = now - job.save.safe_at
     if job.run.candidate or job.run.leaves_for or now >= _last_save_at(job, runner, state):
         return False
-    thinnest = min((link.budget for link in job.pace.route), default=inf)
+    thinnest = min((link.budget for link in job.way_to_holders), default=inf)
     return not job.run.freshness.accepts(age, 2 * job.pace.delta_size / thinnest)
 
 
@@ -115,8 +115,7 @@ def _last_save_at(job: Job, runner: Host, state: CampusState) -> float:
 def _save_before(stop: float, job: Job, runner: Host, state: CampusState) -> float:
     """Early enough for all that share its way to get a delta like its own out. So large ones go first."""
     lab, delta, tuning = runner.lab, job.pace.delta_size or job.size, state.tuning
-    neighbours, wear = lab.slots - lab.free_slots, [host.wear for host in job.save.holders]
-    crossings = Counter(link for link in job.pace.route if link not in wear)
+    neighbours, crossings = lab.slots - lab.free_slots, Counter(job.way_to_holders)
     near = [each for host in (runner, *job.save.holders) for each in host.links[:2]]
     of_labs = {link for each in near for link in (each.outward, each.inward)}
     queues = [neighbours / lab.link.outward.budget] + [

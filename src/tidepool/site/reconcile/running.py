@@ -102,7 +102,7 @@ class Running:
             self._candidates.abandon(job)
         elif move.is_forced:
             job.run.move_after = move.saved_after
-            if self._restoring.move(job, runner, move):
+            if self._saving.rescue(job, runner) or self._restoring.move(job, runner, move):
                 return
         elif job.save.capture:  # the next may always be waiting, so the move cannot begin between two
             job.run.move_after = move.saved_after

@@ -301,7 +301,7 @@ class Saving:
         newer = job.save.capture
         if newer and self._state.sources(job, newer.proposal.checkpoint):
             return False
-        route = job.pace.route or [link.outward for link in runner.links[:2]]  # a new controller has none
+        route = job.way_to_holders or [link.outward for link in runner.links[:2]]  # a new controller has none
         return HOLDERS * draft.proposal.delta_size < min(link.budget for link in route) * job.work_in(draft)
 
 

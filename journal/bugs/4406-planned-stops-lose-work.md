@@ -1,0 +1,13 @@
+# 4406: planned stops lost work
+
+State: fixed.
+
+**Found by** independent testing of campuses.
+
+**Cause.** A first replica put saves off even while the agent was stopping, and so did a move. The last save before `closes` was timed by the host's and the lab's links, without the uplink.
+
+**Fix.** `stops_soon` calls off a move and overrides the replica when the host stops lending or a time limit is near. `_save_before` uses every link on the way to the holders.
+
+**Test.** `test_site_planned_stops.py`: a stop during a move, a stop behind a first replica, and a closing behind a thin uplink.
+
+**Cost.** Last saves across an uplink come earlier, and no move is made shortly before a time limit.
