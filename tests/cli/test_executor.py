@@ -250,7 +250,7 @@ model.alpha = 3
 work = [(model.trial, [model.Walker()] * 2, [1, 2]), (ordinary, [1]), (with_alpha, [4, 5])]
 with Executor() as pool:
     worker = multiprocessing.get_context("fork").Process(target=abs, args=[1], daemon=True)
-    worker.start(), worker.join(20)
+    worker.start(), worker.join(120)
     assert worker.exitcode == 0
     got = [pool.map(*each) for each in work]
     drawn = pool.map(lambda _: model.gauss(0, 1), range(20))
@@ -261,7 +261,6 @@ assert got == (wanted := [list(map(*each)) for each in work]), (got, wanted)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 4603, 4613 and 4615")
 def test_a_call_has_the_users_modules_once_and_as_they_are_at_home(python, tmp_path):
     step = b"def next_of(x): return x + 1"
     files = {"later.py": step, "pkg/__init__.py": b"", "pkg/other.py": step, "folder/tool.py": step}

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Hashable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from itertools import count
 from typing import Any
 
 BATCH_SECONDS = 2.0  # about what a job costs to start and end
@@ -23,6 +24,7 @@ class Call:
     name: str
     function: bytes
     arguments: bytes
+    number: int = field(default_factory=count().__next__)  # among all of this process
     future: Future[Any] = field(default_factory=Future)
     largest_batch: int = MAX_BATCH_CALLS
     _has_begun: bool = False

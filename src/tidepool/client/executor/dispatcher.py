@@ -114,7 +114,7 @@ class Dispatcher:
         try:
             with tempfile.TemporaryDirectory(prefix="tidepool-calls-") as scratch:
                 file = Path(scratch, entry_name(PROGRAM))
-                write_program(file, ((call.function, call.arguments) for call in calls))
+                write_program(file, ((call.function, call.arguments, call.number) for call in calls))
                 os.utime(file, (0, 0))  # or the upload would wait to see whether it still grows
                 bundle = session.patiently(lambda: session.client.upload([file]))
             job = session.submit(

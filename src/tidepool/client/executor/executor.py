@@ -1,5 +1,6 @@
 """`concurrent.futures` on a pool."""
 
+import os
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -12,7 +13,9 @@ from tidepool.client.client import Client
 from tidepool.client.config import ClientConfig
 from tidepool.client.executor.batching import Call
 from tidepool.client.executor.dispatcher import Dispatcher
-from tidepool.client.executor.pickling import pickled
+from tidepool.client.executor.own_modules import OwnModules
+from tidepool.client.executor.parcels import Packing
+from tidepool.client.executor.settings import library_settings
 from tidepool.client.session import Session
 
 Arguments = ParamSpec("Arguments")
@@ -48,6 +51,7 @@ class Executor(futures.Executor):
         session = Session(self._client, "an Executor", spec)
         self._dispatcher = Dispatcher(session, python, max_workers or sys.maxsize)
         self._has_ended = threading.Event()
+        self._process = os.getpid()  # a forked child has no dispatcher to wait for
         _open.add(self)
         threading.Thread(target=self._run, name="tidepool-executor", daemon=True).start()
 
@@ -58,9 +62,8 @@ class Executor(futures.Executor):
         self._dispatcher.require_open()
         function = fn if isinstance(fn, _Function) else _Function(fn, self._software)
         try:
-            call = Call(
-                function.kind, function.name, function.pickled, pickled((args, kwargs), self._software)
-            )
+            arguments = Packing(function.packing.own, (args, kwargs), function.packing)
+            call = Call(function.kind, function.name, function.packing.packed, arguments.packed)
         except Exception as error:
             (failed := futures.Future[Result]()).set_exception(error)
             return failed
@@ -85,6 +88,8 @@ class Executor(futures.Executor):
 
     def _end_after(self, error: BaseException | None) -> None:
         """Ctrl-C ends running calls too, as it does those of local processes."""
+        if self._process != os.getpid():
+            return
         if isinstance(error, KeyboardInterrupt):
             self._dispatcher.close(cancel=True, error=futures.BrokenExecutor("It was interrupted."))
             self._has_ended.wait()
@@ -114,8 +119,8 @@ class _Function:
         return self._function(*args)
 
     @cached_property
-    def pickled(self) -> bytes:
-        return pickled(self._function, self._software)
+    def packing(self) -> Packing:
+        return Packing(OwnModules(self._software), (self._function, library_settings()))
 
 
 def _finish_before_exit() -> None:

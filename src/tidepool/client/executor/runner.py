@@ -10,10 +10,17 @@ import threading
 import time
 import traceback
 import zipfile
+from collections.abc import Callable
+from functools import partial
+from importlib import import_module
+from importlib.machinery import ModuleSpec
 from multiprocessing.reduction import ForkingPickler
 from types import FunctionType
+from typing import Any
 
 OUTCOMES = ".tidepool-outcomes"  # a line that names the job's Python, and then a pickled list
+ARRIVAL, FOR_WORKERS = "_tidepool_arrival", "_tidepool_runner"  # modules in the archive
+_CALL = "TIDEPOOL_CALL"
 EXIT_SECONDS = 2.0  # for threads that a call has left running
 
 
@@ -22,15 +29,27 @@ def python_version() -> str:
     return sys.implementation.name + " " + ".".join(map(str, sys.version_info[:2]))
 
 
-def outcome_of(function: bytes, arguments: bytes) -> "tuple[bytes, str, float]":
+def unpacked(modules: "Any", function: bytes, arguments: bytes, number: int) -> "Callable[[], object]":
+    """Each call starts from the caller's state, whatever those before it in the batch have done."""
+    arrival = import_module(ARRIVAL)
+    vars(arrival.main).clear()
+    # A worker that `multiprocessing` spawns runs the module that this names.
+    vars(arrival.main).update(__name__="__main__", __spec__=ModuleSpec(FOR_WORKERS, None))
+    call, settings = modules.unpack(function)
+    args, kwargs = modules.unpack(arguments)
+    arrival.apply_settings(settings, number)
+    return partial(call, *args, **kwargs)
+
+
+def outcome_of(unpack: "Callable[[], Callable[[], object]]") -> "tuple[bytes, str, float]":
     """The pickled result or exception, the traceback if it is an exception, and the seconds that it took."""
     import cloudpickle
 
     began = time.monotonic()
     try:
-        call, (args, kwargs) = pickle.loads(function), pickle.loads(arguments)
+        call = unpack()
         began = time.monotonic()  # imports are paid once for a whole batch
-        return cloudpickle.dumps(call(*args, **kwargs)), "", time.monotonic() - began
+        return cloudpickle.dumps(call()), "", time.monotonic() - began
     except BaseException as error:
         below = error.__traceback__.tb_next if error.__traceback__ else None
         text = "".join(traceback.format_exception(type(error), error, below))
@@ -42,7 +61,7 @@ def outcome_of(function: bytes, arguments: bytes) -> "tuple[bytes, str, float]":
 
 
 def _by_value_if_needed(_: object, value: object) -> object:
-    """Lets a call pass the user's functions, which no file here defines, to `multiprocessing`."""
+    """Lets a call pass closures and local classes to `multiprocessing`."""
     import cloudpickle
 
     try:
@@ -53,13 +72,24 @@ def _by_value_if_needed(_: object, value: object) -> object:
     return NotImplemented
 
 
+def _calls_in(program: str) -> "list[Any]":
+    with zipfile.ZipFile(program) as archive:
+        is_ours = archive.read("python").decode() == python_version()
+        return pickle.loads(archive.read("calls")) if is_ours else []
+
+
 def main() -> None:
-    path, outcomes = os.path.abspath(OUTCOMES), []
-    sys.path[:1] = [os.path.abspath(sys.argv[0]), os.getcwd()]
+    path, program, outcomes = os.path.abspath(OUTCOMES), os.path.abspath(sys.argv[0]), []
+    sys.path[:1] = [program, os.getcwd()]
     ForkingPickler.reducer_override = _by_value_if_needed  # type: ignore[assignment]
-    with zipfile.ZipFile(sys.argv[0]) as archive:
-        if archive.read("python").decode() == python_version():
-            outcomes = [outcome_of(*call) for call in pickle.loads(archive.read("calls"))]
+    calls = _calls_in(program)
+    if calls:
+        arrival = import_module(ARRIVAL)
+        modules, sys.modules["__main__"] = arrival.Modules(), arrival.main
+    for index, call in enumerate(calls):
+        os.environ[_CALL] = str(index)
+        os.chdir(os.path.dirname(path))
+        outcomes.append(outcome_of(partial(unpacked, modules, *call)))
     with open(path, "wb") as file:
         file.write(python_version().encode() + b"\n")
         pickle.dump(outcomes, file)
@@ -69,5 +99,14 @@ def main() -> None:
     deadline.start()
 
 
+def _set_up_a_worker() -> None:
+    arrival = import_module(ARRIVAL)
+    function, arguments, _ = _calls_in(os.path.dirname(__file__))[int(os.environ[_CALL])]
+    unpacked(arrival.Modules(), function, arguments, int.from_bytes(os.urandom(4), "big"))
+    globals().update({name: each for name, each in vars(arrival.main).items() if not name.startswith("__")})
+
+
 if __name__ == "__main__":
     main()
+elif __name__ == "__mp_main__":
+    _set_up_a_worker()

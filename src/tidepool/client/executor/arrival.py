@@ -1,0 +1,248 @@
+"""Sets a job's Python up as the caller's was: her modules are imported once, and then given their state.
+
+It travels with the calls, and imports nothing of Tidepool's.
+"""
+
+import __future__
+
+import ast
+import functools
+import io
+import os
+import pickle
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from importlib import import_module
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any, NamedTuple
+
+_NAME_AT_HOME = "tidepool.client.executor.arrival"
+_USES = """call getitem setitem iter len bool contains eq lt gt le ge str format int float index fspath enter
+add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck"""
+
+
+class Source(NamedTuple):
+    file: str | None  # None for a folder without __init__.py
+    text: bytes
+    is_package: bool
+
+
+class Parcel(NamedTuple):
+    """A function or its arguments, with the modules that it needs."""
+
+    sources: dict[str, Source]
+    imported: dict[str, dict[str, bytes]]  # those that the caller has imported, with their small values
+    states: bytes  # a pickle for each module and class
+    value: bytes
+
+
+class Lacking(ImportError):
+    """The call has used something that could neither travel nor be made again."""
+
+
+class _Loading:
+    is_on = False
+
+
+def _lacking(why: str) -> Any:
+    """Stands for a value or a class that the call may never use. It takes any part in being unpickled."""
+
+    def use(self: object, *_: object, **__: object) -> object:
+        if _Loading.is_on:
+            return self
+        raise Lacking(why)
+
+    def get(self: object, name: str) -> object:
+        return functools.partial(use, use(self))
+
+    uses = {f"__{name}__": use for name in _USES.split()} | {"__getattr__": get, "__hash__": type.__hash__}
+    return type("Lacks", (type,), uses)("Lacked", (), {"__new__": use, "__init_subclass__": use})
+
+
+class _Unpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        if module == _NAME_AT_HOME:
+            return globals()[name]
+        return _if_possible(functools.partial(super().find_class, module, name))
+
+
+def _if_possible(get: Callable[[], object]) -> Any:
+    try:
+        return get()
+    except (ImportError, AttributeError) as error:
+        if not _Loading.is_on:
+            raise
+        return _lacking(f"{error}. Installed packages must be in `software` or `container`.")
+
+
+def loads(pickled: bytes) -> Any:
+    return _Unpickler(io.BytesIO(pickled)).load()
+
+
+main = ModuleType("__main__")
+
+
+def module_named(name: str) -> Any:
+    return main if name == "__main__" else _if_possible(functools.partial(import_module, name))
+
+
+def globals_of(module: str) -> dict[str, Any]:
+    return vars(module_named(module))  # type: ignore[no-any-return]
+
+
+def attribute_of(module: str, name: str) -> Any:
+    return _if_possible(lambda: getattr(module_named(module), name))
+
+
+def cached(function: Callable[..., object], options: dict[str, Any]) -> object:
+    return functools.lru_cache(**options)(function)
+
+
+def register_all(generic: Any, registry: dict[type, Any]) -> None:
+    functools.update_wrapper(generic, registry[object])
+    for kind, function in registry.items():
+        generic.register(kind, function)
+
+
+def finish_enum(kind: Any, state: tuple[Any, Any, dict[str, dict[str, object]]]) -> None:
+    finish, own, members = state
+    finish(kind, own)
+    for name, attributes in members.items():
+        vars(kind[name]).update(attributes)
+
+
+class Modules:
+    """Finds and loads the caller's own modules."""
+
+    def __init__(self) -> None:
+        self._sources: dict[str, Source] = {}
+        self._imported: dict[str, dict[str, bytes]] = {}
+        sys.meta_path.insert(0, self)
+
+    def unpack(self, packed: bytes) -> Any:
+        parcel: Parcel = loads(packed)
+        self._sources |= parcel.sources
+        self._imported |= parcel.imported
+        for name in parcel.imported:
+            import_module(name)
+        states = _Unpickler(file := io.BytesIO(parcel.states))
+        while file.tell() < len(parcel.states):
+            _Loading.is_on = True
+            try:
+                state = states.load()
+            finally:
+                _Loading.is_on = False
+            _set_state(*state)
+        values = _Unpickler(io.BytesIO(parcel.value))
+        value = values.load()
+        vars(main).update(values.load())
+        return value
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        if name not in self._sources:
+            return None
+        spec = ModuleSpec(name, self, origin=self._sources[name].file)  # type: ignore[arg-type]
+        spec.has_location = bool(spec.origin)
+        if self._sources[name].is_package:  # its compiled parts may be among the job's inputs
+            spec.submodule_search_locations = [os.path.abspath(name.replace(".", "/"))]
+        return spec
+
+    def create_module(self, spec: ModuleSpec) -> None:
+        return None
+
+    def exec_module(self, module: ModuleType) -> None:
+        file, text, _ = self._sources[name := module.__name__]
+        tree = ast.parse(text, file or name)
+        whole = compile(tree, file or name, "exec")
+        if name not in self._imported:
+            exec(whole, vars(module))
+            return
+        with _silence():  # the caller has seen what it prints
+            for statement in tree.body:
+                self._run(statement, module, whole.co_flags & __future__.annotations.compiler_flag)
+        module.__doc__ = ast.get_docstring(tree, clean=False)
+
+    def _run(self, statement: ast.stmt, module: ModuleType, flags: int) -> None:
+        """One may fail for want of a file or a package. What it made arrives with the module's state."""
+        file, scope = module.__file__ or "", vars(module)
+        for each in (flags, __future__.annotations.compiler_flag):
+            try:
+                return exec(compile(ast.Module([statement], []), file, "exec", each), scope)
+            except (Exception, SystemExit) as raised:
+                error = raised
+            if not isinstance(statement, ast.FunctionDef | ast.ClassDef):
+                break
+        if isinstance(statement, ast.Import) and len(statement.names) > 1:
+            for alias in statement.names:
+                self._run(ast.copy_location(ast.Import([alias]), statement), module, flags)
+            return None
+        acted_on = scope.get(_subject_of(statement))
+        is_a_setting = isinstance(acted_on, ModuleType) and acted_on.__name__ not in self._sources
+        if is_a_setting and not isinstance(error, Lacking):  # no state would bring what it sets in a library
+            raise error
+        small = self._imported[module.__name__]
+        for name in _bound_by(statement) - scope.keys():
+            scope[name] = _lacking(f"{file}, line {statement.lineno} fails in the job: {error!r}")
+            if name in small:
+                with suppress(ImportError, AttributeError):
+                    scope[name] = loads(small[name])
+        return None
+
+
+def _subject_of(statement: ast.stmt) -> str:
+    """The `a` of `a.b(...)` or `a.b().c = ...`."""
+    node: ast.AST = statement.targets[0] if isinstance(statement, ast.Assign) else statement
+    while isinstance(node, ast.Expr | ast.Attribute | ast.Subscript | ast.Call):
+        node = node.func if isinstance(node, ast.Call) else node.value
+    return node.id if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load) else ""
+
+
+def _bound_by(node: ast.AST) -> set[str]:
+    if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+        return {node.name}
+    if isinstance(node, ast.alias):
+        return {node.asname or node.name.partition(".")[0]}
+    if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
+        return {node.id}
+    return set[str]().union(*map(_bound_by, ast.iter_child_nodes(node)))
+
+
+def _set_state(owner: Any, values: dict[str, object], kinds: dict[str, str]) -> None:
+    """`kinds` has the types of what could not be pickled, such as locks, for which the job's own will do."""
+    own = dict(vars(owner))
+    for name, kind in kinds.items():
+        if type(own.get(name)).__name__ not in (kind, "Lacks"):
+            values[name] = _lacking(f"{owner.__name__}.{name} is a {kind}, which cannot be pickled.")
+    if isinstance(owner, ModuleType):
+        for name in own.keys() - values.keys() - kinds.keys():
+            if not (name.startswith("__") or isinstance(own[name], ModuleType)):
+                delattr(owner, name)
+    for name, value in values.items():
+        with suppress(AttributeError, TypeError):  # what cannot be set has not changed since it was made
+            setattr(owner, name, value)
+
+
+@contextmanager
+def _silence() -> Iterator[None]:
+    def point(descriptors: list[int]) -> None:
+        sys.stdout.flush()
+        sys.stderr.flush()
+        for number, descriptor in enumerate(descriptors, 1):
+            os.dup2(descriptor, number)
+            os.close(descriptor)
+
+    kept = [os.dup(1), os.dup(2)]
+    point([os.open(os.devnull, os.O_WRONLY) for _ in kept])
+    try:
+        yield
+    finally:
+        point(kept)
+
+
+def apply_settings(settings: list[tuple[str, str, bytes]], number: int) -> None:
+    """A script's first call goes on with its random numbers, and each later one has a stream of its own."""
+    for module, statement, value in settings:
+        with suppress(ImportError):
+            exec(statement, {"it": import_module(module), "value": loads(value), "number": number})

@@ -1,0 +1,205 @@
+"""Packs a function or its arguments with the user's own modules, as they are now. `arrival` unpacks them.
+
+The script itself cannot be imported, since it would submit again, so what it defines goes piece by piece.
+"""
+
+import decimal
+import functools
+import io
+import marshal
+import pickle
+import sys
+from enum import EnumMeta
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+from weakref import WeakSet
+
+import cloudpickle
+
+from tidepool.client.executor import arrival
+from tidepool.client.executor.own_modules import OwnModules, imports_in
+
+SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
+_CACHED = type(functools.cache(print))
+_GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
+sent_classes: WeakSet[type] = WeakSet()
+
+
+class Packing:
+    """One parcel. It leaves out what the one that is unpacked `before` it has."""
+
+    def __init__(self, own: OwnModules, value: object, before: "Packing | None" = None) -> None:
+        self.own, self._before = own, before
+        self._stated: dict[int, object] = dict(before._stated) if before else {}
+        self._small: dict[str, dict[str, bytes]] = {}
+        self._values: _Pickler = _Pickler(own, before._values if before else None)
+        values = self._values
+        values.dump(value)
+        values.dump(dict(values.defined))
+        sources, states = self._states(values)
+        set_up = [] if before else _imported_by_the_script(own)
+        sources |= own.sources(set_up)
+        order = (
+            (*set_up, *(name for name in reversed(list(sys.modules)) if name in sources)) if sources else ()
+        )
+        imported = {name: self._small.get(name, {}) for name in order}
+        self.packed = pickle.dumps(arrival.Parcel(sources, imported, states, values.file.getvalue()))
+
+    def _states(self, values: "_Pickler") -> tuple[dict[str, arrival.Source], bytes]:
+        states = _Pickler(self.own, self._before._values if self._before else None, is_state=True)
+        while True:
+            reached = (*values.modules, *states.modules)
+            had = self._before._stated if self._before else {}
+            sources = self.own.sources(name for name in reached if id(sys.modules.get(name)) not in had)
+            owners = (
+                *(sys.modules[n] for n in sources if sys.modules.get(n)),
+                *values.classes,
+                *states.classes,
+            )
+            if not (new := {id(each): each for each in owners if id(each) not in self._stated}):
+                return sources, states.file.getvalue()
+            self._stated |= new
+            for owner in new.values():
+                states.dump((owner, *self._state_of(owner)))
+
+    def _state_of(self, owner: Any) -> tuple[dict[str, object], dict[str, str]]:
+        values, kinds, is_class = {}, {}, isinstance(owner, type)
+        for name, value in list(vars(owner).items()):
+            is_machinery = name.startswith("__") and name.endswith("__")
+            is_machinery |= is_class and hasattr(type(value), "__get__")
+            is_machinery |= isinstance(value, ModuleType) and value.__name__ == f"{owner.__name__}.{name}"
+            if is_machinery and not isinstance(value, FunctionType):
+                continue
+            try:
+                (trial := _Pickler(self.own, None, is_state=True)).dump(value)
+            except Exception:
+                kinds[name] = type(value).__name__
+                continue
+            values[name] = value
+            if not is_class and not isinstance(value, FunctionType) and trial.file.tell() < SMALL_BYTES:
+                self._small.setdefault(owner.__name__, {})[name] = trial.file.getvalue()
+        return values, kinds
+
+
+def _imported_by_the_script(own: OwnModules) -> list[str]:
+    """A call may never name the one that sets a library up."""
+    names = (_module_of(each) for each in list(vars(sys.modules["__main__"]).values()))
+    return [name for name in dict.fromkeys(names) if name in sys.modules and name in own]
+
+
+def _module_of(value: object) -> str:
+    if isinstance(value, ModuleType):
+        return value.__name__
+    return value.__module__ if isinstance(value, type | FunctionType | _CACHED) else type(value).__module__
+
+
+def _has_its_name(value: Any) -> bool:
+    found: object = sys.modules.get(value.__module__)
+    for name in value.__qualname__.split("."):
+        found = getattr(found, name, None)
+    return found is value
+
+
+class _Globals:
+    def __init__(self, module: str) -> None:
+        self._module = module
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return arrival.globals_of, (self._module,)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """In a module's state its functions go whole, with their defaults and closures. Elsewhere, by name."""
+
+    def __init__(self, own: OwnModules, before: "_Pickler | None", *, is_state: bool = False) -> None:
+        self.file = io.BytesIO()
+        super().__init__(self.file)
+        self._own, self._is_state = own, is_state
+        self._had: set[object] = before._sent if before else set()
+        self._sent: set[object] = set()  # the script's classes, and the names of its globals
+        self._shared: dict[type, dict[int, tuple[str, str]]] = {}
+        self.modules: dict[str, None] = {}
+        self.classes: list[type] = []
+        self.defined: dict[str, object] = {}  # by the script. `multiprocessing` looks them up by name.
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, CodeType):  # cloudpickle would drop the name of its file
+            self.modules |= dict.fromkeys(imports_in(value))
+            return marshal.loads, (marshal.dumps(value),)
+        if isinstance(value, ModuleType) and value.__name__ in sys.modules:
+            self.modules[value.__name__] = None
+            return arrival.module_named, (value.__name__,)
+        if isinstance(value, type | FunctionType | _CACHED):
+            return self._code(value)
+        if isinstance(value, functools.cached_property):  # which holds a lock
+            return functools.cached_property, (value.func,), {"attrname": value.attrname}
+        if isinstance(value, decimal.Context) and value is decimal.getcontext():
+            return decimal.getcontext, ()
+        if place := self._in_libraries(type(value)).get(id(value)):
+            return arrival.attribute_of, place
+        return NotImplemented
+
+    def _in_libraries(self, kind: type) -> dict[int, tuple[str, str]]:
+        """A library's own instances, such as the generator behind `random.gauss`, are not copied."""
+        if kind not in self._shared:
+            modules = {module := str(kind.__module__), module.partition(".")[0]} & sys.modules.keys()
+            self._shared[kind] = {
+                id(each): (module, name)
+                for module in sorted(modules - {"__main__", "builtins"})
+                if module not in self._own
+                for name, each in list(vars(sys.modules[module]).items())
+                if type(each) is kind
+            }
+        return self._shared[kind]
+
+    def _code(self, value: Any) -> Any:
+        is_own, is_scripts = value.__module__ in self._own, value.__module__ == "__main__"
+        has_name = (is_own or is_scripts) and _has_its_name(value)
+        if is_own:
+            self.modules[value.__module__] = None
+        elif has_name and "." not in value.__qualname__ and value.__qualname__ not in self._had:
+            self.defined[value.__qualname__] = value
+        if isinstance(value, type):
+            self.classes += [value] * (is_own and has_name and not isinstance(value, EnumMeta))
+            return self._class(value)
+        goes_whole = is_scripts or (is_own and (self._is_state or not has_name))
+        if not isinstance(value, FunctionType):
+            return (
+                (arrival.cached, (value.__wrapped__, value.cache_parameters()))
+                if goes_whole
+                else NotImplemented
+            )
+        if not goes_whole and super().reducer_override(value) is NotImplemented:
+            return NotImplemented
+        if value.__code__ is _GENERIC:
+            registry = dict(vars(value)["registry"])
+            return functools.singledispatch, (print,), registry, None, None, arrival.register_all
+        return self._function(value)
+
+    def _function(self, function: FunctionType) -> Any:
+        """It shares its module's one dictionary in the job, where cloudpickle would give it a copy."""
+        make, (code, scope, *others), (attributes, slots), *rest = self._dynamic_function_reduce(function)
+        module = function.__globals__.get("__name__", "")
+        if function.__globals__ is getattr(sys.modules.get(module), "__dict__", None):
+            if module == "__main__":
+                used = {name: each for name, each in slots["__globals__"].items() if name not in self._had}
+                self._sent.update(used)
+                scope, slots["__globals__"] = _Globals(module), used
+            elif module in self._own:
+                self.modules[module] = None
+                scope, slots["__globals__"] = _Globals(module), {}
+        return make, (code, scope, *others), (attributes, slots), *rest
+
+    def _class(self, kind: type) -> Any:
+        sent_classes.add(kind)
+        if (reduced := super().reducer_override(kind)) is NotImplemented or len(reduced) == 2:
+            return reduced
+        make, arguments, state, _, _, finish = reduced
+        if kind in self._had:
+            return make, arguments
+        self._sent.add(kind)
+        if not isinstance(kind, EnumMeta):
+            return reduced
+        members: dict[str, Any] = dict(kind.__members__)
+        state = finish, state, {name: vars(member) for name, member in members.items()}
+        return make, arguments, state, None, None, arrival.finish_enum

@@ -1,0 +1,41 @@
+"""What a script sets in a library for the whole process. A job does not run the script, so these travel."""
+
+import pickle
+import sys
+from collections.abc import Callable
+from typing import Any
+
+_OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+# For each module, how to read a setting from `it`, and the statement that sets that `value` in a job.
+_SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
+    ("sys", lambda it: it.getrecursionlimit(), "it.setrecursionlimit(value)"),
+    ("sys", lambda it: it.get_int_max_str_digits(), "it.set_int_max_str_digits(value)"),
+    (
+        "decimal",
+        lambda it: (
+            {name: getattr(it.getcontext(), name) for name in _OF_DECIMAL}
+            | {"traps": dict(it.getcontext().traps)}
+        ),
+        "for name in value: setattr(it.getcontext(), name, value[name])",
+    ),
+    (
+        "random",
+        lambda it: it.getstate(),
+        "it.setstate(value); number and it.seed(it.getrandbits(128) + number)",
+    ),
+    ("numpy", lambda it: it.geterr(), "it.seterr(**value)"),
+    (
+        "numpy.random",
+        lambda it: tuple(getattr(each, "tolist", lambda each=each: each)() for each in it.get_state()),
+        "it.set_state(value); number and it.seed([*it.bytes(16), number])",
+    ),
+    ("mpmath", lambda it: it.mp.prec, "it.mp.prec = value"),
+]
+
+
+def library_settings() -> list[tuple[str, str, bytes]]:
+    return [
+        (module, statement, pickle.dumps(read(sys.modules[module])))
+        for module, read, statement in _SETTINGS
+        if module in sys.modules
+    ]
