@@ -1,7 +1,11 @@
 # 4217: Ordinary jobs were never saved
 
-State: partly fixed.
+State: fixed.
 
-Found by independent testing of snapshots. A watch was sought only by name and by the device that stat shows, which misses a deleted log and all of btrfs. Deleted files that the job holds now count, and on btrfs a watch of our own is compared by its handle. An inherited event loop is fixed with 4106. Still open: a finished TCP socket, and a UDP socket with an unread error, are declined. Untried plan: process 1 replays the ending on the restored socket.
+Found by independent testing of snapshots. A watch was sought only by name and by the device that stat shows, which misses a deleted log and all of btrfs. Deleted files that the job holds now count, and on btrfs a watch of our own is compared by its handle. An inherited event loop is fixed with 4106.
 
-Test: "watches on deleted files, and on a link" in tests/snapshot/test_shared_state.py.
+A finished TCP socket was declined in the belief that it would come back as never connected. CRIU in fact connects it again and ends it. Merely lifting the guard gave some such sockets an error that they never had, so the loopback is now held for them too.
+
+An unread error cannot be looked at without clearing it. On a UDP socket it is taken for a refusal, as the sandbox has only its loopback. On a TCP socket that was reset it is `EPIPE` if the peer had closed first, which `TCP_ZEROCOPY_RECEIVE` shows, and otherwise `ECONNRESET`. Process 1 brings the same error about on the restored socket. Still declined are an error behind unread bytes, that of a connection that failed or timed out, and a queue of errors under `IP_RECVERR`.
+
+Tests: tests/snapshot/test_ended_sockets.py, and "watches on deleted files, and on a link" in tests/snapshot/test_shared_state.py.

@@ -328,7 +328,8 @@ DECLINED = [
      "if not (c := os.fork()): libc.munmap(ctypes.c_long(start), end - start); signal.pause()\n"
      "while 'vdso' in open(f'/proc/{c}/maps').read(): pass", "vDSO", "os.kill(c, 9); os.wait()"),
     ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent; b.close(); time.sleep(0.3)"),
-    ("a, b = connected(); a.shutdown(1); b.send(b'x'); b.close()", "has ended", "assert a.recv(9) == b'x'; a.close()"),
+    ("a, b = connected(); a.send(b'ab!', 1); select.select([], [], [b]); b.recv(1, 1); a.send(b'cd')", "or urgent", "assert b.recv(9) + b.recv(9) == b'abcd'"),
+    ("u = socket.socket(type=2); u.bind(('127.0.0.1', 0)); u.connect(u.getsockname()); u.send(b'a', socket.MSG_MORE)", "part of a datagram", "u.send(b'b'); assert u.recv(9) == b'ab'"),
     ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 256); os.mkdir('/tmp/d')", "events", "os.read(i, 99)"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),

@@ -43,6 +43,9 @@ move(); move(); put(b + 3, b"new"); assert get(a, 6) == get(b, 6) == b"oldnew"
 r, w = os.pipe(); both = os.open(f"/proc/self/fd/{r}", os.O_RDWR); os.close(r); os.close(w); os.write(both, b"a")
 move(); move(); os.write(both, b"b"); assert os.read(both, 9) == b"ab"
 """,
+    "connections that share no port": """
+a, b = connected(); a.setsockopt(1, socket.SO_REUSEPORT, 1); move(); assert [each.getsockopt(1, socket.SO_REUSEPORT) for each in (a, b)] == [1, 0]
+""",
     "the room in a pipe": """
 r, w = os.pipe2(os.O_NONBLOCK); os.write(w, bytes(10)); room = fcntl.fcntl(w, fcntl.F_GETPIPE_SZ) - 10
 move(); assert os.write(w, bytes(room)) == room

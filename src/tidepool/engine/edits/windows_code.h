@@ -52,14 +52,15 @@ int stand_in_for(struct closed_file *file, struct vma_area *area, int *fd)
 }
 
 /* A call that breaks off leaves the process in an unknown state, so CRIU dies, and process 1 ends the job. */
-static long call_for(const struct window *it, int number, long a, long b, long c, long d, long e)
+#define call_for(it, number, ...) call_with(it, number, (long[6]){ __VA_ARGS__ })
+static long call_with(const struct window *it, int number, const long *a)
 {
 	cleanup_free struct parasite_ctl *control = compel_prepare_noctx(it->pid);
 	long result;
 
 	BUG_ON(!control);
 	compel_infect_ctx(control)->syscall_ip = it->code;
-	BUG_ON(compel_syscall(control, number, &result, a, b, c, d, e, 0));
+	BUG_ON(compel_syscall(control, number, &result, a[0], a[1], a[2], a[3], a[4], a[5]));
 	return errno = result < 0 ? -result : 0, result;
 }
 
@@ -68,15 +69,17 @@ static long map_again(const struct window *it, const VmaEntry *e)
 {
 	long aside, again;
 
-	if (e->flags & MAP_LOCKED && call_for(it, __NR_munlock, e->start, PAGE_SIZE, 0, 0, 0))
+	if (e->flags & MAP_LOCKED && call_for(it, __NR_munlock, e->start, PAGE_SIZE))
 		return -1;
 	if (e->flags & MAP_SHARED) {
-		again = call_for(it, __NR_mremap, e->start, 0, PAGE_SIZE, MREMAP_MAYMOVE, 0);
-	} else if ((again = aside = call_for(it, __NR_mremap, e->start, PAGE_SIZE, PAGE_SIZE, MOVE_AND_KEEP, 0)) >= 0) {
-		again = call_for(it, __NR_mremap, e->start, PAGE_SIZE, PAGE_SIZE, MOVE_AND_KEEP, 0);
+		again = call_for(it, __NR_mremap, e->start, 0, PAGE_SIZE, MREMAP_MAYMOVE);
+	} else if ((again = aside = call_for(it, __NR_mremap, e->start, PAGE_SIZE, PAGE_SIZE, MOVE_AND_KEEP)) >= 0) {
+		again = call_for(it, __NR_mremap, e->start, PAGE_SIZE, PAGE_SIZE, MOVE_AND_KEEP);
 		BUG_ON(call_for(it, __NR_mremap, aside, PAGE_SIZE, PAGE_SIZE, MREMAP_MAYMOVE | MREMAP_FIXED, e->start) < 0);
+		if (again >= 0 && (aside = call_for(it, __NR_mremap, again, PAGE_SIZE, PAGE_SIZE, MOVE_AND_KEEP)) >= 0)
+			call_for(it, __NR_munmap, aside, PAGE_SIZE); /* and with it all ties to the job's own pages */
 	}
-	BUG_ON(e->flags & MAP_LOCKED && call_for(it, __NR_mlock, e->start, PAGE_SIZE, 0, 0, 0) && e->prot);
+	BUG_ON(e->flags & MAP_LOCKED && call_for(it, __NR_mlock, e->start, PAGE_SIZE) && e->prot);
 	return errno = -again, again;
 }
 
@@ -94,7 +97,7 @@ static int widen(struct window *it, int memory)
 
 	for (long moved; can_read(memory, it->start + it->length - PAGE_SIZE); it->start = moved, it->length *= 8) {
 		it->readable = it->length, errno = EFBIG;
-		if (it->length >= LONGEST_WINDOW || (moved = call_for(it, __NR_mremap, it->start, it->length, it->length * 8, MREMAP_MAYMOVE, 0)) < 0)
+		if (it->length >= LONGEST_WINDOW || (moved = call_for(it, __NR_mremap, it->start, it->length, it->length * 8, MREMAP_MAYMOVE)) < 0)
 			return -1;
 	}
 	for (unsigned long step = it->length / 2; step >= PAGE_SIZE; step /= 2)
@@ -130,7 +133,7 @@ static int open_window(int pid, unsigned long code, struct closed_file *file, co
 		if (it->offset && e->flags & MAP_SHARED && !call_for(it, __NR_remap_file_pages, it->start, PAGE_SIZE, 0, 0, MAP_NONBLOCK))
 			it->offset = 0;
 		file->reached = it->offset;
-		failed = call_for(it, __NR_mprotect, it->start, PAGE_SIZE, PROT_READ, 0, 0) || widen(it, memory) ||
+		failed = call_for(it, __NR_mprotect, it->start, PAGE_SIZE, PROT_READ) || widen(it, memory) ||
 			 (file->kind == 'h' && rebuild_from(it, memory));
 	}
 	if (failed)
@@ -152,6 +155,45 @@ static unsigned long place_for_code(struct vm_area_list *vmas, unsigned long asi
 	return 0;
 }
 
+/* The kernel joins two neighbouring mappings that are otherwise alike only if they are of one open file. */
+static int is_mapped_through(struct window *it, const VmaEntry *e, int descriptor)
+{
+	static const int advice[] = { MADV_NORMAL, MADV_DOFORK, MADV_DODUMP, MADV_NOHUGEPAGE };
+	long page = map_again(it, e), both = page < 0 ? -1 : call_for(it, __NR_mremap, page, PAGE_SIZE, 2 * PAGE_SIZE, MREMAP_MAYMOVE);
+	int flags = MAP_FIXED | (e->flags & (MAP_SHARED | MAP_PRIVATE | MAP_NORESERVE)), is_joined = 0;
+	char link[80];
+
+	sprintf(link, "/proc/%d/map_files/%lx-%lx", it->pid, both, both + 2 * PAGE_SIZE);
+	for (int rights = 0; both >= 0 && !is_joined && rights <= PROT_WRITE; rights += PROT_WRITE) { /* it may have been writable */
+		if (call_for(it, __NR_mmap, both + PAGE_SIZE, PAGE_SIZE, rights, flags, descriptor, e->pgoff + PAGE_SIZE) < 0)
+			continue;
+		call_for(it, __NR_mprotect, both, 2 * PAGE_SIZE, PROT_READ);
+		for (int i = 0; i < ARRAY_SIZE(advice); i++)
+			call_for(it, __NR_madvise, both, 2 * PAGE_SIZE, advice[i]);
+		is_joined = readlink(link, &(char){ 0 }, 1) > 0;
+	}
+	BUG_ON(page >= 0 && call_for(it, __NR_munmap, both < 0 ? page : both, PAGE_SIZE << (both >= 0)));
+	return both < 0 ? -1 : is_joined;
+}
+
+/* Process 1 asks this of the mappings of locked files: see init/locks.py. */
+static int say_through_which(int pid, struct vm_area_list *vmas, const VmaEntry *e)
+{
+	int question, descriptor, found = 0;
+	char name[48];
+
+	sprintf(name, "through-%d-%lx", pid, e->start);
+	if ((question = open(name, O_RDWR)) < 0)
+		return -(errno != ENOENT);
+	while (!found && read(question, &descriptor, sizeof(int)) > 0)
+		found = is_mapped_through(&(struct window){ .pid = pid, .code = place_for_code(vmas, e->start) }, e, descriptor);
+	if (found < 0 || ftruncate(question, 0) || pwrite(question, &descriptor, found * sizeof(int), 0) < 0) {
+		pr_perror("Cannot tell which mappings hold a file's lock");
+		return -1;
+	}
+	return close(question);
+}
+
 int open_windows(int pid, struct vm_area_list *vmas)
 {
 	struct closed_file *file;
@@ -160,7 +202,11 @@ int open_windows(int pid, struct vm_area_list *vmas)
 	list_for_each_entry(vma, &vmas->h, list) {
 		VmaEntry *e = vma->e;
 
-		if (!(e->status & (VMA_FILE_PRIVATE | VMA_FILE_SHARED)) || !(file = closed_file_shown_as(vma->vmst->st_dev, vma->vmst->st_ino)))
+		if (!(e->status & (VMA_FILE_PRIVATE | VMA_FILE_SHARED)))
+			continue;
+		if (say_through_which(pid, vmas, e))
+			return -1;
+		if (!(file = closed_file_shown_as(vma->vmst->st_dev, vma->vmst->st_ino)))
 			continue;
 		if ((e->flags & MAP_SHARED && e->fdflags == O_RDWR ? 0 : e->pgoff) < file->reached && open_window(pid, place_for_code(vmas, e->start), file, e))
 			return -1;
@@ -171,5 +217,5 @@ int open_windows(int pid, struct vm_area_list *vmas)
 void close_windows(void)
 {
 	for (; windows; windows = windows->next)
-		BUG_ON(call_for(windows, __NR_munmap, windows->start, windows->length, 0, 0, 0));
+		BUG_ON(call_for(windows, __NR_munmap, windows->start, windows->length));
 }

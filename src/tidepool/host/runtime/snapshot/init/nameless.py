@@ -11,7 +11,7 @@ from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import FOLDERS
 
 DELETED = " (deleted)"
-_TOPS = tuple(f"{top}/" for top in FOLDERS.values())
+TOPS = tuple(f"{top}/" for top in FOLDERS.values())
 _LONGEST_NAME = 235
 
 
@@ -33,7 +33,7 @@ class Nameless(Part):
             for link in (f"/proc/{process.pid}/exe", *(each.path for each in process.descriptors)):
                 if _is_nameless(path := os.readlink(link)):
                     reachable.setdefault((status := os.stat(link)).st_ino, []).append(link)
-                    if status.st_nlink and path.startswith(_TOPS):
+                    if status.st_nlink and path.startswith(TOPS):
                         relinked[status.st_dev, status.st_ino] = path
             for mapping in process.mappings:
                 if _is_nameless(mapping.path):
@@ -101,7 +101,7 @@ def _deleted(process: Process) -> "dict[str, str]":
     return {
         link: path.removesuffix(DELETED)
         for link, path in paths.items()
-        if path.endswith(DELETED) and path.startswith(_TOPS)
+        if path.endswith(DELETED) and path.startswith(TOPS)
     }
 
 
@@ -141,11 +141,11 @@ def put_times_back(times: "dict[str, int]") -> None:
 
 
 def _is_nameless(path: str) -> bool:
-    return path.endswith(DELETED) and path.startswith((*_TOPS, "/memfd:"))
+    return path.endswith(DELETED) and path.startswith((*TOPS, "/memfd:"))
 
 
 def _top(path: str) -> str:
-    return next((top[:-1] for top in _TOPS if path.startswith(top)), "")
+    return next((top[:-1] for top in TOPS if path.startswith(top)), "")
 
 
 def _is_on_disk(top: str) -> bool:

@@ -5,7 +5,7 @@ import fcntl
 import os
 import select
 
-from tidepool.host.runtime.snapshot.init import datagrams, socket_options
+from tidepool.host.runtime.snapshot.init import datagrams, socket_errors, socket_options
 from tidepool.host.runtime.snapshot.init.borrowing import BorrowedSockets, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
@@ -22,7 +22,7 @@ _KINDS = {
     *((_socket.AF_UNIX, 0), (_socket.AF_NETLINK, _socket.NETLINK_ROUTE)),
 }
 _ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 6, 7, 10
-_TCP_REPAIR, _SIOCUNIXFILE = 19, 0x89E0
+_TCP_REPAIR, _SIOCUNIXFILE, _SIOCOUTQ = 19, 0x89E0, 0x5411
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
 _GROUPS_OF_ALL = {"010000E0", *(f"ff0{scope}{1:028x}" for scope in (1, 2))}
@@ -38,6 +38,7 @@ class Network(Part):
         self._queues: dict[str, datagrams.Queue] = {}
         self._have_empty: set[int] = set()  # the sockets in whose queues an empty message has been seen
         self._options: list[list[tuple[int, int, str]]] = []
+        self._errors: list[tuple[int, int]] = []
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
@@ -46,7 +47,7 @@ class Network(Part):
 
     def _check(self, job: Job, sockets: "list[tuple[str, _socket.socket]]") -> None:
         self._folders, self._queues = set(), {}
-        self._is_connected = any(_state(each) not in (0, _CLOSED, _LISTENING) for _, each in sockets)
+        self._is_connected = any(_has_a_peer(each) for _, each in sockets)
         if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
             self._loopback.hold()
         _check_unowned()
@@ -64,6 +65,11 @@ class Network(Part):
                 if bound[0] == "/" and not path.endswith(DELETED) and os.path.realpath(bound) != path:
                     raise lasting(f"{name} has a socket that was moved from {bound}")
         self._options = [socket_options.changed(each) for _, each in sockets]
+        self._errors = [
+            (at, socket_errors.pending(each))
+            for at, (_, each) in enumerate(sockets)
+            if _events(each) & select.POLLERR
+        ]
 
     def _can_keep_messages(
         self, each: _socket.socket, events: int, sockets: "list[tuple[str, _socket.socket]]"
@@ -92,6 +98,7 @@ class Network(Part):
             "times": note_times(self._folders),
             "queues": self._queues,
             "options": self._options,
+            "errors": self._errors,
         }
 
     def release(self) -> None:
@@ -129,6 +136,8 @@ def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, An
             each.setsockopt(_TCP, _TCP_REPAIR, 1)
             each.setsockopt(_TCP, _TCP_REPAIR, 0)
             each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
+    for at, error in record.get("errors", ()):
+        socket_errors.bring_about(sockets[at][1], error)
 
 
 def _state(each: _socket.socket) -> int:
@@ -140,27 +149,51 @@ def _state(each: _socket.socket) -> int:
     )
 
 
+def _has_a_peer(each: _socket.socket) -> bool:
+    """CRIU connects one that has ended again, and then ends it."""
+    state = _state(each)
+    return bool(_events(each) & select.POLLRDHUP) if state == _CLOSED else state not in (0, _LISTENING)
+
+
 def _check_kind(name: str, each: _socket.socket) -> None:
     is_raw = each.type == _socket.SOCK_RAW and each.family != _socket.AF_NETLINK
     if is_raw or (each.family, each.proto) not in _KINDS:
         raise lasting(f"{name} has a socket of family {each.family} and protocol {each.proto}")
 
 
-def _check_queue(name: str, each: _socket.socket) -> int:
-    """Returns what `poll` says of a socket that has messages, and not a stream."""
+def _events(each: _socket.socket) -> int:
     poller = select.poll()
     poller.register(each.fileno(), select.POLLIN | select.POLLPRI | select.POLLRDHUP)
-    events, state = sum(events for _, events in poller.poll(0)), _state(each)
-    if events & (select.POLLERR | select.POLLPRI):
+    return sum(events for _, events in poller.poll(0))
+
+
+def _check_queue(name: str, each: _socket.socket) -> int:
+    """Returns what `poll` says of a socket that has messages, and not a stream."""
+    events, state = _events(each), _state(each)
+    if (
+        events & select.POLLPRI
+        or (state and _has_a_mark(each, state))
+        or (events & select.POLLERR and not socket_errors.pending(each))
+    ):
         raise passing(f"{name} has a socket with an error or urgent data to read")
+    if each.proto == _UDP and any(fcntl.ioctl(each.fileno(), _SIOCOUTQ, bytes(4))):
+        raise passing(f"{name} has sent only a part of a datagram")
     is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
     if state == _SYN_SENT or (is_listening and events & select.POLLIN):
         raise passing(f"{name} has a connection that is not yet accepted")
     if state and _peeks_from_an_offset(each):  # from which CRIU would copy its queue
         raise lasting(f"{name} has set SO_PEEK_OFF on a TCP socket")
-    if state == _CLOSED and events & select.POLLRDHUP:  # it would come back as never connected
-        raise passing(f"{name} has yet to close a connection that has ended")
     return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
+
+
+def _has_a_mark(each: _socket.socket, state: int) -> bool:
+    """Whether unread bytes lie around the place of an urgent one, where CRIU's copy would stop."""
+    if state == _LISTENING or each.getsockopt(_socket.SOL_SOCKET, _socket.SO_OOBINLINE):
+        return False
+    each.setsockopt(_socket.SOL_SOCKET, _socket.SO_OOBINLINE, 1)
+    in_all = unread(each.fileno())
+    each.setsockopt(_socket.SOL_SOCKET, _socket.SO_OOBINLINE, 0)
+    return in_all > max(unread(each.fileno()), 1)
 
 
 def _peeks_from_an_offset(each: _socket.socket) -> bool:

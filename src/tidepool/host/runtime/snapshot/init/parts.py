@@ -3,6 +3,7 @@
 from tidepool.host.runtime.snapshot.init.confinement import Confinement
 from tidepool.host.runtime.snapshot.init.holdings import Holdings
 from tidepool.host.runtime.snapshot.init.ipc import Ipc
+from tidepool.host.runtime.snapshot.init.locks import MappedLocks
 from tidepool.host.runtime.snapshot.init.nameless import Nameless
 from tidepool.host.runtime.snapshot.init.network import Network
 from tidepool.host.runtime.snapshot.init.part import Part
@@ -22,4 +23,5 @@ def all_parts(oom_score: int, nice: int) -> "list[Part]":
         Network(),
         Nameless(),
         Watches(),
+        MappedLocks(),
     ]

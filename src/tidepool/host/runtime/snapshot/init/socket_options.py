@@ -49,7 +49,10 @@ def changed(each: _socket.socket) -> "list[tuple[int, int, str]]":
 
 
 def put_back(each: _socket.socket, options: "list[tuple[int, int, str]]") -> None:
-    for level, option, text in options:
+    wanted = {(_SOCKET, _socket.SO_REUSEPORT): "00000000"}  # which CRIU leaves on in a connection
+    for (level, option), text in (
+        wanted | {(level, option): text for level, option, text in options}
+    ).items():
         if option in KEPT[level] and _value(each, level, option) != (value := bytes.fromhex(text)):
             each.setsockopt(level, option, value)
 

@@ -1,0 +1,42 @@
+"""A socket that has ended, or has an error to report, answers after a restore as its twin did before."""
+
+# ruff: noqa: E501
+import pytest
+
+from tests.snapshot.test_kernel_state import IMPORTS
+
+UDP = "a, b = (socket.socket(FAMILY, 2) for _ in 'ab'); b.bind((HOST, 0)); a.connect(to := b.getsockname()); b.close(); a.send(b'x')"
+TCP = "a, b = connected(FAMILY, HOST); "
+CASES = {
+    "finished": TCP + "a.shutdown(1); b.close()",
+    "finished, with bytes to read": TCP + "a.shutdown(1); b.send(b'last words'); b.close()",
+    "finished, with both ends open": TCP + "b.shutdown(1); a.recv(1); a.shutdown(1)",
+    "finished, beside its listener": "b = socket.create_server((HOST, 0), family=FAMILY); socket.create_connection(b.getsockname()[:2]).close(); a = b.accept()[0]; a.recv(1); a.shutdown(1)",
+    "reset": TCP + "a.send(b'x'); b.recv(1, socket.MSG_PEEK); b.close()",
+    "reset, and told so": TCP
+    + "a.send(b'x'); b.recv(1, socket.MSG_PEEK); b.close(); fails(lambda: a.recv(1))",
+    "written to after its peer's end": TCP
+    + "a, b = b, a; b.close(); a.recv(1); a.send(b'x'); a.setblocking(False)",
+    "refused": "b = socket.socket(FAMILY); b.bind((HOST, 0)); a = socket.socket(FAMILY); a.settimeout(9); a.connect_ex(b.getsockname())",
+    "an unheard datagram": UDP,
+    "an unheard datagram, and a late listener": UDP + "; b = socket.socket(FAMILY, 2); b.bind(to)",
+}
+PROGRAM = """
+def events(end, wanted, wait):
+    poller = select.poll(); poller.register(end, wanted); return [each for _, each in poller.poll(wait)]
+def answers(end):
+    found = [events(end, 0x2007, 0)]
+    for step in [lambda: bool(end.getpeername())] + [lambda: end.recv(99, socket.MSG_DONTWAIT)] * 2 + [lambda: end.send(b"x")]:
+        try: found.append(step())
+        except OSError as error: found.append(errno.errorcode[error.errno])
+    return found
+(twin, _), (end, __) = make(), make(); assert events(twin, 0, 20000) and events(end, 0, 20000)
+before = end.getsockname(), answers(twin); twin.close(); _.close(); move(); move()
+assert (after := (end.getsockname(), answers(end))) == before, (before, after)
+"""
+
+
+@pytest.mark.parametrize("address", ["2, '127.0.0.1'", "10, '::1'"])
+@pytest.mark.parametrize("case", CASES)
+async def test_it_comes_back(moved, case, address):
+    await moved(f"{IMPORTS}FAMILY, HOST = {address}\ndef make(): {CASES[case]}; return a, b{PROGRAM}")

@@ -1,0 +1,44 @@
+"""A lock lasts as long as any descriptor or mapping of its open file, and no longer."""
+
+# ruff: noqa: E501
+import pytest
+
+from tests.snapshot.test_shared_state import PROGRAM
+
+TAKERS = {
+    "flock": "def take(file, shared=False): fcntl.flock(file, fcntl.LOCK_NB | (fcntl.LOCK_SH if shared else fcntl.LOCK_EX))",
+    "OFD": "def take(file, shared=False): fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack('hhqqi4x', not shared, 0, 5, 9, 0))",
+}
+TOOLS = """
+open("f", "wb").write(bytes(3 * P))
+def is_locked(shared=False):
+    with open("f", "r+") as file: return fails(lambda: take(file, shared))
+def hold(kind=1, shared=False):
+    with open("f", "r+") as file: take(file, shared); return new(2 * P, kind, file.fileno())
+def drop(at): return not libc.munmap(L(at), 2 * P)
+"""
+CASES = {
+    "a shared mapping": "at = hold(); move(); move(); assert is_locked(True) and drop(at) and not is_locked()",
+    "a private one in two parts": "put(at := hold(2, True), b'x'); libc.mprotect(L(at), P, 1); move(); move(); libc.munmap(L(at), P); assert is_locked() and not is_locked(True) and drop(at) and not is_locked()",
+    "a child's copy": "at = hold(); worker(); move(); move(); assert drop(at) and is_locked(); join(); assert not is_locked()",
+    "only a child's copy": "at = hold(); worker(); drop(at); move(); move(); assert is_locked(); join(); assert not is_locked()",
+    "a mapping, after the taker has ended": "file = os.open('f', 2); in_child(lambda: take(file) or 0); at = new(2 * P, 1, file); os.close(file); move(); move(); assert is_locked() and drop(at) and not is_locked()",
+    "a mapping, and a descriptor that is closed later": """
+for kind in (1, 2):
+    take(file := os.open('f', os.O_RDWR | os.O_SYNC)); os.read(file, 7); put(at := new(2 * P, kind, file), b"x"); libc.mprotect(L(at), 2 * P, 1); libc.madvise(L(at), 2 * P, 1); move(); move()
+    assert os.lseek(file, 0, 1) == 7 and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_SYNC; os.close(file); assert is_locked() and drop(at) and not is_locked()
+""",
+    "a descriptor, and not another open's mapping": "take(file := os.open('f', 2)); new(P, 1, other := os.open('f', 2)); os.close(other); move(); move(); assert is_locked(); os.close(file); assert not is_locked()",
+    "a mapping, and not a reader's": "worker(lambda: new(P, 1, os.open('f', 2))); at = hold(); move(); move(); assert is_locked() and drop(at) and not is_locked(); join()",
+}
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+@pytest.mark.parametrize("case", CASES)
+async def test_it_is_held_by(moved, case, taker):
+    await moved(PROGRAM + TAKERS[taker] + TOOLS + CASES[case])
+
+
+async def test_each_worker_has_its_own_shared_flock(moved):
+    program = "worker(lambda: hold(1, True)); at = hold(1, True); move(); move(); join(); assert is_locked() and drop(at) and not is_locked()"
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)
