@@ -35,11 +35,42 @@ def test_an_input_that_grows_while_it_is_sent_is_refused(ada, tmp_path, grown):
 
 def test_an_input_that_a_resting_program_has_open_is_named(ada, tmp_path, caplog, monkeypatch):
     monkeypatch.setattr("tidepool.files.stillness.WATCH_SECONDS", 0)
-    with (tmp_path / "download").open("wb") as file:
+    with (tmp_path / "download").open("w+b") as file:
+        os.utime(file.fileno(), (time.time() - 600,) * 2)
         writer = subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE, stdout=file)
     ada.submit(SPEC, inputs=[tmp_path / "download"])
     writer.communicate(b"\n")
     assert f"Process {writer.pid} still has" in caplog.text
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+def test_an_input_whose_writer_only_rests_is_refused(ada, tmp_path, monkeypatch, mode):
+    monkeypatch.setattr("tidepool.files.stillness.WATCH_SECONDS", 0)
+    with (tmp_path / "download").open(mode) as file:
+        writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+    with writer, pytest.raises(TidepoolError, match=f"Process {writer.pid} is still writing"):
+        ada.submit(SPEC, inputs=[tmp_path / "download"])
+
+
+@pytest.mark.xfail(strict=True, reason="4612: a writer that closes its file between writes is not seen")
+def test_an_input_whose_writer_rests_with_it_closed_is_refused(ada, tmp_path):
+    script = ["sh", "-c", "echo 1 >>log; echo; read _; echo 2 >>log"]
+    with subprocess.Popen(script, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        with pytest.raises(TidepoolError):
+            ada.submit(SPEC, inputs=[tmp_path / "log"])
+
+
+def test_inputs_do_not_push_out_those_of_the_spec(ada, tmp_path):
+    spec = JobSpec(("true",), inputs=ada.upload([write(tmp_path / "first", {"a": b""})]))
+    with pytest.raises(TidepoolError, match="in one way"):
+        ada.submit(spec, inputs={"second": b""})
+
+
+def test_submit_many_fills_in_the_task_as_submit_does(ada):
+    spec = JobSpec(("true",), array=2, results=("out{task}",))
+    [many], one = ada.submit_many([spec]), ada.submit(spec)
+    assert ada.spec(many) == ada.spec(one)
 
 
 def kinds_in(packed):

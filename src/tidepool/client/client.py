@@ -146,11 +146,20 @@ class Client:
         """
         key = _new_key() if key is None else key
         upload, requests = functools.cache(self.upload_container), []
+        bad_tables: dict[int, TidepoolError] = {}
         for index, spec in enumerate(specs):
             if name := container_named(spec):
                 spec = structs.replace(spec, container=upload(name, spec.architecture))
+            if is_numbered(spec, ()) or not isinstance(spec.each, Bundle | None):
+                from tidepool.client.submission import uploading
+
+                try:
+                    with uploading(self._transport, ignore) as uploads:
+                        spec = uploads.for_submission(spec, (), None, None, (), None)
+                except TidepoolError as error:
+                    bad_tables[index] = error
             requests.append(_submission_of(spec, f"{key}-{index}"))
-        refusals = [why_unsendable(request) for request in requests]
+        refusals = [bad_tables.get(index) or why_unsendable(each) for index, each in enumerate(requests)]
         requests = [request for request, refusal in zip(requests, refusals, strict=True) if not refusal]
         outcomes: list[JobId | TidepoolError] = []
         try:

@@ -6,18 +6,27 @@ import stat
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
 
 from tidepool.files.tree import Found, reading
 from tidepool.model.errors import Code, TidepoolError
 
 NAMED_FILES = 10
 RECENT_SECONDS = 86_400
+RESTING_SECONDS = 60
 WATCH_SECONDS = 2.0
 STILL_SECONDS = (
     0.5  # since the last change, for writers that /proc does not show or that close between writes
 )
 
 log = logging.getLogger(__name__)
+
+
+class _Opened(NamedTuple):
+    path: str
+    process: str
+    also_reads: bool
 
 
 def require_unchanged(listed: Iterable[Found], *, folders: bool) -> None:
@@ -32,14 +41,21 @@ def require_unchanged(listed: Iterable[Found], *, folders: bool) -> None:
 
 
 def watch_writers(listed: Iterable[Found]) -> None:
-    """A writer that has a file open may only be resting, so it gets a moment in which to show itself."""
+    """A writer that has a file open may only be resting, so it must close it within a moment."""
     files = _by_path(listed)
     recent = {path for path, found in files.items() if found.status.st_mtime > time.time() - RECENT_SECONDS}
-    unfinished = {path: process for path, process in _open_for_writing() if path in recent} if recent else {}
-    for path, process in sorted(unfinished.items())[:NAMED_FILES]:
-        log.warning("Process %s still has %r open for writing, so it may be incomplete.", process, path)
-    if set(unfinished.values()) - {str(os.getpid())}:
+    opened = [each for each in _open_for_writing() if each.path in recent] if recent else []
+    if any(each.process != str(os.getpid()) for each in opened):
         time.sleep(WATCH_SECONDS)
+        for each in _open_for_writing():
+            if each.path in recent and _is_writing(each, files[each.path]):
+                raise TidepoolError(
+                    Code.INVALID,
+                    f"Process {each.process} is still writing {each.path!r}. "
+                    "Try again once it has closed the file, or send a copy.",
+                )
+    for path, process in sorted({each.path: each.process for each in opened}.items())[:NAMED_FILES]:
+        log.warning("Process %s still has %r open for writing, so it may be incomplete.", process, path)
     ages = (time.time() - files[path].status.st_mtime for path in recent)
     time.sleep(STILL_SECONDS - min((age for age in ages if 0 <= age < STILL_SECONDS), default=STILL_SECONDS))
 
@@ -61,14 +77,34 @@ def _own_output() -> Iterator[tuple[int, int]]:
             yield status.st_dev, status.st_ino
 
 
-def _open_for_writing() -> Iterator[tuple[str, str]]:
-    """Each such file with its process, as far as /proc shows them to this user."""
+def _open_for_writing() -> Iterator[_Opened]:
+    """As far as /proc shows them to this user."""
     for process in filter(str.isdigit, _names_in("/proc")):
         for descriptor in _names_in(f"/proc/{process}/fd"):
             link = f"/proc/{process}/fd/{descriptor}"
             with suppress(OSError):
-                if (path := os.readlink(link)).startswith("/") and os.lstat(link).st_mode & stat.S_IWUSR:
-                    yield path, process
+                if (path := os.readlink(link))[0] == "/" and (mode := os.lstat(link).st_mode) & stat.S_IWUSR:
+                    yield _Opened(path, process, bool(mode & stat.S_IRUSR))
+
+
+def _is_writing(opened: _Opened, found: Found) -> bool:
+    """Databases and editors' hidden files stay open both ways at rest. The caller's log cannot end first."""
+    is_old = found.status.st_mtime < time.time() - RESTING_SECONDS
+    if opened.also_reads and (is_old or os.path.basename(opened.path).startswith(".")):
+        return False
+    with suppress(OSError):  # as in `submit -i . | tee log`
+        stdin = os.stat(f"/proc/{opened.process}/fd/0")
+        if stat.S_ISFIFO(stdin.st_mode) and (stdin.st_dev, stdin.st_ino) in _own_output():
+            return False
+    return opened.process not in _callers()
+
+
+def _callers() -> Iterator[str]:
+    process = str(os.getpid())
+    with suppress(OSError):
+        while True:
+            yield process
+            process = Path(f"/proc/{process}/stat").read_bytes().rpartition(b")")[2].split()[1].decode()
 
 
 def _names_in(folder: str) -> list[str]:
