@@ -20,3 +20,5 @@ extern struct closed_file *closed_file_shown_as(dev_t dev, ino_t ino);
 extern int stand_in_for(struct closed_file *file, struct vma_area *area, int *fd);
 extern int open_windows(int pid, struct vm_area_list *vmas);
 extern void close_windows(void);
+extern unsigned long place_for_code(struct vm_area_list *vmas, unsigned long aside);
+extern int call_in(int pid, unsigned long code, int number, const long *arguments, long *result);

@@ -51,16 +51,23 @@ int stand_in_for(struct closed_file *file, struct vma_area *area, int *fd)
 	return (*fd = dup(file->stand_in)) < 0 ? -1 : 0;
 }
 
-/* A call that breaks off leaves the process in an unknown state, so CRIU dies, and process 1 ends the job. */
-#define call_for(it, number, ...) call_with(it, number, (long[6]){ __VA_ARGS__ })
-static long call_with(const struct window *it, int number, const long *a)
+int call_in(int pid, unsigned long code, int number, const long *a, long *result)
 {
-	cleanup_free struct parasite_ctl *control = compel_prepare_noctx(it->pid);
-	long result;
+	cleanup_free struct parasite_ctl *control = compel_prepare_noctx(pid);
 
-	BUG_ON(!control);
-	compel_infect_ctx(control)->syscall_ip = it->code;
-	BUG_ON(compel_syscall(control, number, &result, a[0], a[1], a[2], a[3], a[4], a[5]));
+	if (!control)
+		return -1;
+	compel_infect_ctx(control)->syscall_ip = code;
+	return compel_syscall(control, number, result, a[0], a[1], a[2], a[3], a[4], a[5]);
+}
+
+/* A call that breaks off leaves the mappings in an unknown state, so CRIU dies, and process 1 ends the job. */
+#define call_for(it, number, ...) call_or_die(it, number, (long[6]){ __VA_ARGS__ })
+static long call_or_die(const struct window *it, int number, const long *arguments)
+{
+	long result = -1;
+
+	BUG_ON(call_in(it->pid, it->code, number, arguments, &result));
 	return errno = result < 0 ? -result : 0, result;
 }
 
@@ -143,7 +150,7 @@ static int open_window(int pid, unsigned long code, struct closed_file *file, co
 }
 
 /* Where a call's two instructions may stand for a moment: not in the page that steps aside. */
-static unsigned long place_for_code(struct vm_area_list *vmas, unsigned long aside)
+unsigned long place_for_code(struct vm_area_list *vmas, unsigned long aside)
 {
 	struct vma_area *vma;
 

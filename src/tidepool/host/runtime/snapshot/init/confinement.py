@@ -18,8 +18,6 @@ _PUBLIC = ("stat", "statm", "status", "cmdline", "comm", "task")  # of process 1
 class Confinement(Part):
     """Hard limits, the seccomp filter and the disk's priority come from CRIU, which cannot shed them."""
 
-    name = "limits"
-
     def __init__(self, oom_score: int, nice: int) -> None:
         self._oom_score, self._nice = oom_score, nice
 
@@ -36,10 +34,7 @@ class Confinement(Part):
                 if _is_private(path) or _is_of_a_passing_thread(path) or absent & _owners(path):
                     raise passing(f"{process.name} has {path} open")
 
-    def save(self, job: Job) -> "dict[int, int]":
-        return {each.pid: resource.prlimit(each.pid, resource.RLIMIT_NOFILE)[0] for each in job.living}
-
-    def restore(self, job: Job, record: "dict[str, int]") -> None:
+    def restore(self, job: Job, record: None) -> None:
         first, *rest = job.everyone
         if first.pid != REAPER_PID or any(int(each.status["PPid"]) < REAPER_PID for each in rest):
             raise PermissionError("its processes are not a job's")
@@ -47,9 +42,9 @@ class Confinement(Part):
         ours = {_identity(f"{at}/{name}") for at in (job.image, job.scratch) for name in os.listdir(at)}
         for process in job.living:
             _check_files(process, mounts, ours)
-            self._confine(process, record[str(process.pid)])
+            self._confine(process)
 
-    def _confine(self, process: Process, descriptors: int) -> None:
+    def _confine(self, process: Process) -> None:
         nice = min(os.nice(0) + self._nice, 19)
         for thread in process.threads:
             status = fields(f"/proc/{process.pid}/task/{thread}/status")
@@ -63,9 +58,6 @@ class Confinement(Part):
             if int(read(f"/proc/{process.pid}/oom_score_adj")) < self._oom_score:
                 raise
         hint_at_memory(process.pid, resource.getrlimit(resource.RLIMIT_RSS)[0])
-        # CRIU sets neither limit if the hard one is lower here.
-        _, most = resource.prlimit(process.pid, resource.RLIMIT_NOFILE)
-        resource.prlimit(process.pid, resource.RLIMIT_NOFILE, (min(descriptors, most), most))
         limit(process.pid)
 
 

@@ -12,7 +12,7 @@ import time
 
 from tidepool.host.runtime.snapshot.init.borrowing import Borrowed, unread
 from tidepool.host.runtime.snapshot.init.criu import Crashed
-from tidepool.host.runtime.snapshot.init.job import Descriptor, Job
+from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, read
 from tidepool.host.runtime.snapshot.init.part import Part, passing
 
 _MASTER = os.makedev(5, 2)
@@ -50,6 +50,15 @@ class Terminals(Part):
                 self._texts[device] = [text.hex() for text in texts]
 
     def save(self, job: Job) -> "dict[str, list[str]]":
+        has_one = {
+            each: read(f"/proc/{each.pid}/stat").rpartition(")")[2].split()[4] != "0"
+            for each in job.processes
+        }
+        sessions = {each.status["NSsid"] for each in job.processes if has_one[each]}
+        with open(f"{job.image}/without-terminal", "wb") as file:  # for engine/edits/terminals.h
+            for each in job.processes:
+                if each.status["NSsid"] in sessions and not has_one[each]:
+                    file.write(struct.pack("i", each.pid))
         return self._texts
 
     def restore(self, job: Job, record: "dict[str, list[str]]") -> None:
