@@ -1,6 +1,6 @@
 # 2550: a slow filter is killed, and its job succeeds
 
-State: fixed.
+State: fixed after 0.5.0. That release called it fixed too, wrongly: see the last section.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
 Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.
@@ -25,3 +25,21 @@ But waiting and failing are two decisions. Now both get the 10 minutes, and neit
 **Weighed, and not built.** A pipe's access time would say whether it was read since the process began, but only to a clock tick, and a restore loses it. The counts in `/proc/PID/io` include the loader's reads.
 
 **Tests.** `tests/runtime/test_leftovers.py`.
+
+## It was not fixed in 0.5.0
+
+**Found by** independent testing of jobs' ends. `solver &` with no `wait` was killed while it computed, and the job succeeded. So were a loop between two files, a writer through `mmap`, and a filter with no stdout.
+A process that was killed after exit 85 was named nowhere.
+
+**Cause.** All the rules above judged from one look at descriptors.
+
+**Fix.** The host compares the kernel's counts of CPU time and of bytes read and written from look to look. While any process works, the job goes on, within its limits. Only a whole grace period of nothing ends it,
+and no time counts while a snapshot or unsent output holds the job up. The reaper now stays until the last process has gone, with the command as its zombie, so snapshots go on and keep the exit code.
+A command that has failed is not saved, since a retry would start from there.
+
+**Failed attempt.** At first nobody read process 1's answers during the wait, so the first snapshot hung.
+
+**Cost.** A monitor that keeps a log cannot be told from a slow worker. It now keeps its job for an hour and then fails it, where it was killed after 30 s. A process that spins keeps the job until its time limit.
+A job of files is not saved after its command's end. A restore forgets the name of an idle process that was killed at an earlier exit 85.
+
+**Tests.** `tests/runtime/test_leftovers.py` and `tests/snapshot/test_snapshot_contract.py`.

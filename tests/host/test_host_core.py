@@ -511,3 +511,20 @@ def test_a_job_that_a_reclaim_has_killed_is_not_counted_while_no_controller_has_
     assert host.core.instances == 1
     assert host.tell(events.Lending(False, serving=False)) == "Remove"
     assert host.core.instances == 0
+
+
+def test_a_wait_for_the_pool_is_no_running_time():
+    host = Script(time_limit=100.0).run()
+    host.wait(10)
+    host.step(events.Stood)
+    assert "Kill" not in host.wait(500)
+    host.step(events.WentOn)
+    assert "Kill" not in host.wait(89)
+    assert host.wait(1) == "Kill UploadEnd"
+
+
+def test_work_after_the_commands_end_is():
+    host = Script(time_limit=100.0).run()
+    host.step(events.Stood)
+    assert "Kill" not in host.wait(101)
+    assert "Kill" in host.step(events.Stood) + host.wait(1)

@@ -33,13 +33,13 @@ async def start(tmp_path):
     os.chmod(tmp_path, 0o700)
     jobs = []
 
-    async def start(command, work=None, checkpoint=0, **options):
+    async def start(command, work=None, checkpoint=0, may_print=lambda: True, **options):
         options.setdefault("checkpoint", "files")
         spec = JobSpec(("sh", "-c", command) if isinstance(command, str) else tuple(command), **options)
         folder = tmp_path / f"job{len(jobs)}"
         (folder / "work").mkdir(parents=True)
         paths = (work or folder / "work", folder / "scratch", folder / "stdout", folder / "stderr")
-        launch = Launch("j1.4", 4, 7, checkpoint, spec, spec.needs, *paths)
+        launch = Launch("j1.4", 4, 7, checkpoint, spec, spec.needs, *paths, may_print=may_print)
         jobs.append(Job(launch, await ProcessRuntime().start(launch)))
         return jobs[-1]
 

@@ -1,4 +1,6 @@
-"""What outlives a job's command has one grace period, and is then killed and named."""
+"""What outlives a job's command goes on while it works, and is killed and named once it has idled."""
+
+import time
 
 import pytest
 
@@ -15,15 +17,15 @@ KILLED = pytest.mark.parametrize(
     [
         ("sleep 500 &", 0),
         ("sleep 500 >log &", 0),
-        ("yes >/dev/null &", 0),
-        (BUSY, 0),
+        ("yes >/dev/null & exit 3", 3),
+        (f"{BUSY}; exit 3", 3),
         ("python3 -c \"import subprocess; subprocess.Popen(['sleep', '500'], stdin=-1, stdout=-1)\"", 0),
         ("sleep 500 & exit 3", 3),
-        ("echo line > >(exec sleep 500)", 1),
-        ("echo line > >(read line; exec sleep 500 >packed)", 1),
+        ("echo line > >(exec sleep 500)", 0),
+        ("echo line > >(read line; exec sleep 500 >packed)", 0),
         ("echo line > >(read line; exec sleep 500)", 0),
-        ("mkfifo f; sleep 500 3<f & echo line >f; rm f", 1),
-        ("mkfifo /tmp/f; (read line <&3; exec sleep 500 >packed) 3</tmp/f & echo line >/tmp/f", 1),
+        ("mkfifo f; sleep 500 3<f & echo line >f; rm f", 0),
+        ("mkfifo /tmp/f; (read line <&3; exec sleep 500 >packed) 3</tmp/f & echo line >/tmp/f", 0),
         ("mkfifo tokens; exec 3<>tokens; echo >&3; sleep 500 >log &", 0),
     ],
 )
@@ -57,9 +59,7 @@ async def test_a_filter_may_finish(start, script):
 
 
 @KILLED
-async def test_it_is_then_killed_and_named_and_fails_the_job_only_if_it_had_its_output(
-    start, monkeypatch, script, code
-):
+async def test_it_is_then_killed_and_named(start, monkeypatch, script, code):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.0)
     outcome = await (await start(["bash", "-c", script])).finish()
     assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, code)
@@ -73,31 +73,55 @@ async def test_success_codes_hold_for_a_job_with_leftovers(start, monkeypatch, c
     assert (outcome.judged_by((10,)).is_success, outcome.shown_code) == (is_success, code)
 
 
-async def test_a_job_does_not_succeed_without_a_slow_filter_that_has_read_everything(start, monkeypatch):
-    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 3.0)
-    monkeypatch.setattr(leftovers, "IDLE_SHARE", 0.0)  # a busy machine leaves a job little
-    script = "echo 5050 > >(read n; touch read; while :; do :; done); until [ -e read ]; do sleep 0.01; done"
-    assert not (await (await start(["bash", "-c", script])).finish()).is_success
+SPIN = "import time\nend = time.monotonic() + {}\nwhile time.monotonic() < end: pass\n"
+WORKERS = {
+    "computes": SPIN.format(4) + "print(42)",
+    "writes": "import time\nfor _ in range(20): open('log', 'a').write('x'); time.sleep(0.2)\nprint(42)",
+    "reads": "import time\nfor _ in range(20): open('/etc/passwd').read(); time.sleep(0.2)\nprint(42)",
+    "maps": "import mmap, time\nf = open('grid', 'w+'); f.truncate(20); grid = mmap.mmap(f.fileno(), 20)\n"
+    "for at in range(20): grid[at] = 1; time.sleep(0.2)\nprint(42)",
+    "starts programs": "import subprocess\n"
+    f"for _ in range(20): subprocess.run(['python3', '-c', {SPIN.format(0.2)!r}])\n"
+    "print(42)",
+}
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        "echo 1 > >(read n; {work})",
-        "mkfifo f; (read n <f; exec >report; {work}) & echo 1 >f",
-    ],
-    ids=["drained", "closed"],
-)
-async def test_nor_without_one_that_gets_too_little_cpu_to_look_busy(start, monkeypatch, script):
-    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.5)
+@pytest.mark.parametrize("work", WORKERS)
+async def test_one_that_works_is_part_of_the_job(start, monkeypatch, work):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.5)
+    job = await start(["sh", "-c", 'python3 -c "$0" &', WORKERS[work]])
+    assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "42\n")
+
+
+async def test_so_is_one_that_gets_too_little_cpu_to_look_busy(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.5)
     monkeypatch.setattr(leftovers, "IDLE_SHARE", 100.0)
-    script = script.format(work=": >read; while :; do :; done") + "; until [ -e read ]; do sleep 0.1; done"
-    assert not (await (await start(["bash", "-c", script])).finish()).is_success
+    monkeypatch.setattr(leftovers, "OWN_IDLE_SHARE", 100.0)
+    job = await start(["bash", "-c", 'echo 1 > >(read n; python3 -c "$0")', WORKERS["computes"]])
+    assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "42\n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2553: it looks like a filter")
+async def test_one_that_writes_for_ever_is_ended_and_fails_the_job(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "TRICKLE_SECONDS", 1.0)
+    outcome = await (await start("while :; do echo >>log; sleep 0.3; done &")).finish()
+    assert not outcome.is_success and "still at work" in outcome.detail
+
+
+async def test_one_that_is_killed_after_exit_85_is_named_at_the_end(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
+    outcome = await (await start("[ -e again ] && exit; sleep 500 & touch again; exit 85")).finish()
+    assert outcome.is_success and outcome.detail.startswith("killed sleep")
+
+
 @pytest.mark.parametrize("script", ['seq 100 | python3 -c "$0"', 'echo "$0" | python3 - >log'])
 async def test_a_helper_that_only_inherited_a_pipe_does_not_fail_the_job(start, monkeypatch, script):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.1)
     job = await start(["sh", "-c", script, "import subprocess; subprocess.Popen(['sleep', '500'])"])
     assert (await job.finish()).is_success
+
+
+async def test_one_that_the_host_keeps_from_printing_is_not_idle(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
+    until = time.monotonic() + 4
+    job = await start("seq 100000 &", may_print=lambda: time.monotonic() > until)
+    assert (await job.finish(), len(job.stdout.split())) == (Outcome(Cause.EXITED, 0), 100000)

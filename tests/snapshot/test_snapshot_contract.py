@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.runtime.test_leftovers import KILLED
+from tests.runtime.test_leftovers import KILLED, WORKERS
 from tidepool import process_tree
 from tidepool.host.runtime import host_memory, leftovers, signal_watch
 from tidepool.host.runtime.interface import Declined, SafePoint
@@ -120,10 +120,35 @@ async def test_what_outlives_the_command_may_finish(start):
     assert (result.outcome, result.files) == (SUCCESS, {"log": b"line\n"})
 
 
-@KILLED
-async def test_it_is_then_killed_and_named_and_fails_the_job_only_if_it_had_its_output(
-    start, monkeypatch, script, code
+@pytest.mark.parametrize("work", ["computes", "starts programs"])
+async def test_it_is_saved_and_restored_while_it_works_and_the_commands_code_is_kept(
+    start, monkeypatch, work
 ):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.5)
+    script = "(sleep 0.1 &); (sleep 0.2; : >up; exec python3 w.py) & exit 20"
+    job = await start(script, inputs={"w.py": WORKERS[work].encode()}, success_codes=(20,))
+    await job.until((job.work / "up").exists)
+    result = await job.finish(0.2, 2)
+    assert (result.outcome, result.stdout) == (Outcome(Cause.EXITED, 20), "42\n")
+    assert job.saves, job.declines
+
+
+async def test_it_is_not_saved_once_the_command_has_failed(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 3.0)
+    job = await start("(until grep -q zombie /proc/$$/status; do :; done; : >up; exec sleep 500) & exit 3")
+    await job.until((job.work / "up").exists)
+    assert ((await job.finish(0.3)).outcome.exit_code, job.saves) == (3, 0)
+
+
+async def test_snapshots_do_not_make_an_idle_one_look_busy(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.0)
+    job = await start("sleep 500 &")
+    outcome = (await asyncio.wait_for(job.finish(0.4, 1), 100)).outcome
+    assert outcome.is_success and outcome.detail.startswith("killed sleep, idle") and job.saves
+
+
+@KILLED
+async def test_it_is_then_killed_and_named(start, monkeypatch, script, code):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
     monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
     outcome = (await (await start(script)).finish()).outcome

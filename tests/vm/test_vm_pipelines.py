@@ -2,6 +2,8 @@
 
 import lzma
 import os
+import time
+from dataclasses import replace
 
 from tests.vm.test_vm_endings import RUNTIME, finish, prepare, pytestmark  # noqa: F401
 from tidepool.model.job import Cause, Outcome
@@ -33,3 +35,10 @@ async def test_a_log_that_is_appended_to_goes_on_after_exit_85(prepare):
     async with RUNTIME.job_files(launch) as files:
         assert (files / "log").read_text() == "line\nline\n"
         assert sorted(os.listdir(files)) == ["again", "log"]
+
+
+async def test_the_host_hears_of_the_commands_end_while_a_leftover_is_waited_for(prepare):
+    heard = []
+    launch = await prepare(("sh", "-c", "sleep 25 &"))
+    assert (await finish(replace(launch, on_last_work=lambda: heard.append(time.monotonic())))).is_success
+    assert time.monotonic() - heard[-1] > 5

@@ -2,9 +2,11 @@
  *
  * It collects orphans, which would otherwise leave the tree that is dumped, and answers each byte on its stdin,
  * the other end of TIDEPOOL_FD. When the command ends it leaves it uncollected, for process 1 to learn how.
+ * It stays until all that the command has left behind has ended too, so that those can still be saved.
  * Its one argument is the command's pid. It starts as a subreaper, with every signal blocked.
  */
 // cc: -static -nostdlib -fno-stack-protector -ffreestanding -Wl,-z,noseparate-code
+#include <fcntl.h>
 #include <poll.h>
 #include <signal.h>
 #include <sys/socket.h>
@@ -20,13 +22,39 @@ static long call(long number, long a, long b, long c, long d)
 	return number;
 }
 
+/* A wait for any child would now find only the command. */
+static void collect_leftovers(long command)
+{
+	static char listed[4096];
+	long file, count, pid, others, collected;
+
+	do {
+		file = call(SYS_open, (long)"/proc/thread-self/children", O_RDONLY, 0, 0);
+		pid = others = collected = 0;
+		while ((count = call(SYS_read, file, (long)listed, sizeof(listed), 0)) > 0)
+			for (long i = 0; i < count; i++) {
+				if (listed[i] == ' ' && pid != command) {
+					others++;
+					collected += call(SYS_wait4, pid, 0, WNOHANG | __WALL, 0) > 0;
+				}
+				pid = listed[i] == ' ' ? 0 : 10 * pid + listed[i] - '0';
+			}
+		call(SYS_close, file, 0, 0, 0);
+	} while (collected);
+	if (!others)
+		call(SYS_exit_group, 0, 0, 0, 0);
+	call(SYS_kill, 1, SIGCHLD, 0, 0);
+}
+
 static void collect(long command)
 {
 	static siginfo_t ended;
 
 	while (!call(SYS_waitid, P_ALL, 0, (long)&ended, WEXITED | WNOHANG | WNOWAIT) && ended.si_pid) {
-		if (ended.si_pid == command)
-			call(SYS_exit_group, 0, 0, 0, 0);
+		if (ended.si_pid == command) {
+			collect_leftovers(command);
+			return;
+		}
 		call(SYS_wait4, ended.si_pid, 0, 0, 0);
 	}
 }

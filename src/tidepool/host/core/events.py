@@ -48,6 +48,14 @@ class OutputPiledUp(InstanceEvent, frozen=True):
     """So much output waits for a checkpoint that it threatens the job's disk limit."""
 
 
+class Stood(InstanceEvent, frozen=True):
+    """The job has worked until now. From here on it only waits for the pool, which is no running time."""
+
+
+class WentOn(InstanceEvent, frozen=True):
+    """After `Stood`."""
+
+
 class RewritesMuch(InstanceEvent, frozen=True):
     """Its directory is on the disk, and would be better in memory."""
 
@@ -199,6 +207,8 @@ Progress: TypeAlias = (
     Prepared
     | SafePoint
     | OutputPiledUp
+    | Stood
+    | WentOn
     | RewritesMuch
     | MemoryUnused
     | DiskUsed

@@ -290,6 +290,10 @@ class HostCore:
                 instance.safe_point(record, now, event.piles)
             case events.OutputPiledUp():
                 instance.piled_up(record)
+            case events.Stood():
+                instance.stood(now)
+            case events.WentOn():
+                instance.went_on(now)
             case events.RewritesMuch():
                 most = self.offer.total.memory  # if others have that now, it is restored on another host
                 is_news = not footprint_of(record, instance.spec)  # or it was weighed at the start

@@ -109,8 +109,8 @@ class Instance:
         self._effects = effects
         self._inputs_bytes = first.size if (first := order.spec.first_files) and not self.origin else 0
         self._extra_bytes = fixed_disk(order.spec)
-        self._started_at: float | None = None
-        self._stopped_at = inf
+        self._started_at: float | None = None  # moved on by the time that it has waited for the pool
+        self._stopped_at = self._stood_at = inf
         self._kill_at: float | None = None
 
         self._number = self.origin.number if self.origin else 0  # of the latest capture
@@ -256,6 +256,15 @@ class Instance:
         else:
             unwanted = 0.0 if self._owes_capture else rare_gap / 2  # none that comes so soon is rare
             self._effects.append(Continue(self.job, self.ticket, unwanted))
+
+    def stood(self, now: float) -> None:
+        if self.phase is Phase.RUNNING:
+            self._stood_at = now
+
+    def went_on(self, now: float) -> None:
+        if self.phase is Phase.RUNNING and self._started_at is not None:
+            self._started_at += max(now - self._stood_at, 0.0)
+            self._stood_at = inf
 
     def has_settled(self, now: float) -> bool:
         """Whether it has run for so long that one more move is a small share of its time."""
@@ -418,6 +427,8 @@ class Instance:
 
     def _is_past(self, limit: float, now: float) -> bool:
         """An agent that was paused over the limit first hears whether the command ended meanwhile."""
+        if self._stood_at < limit:
+            return False
         if self._kill_at is None and self._has_come(limit, now):
             self._kill_at = now + LATE_SECONDS if now > limit + LATE_SECONDS else now
         return self._kill_at is not None and self._has_come(self._kill_at, now)
@@ -501,7 +512,8 @@ class Instance:
         return now >= moment
 
     def _ran(self, now: float) -> float:
-        return 0.0 if self._started_at is None else min(now, self._stopped_at) - self._started_at
+        until = min(now, self._stopped_at, self._stood_at)
+        return 0.0 if self._started_at is None else until - self._started_at
 
 
 def can_start(record: JobRecord) -> bool:

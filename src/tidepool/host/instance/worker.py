@@ -22,6 +22,7 @@ from tidepool.host.instance.ending import unless_a_result_is_missing, upload_end
 from tidepool.host.instance.residence import unless_outgrown, watch_disk, watch_writes
 from tidepool.host.instance.restoring import restore, resume, showing_restore
 from tidepool.host.instance.saving import SaveAttempt, end_tracking, get_ready
+from tidepool.host.instance.waits import Waits
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.own_inputs import UnusableInputs
 from tidepool.host.runtime.interface import Declined, Gauge, SafePoint, Sandbox
@@ -65,6 +66,8 @@ class Worker:
         self._may_go_on = asyncio.Event()
         self.most_output = 0  # as in the latest `Due`
         self._disk_used = Gauge()
+        self._waits = Waits(place)
+        self._taking = asyncio.Lock()  # from the order for a capture until it is in line for the spool's turn
 
     @property
     def _pile_bytes(self) -> int:
@@ -98,7 +101,7 @@ class Worker:
                 self._begin(lambda: self._upload_end(effect))
             case effects.Kill():
                 self._killed = True
-                self._begin(self._kill)
+                self._begin(self._kill_once_taken)
             case effects.Remove():
                 self._killed = True
                 if self._tracker:
@@ -195,6 +198,10 @@ class Worker:
             if self.place.carried:
                 self.place.carried = None
                 await uninterrupted(self.place.restoring.aclose())
+            if isinstance(event, Outcome):
+                self._waits.note_end()
+            elif event.exited:
+                self._waits.note_restart()
             if isinstance(event, Outcome) and event.cause in _OWN_ENDS and not self._killed:
                 await self._check_end()
             if self._killed:
@@ -263,6 +270,10 @@ class Worker:
                     self._want_offers()
             if not self.place.spool.turn.locked() and waiting >= self._pile_bytes:
                 self._services.tell(events.OutputPiledUp(self.place.job, self.place.ticket))
+            elif not self._may_print():
+                await self._waits.until_it_may_print(
+                    lambda: self._may_print() or not self.place.spool.turn.locked()
+                )
 
     def _room_for_output(self, waiting: int) -> int:
         """What the job's files leave of its `disk`."""
@@ -277,16 +288,20 @@ class Worker:
             except Declined as refusal:
                 positions = refusal.output
             if positions:
-                await self.place.spool.upload(order.epoch, positions, order.committed)
+                with self._waits.for_upload():
+                    await self.place.spool.upload(order.epoch, positions, order.committed)
         self._may_go_on.set()
 
     async def _upload_pile(self, order: effects.UploadOutput) -> None:
         spool = self.place.spool
         async with spool.turn:
-            await spool.upload(order.epoch, spool.marked(), order.committed)
+            if not self._taking.locked():
+                await spool.upload(order.epoch, spool.marked(), order.committed)
 
     async def _start(self, epoch: int) -> Sandbox:
-        launch = dataclasses.replace(self.place.launch(epoch), may_print=self._may_print)
+        launch = dataclasses.replace(
+            self.place.launch(epoch), may_print=self._may_print, on_last_work=self._waits.note_last_work
+        )
         if launch.spec.runtime != VM:  # whose output has room beside its drive
             self._disk_used = launch.disk_used
         log.info("Job %s: starting epoch %d from checkpoint %d", launch.job, epoch, launch.checkpoint)
@@ -322,14 +337,17 @@ class Worker:
         assert self._sandbox is not None
         self._sandbox.set_due(False)
         with await self._begin_save(order) as save:
-            async with self.place.spool.turn:  # before the job goes on, or later output could go first
+            async with self._taking:  # at once: an upload that is under way has only earlier output
                 if self.place.order.spec.snapshots and not self._point.exited:
                     self._paused_at = time.monotonic()  # it has run until now
                 await save.take_frozen(self._sandbox, self._point)
-                if self._killed:
-                    save.discard()  # the end's upload may already have passed this safe point
-                self._may_go_on.set()
-                cost = self._meter.taken(time.monotonic() - self._paused_at)
+            if self._killing:
+                save.discard()  # the end's upload may already have passed this safe point
+            self._may_go_on.set()
+            cost = self._meter.taken(time.monotonic() - self._paused_at)
+            async with (
+                self.place.spool.turn
+            ):  # in line before the job goes on, or later output could go first
                 cpu = await in_thread(lambda: self._meter.shared_cpu(self.place.use.pids()))
                 await save.upload()
             await save.finish(replace(cost, cpu=cpu))
@@ -344,7 +362,7 @@ class Worker:
             await save.finish(self._meter.at_end())
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
-        await self._kill()
+        await self._kill_once_taken()
         await self._check_end()
         ending = await upload_end(self.place, order)
         self._services.tell(events.EndUploaded(order.job, order.ticket, ending))
@@ -354,6 +372,11 @@ class Worker:
         if self._sandbox and not self._is_end_checked:
             await self.place.require_sound_mounts()
             self._is_end_checked = True
+
+    async def _kill_once_taken(self) -> None:
+        """The job is frozen meanwhile, and that capture is the last before its time limit."""
+        async with self._taking:
+            await self._kill()
 
     async def _kill(self) -> None:
         if self._starting and self.place.carried and self._starting.cancel():  # a restore may take long

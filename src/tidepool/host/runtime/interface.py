@@ -76,6 +76,7 @@ class Launch:
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
+    on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since
     carried: Carried | None = None  # what the snapshot in `directory` has beside it, until the first event
 
 

@@ -1,13 +1,11 @@
-"""Processes that outlive the job's command get a grace period, and are then killed.
+"""Processes that outlive the job's command are part of the job for as long as any of them works.
 
-One that may hold some of the job's output gets longer. If it shows that it does, the job fails without it.
+They are killed and named once all have idled for a whole grace period. To kill one at work fails the job.
 """
 
-import fcntl
 import os
-import select
+import re
 import stat
-import termios
 import threading
 import time
 from collections.abc import Callable
@@ -19,9 +17,13 @@ from tidepool.model.job_paths import SCRATCH, WORK
 
 GRACE_SECONDS = 30.0
 FILTER_SECONDS = 600.0
-IDLE_SHARE = 0.05  # of a core: more than a monitor takes
+TRICKLE_SECONDS = 3600.0  # for those that hardly compute, as a monitor that keeps a log never ends
+IDLE_SHARE = 0.05  # of a core: more than a monitor takes, with the programs that it starts
+OWN_IDLE_SHARE = 0.005  # and more than a thread takes that only wakes
 LONGEST_GAP_SECONDS = 0.1
+LONGEST_STEP_SECONDS = 1.0  # beyond that we were paused, and perhaps the job too
 MOST_NAMED = 5
+_MAPPED_RESULT = re.compile(rf" rw.s .* {WORK}/")
 
 
 @dataclass(frozen=True)
@@ -30,54 +32,125 @@ class Leftovers:
     is_output_cut: bool = False  # so the job cannot count as finished
 
     @staticmethod
-    def after_grace(pids: Callable[[], list[int]], stopped: threading.Event) -> "Leftovers":
-        """Blocks. The first of `pids` is process 1."""
-        began, gap = time.monotonic(), 0.001
-        filters: list[int] = []
-        used: dict[int, float] = {}  # by each when it was first seen
-        restless = pids()[1:]  # so far runnable at every look, though the owner may leave them no CPU
-        while left := pids()[1:]:
-            restless = list(filter(_is_runnable, restless))
-            used |= {pid: process_tree.cpu_seconds(pid) for pid in left if pid not in used}
-            if (waited := time.monotonic() - began) >= GRACE_SECONDS or stopped.is_set():
-                are_busy = bool(restless) or (
-                    sum(process_tree.cpu_seconds(pid) - used[pid] for pid in left) > IDLE_SHARE * waited
-                )
-                filters = [pid for pid in left if _is_unfinished_filter(pid, are_busy)]
-                may_print = filters or any(map(_may_yet_print, left))
-                if not may_print or waited >= FILTER_SECONDS or stopped.is_set():
-                    break
-            stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS))
-        else:
-            return Leftovers()
-        names = {process_tree.read_fields(f"/proc/{pid}/status").get("Name", "?") for pid in filters or left}
-        note = f"killed {', '.join(sorted(names)[:MOST_NAMED])}, still "
-        note += f"{'behind a pipe' if filters else 'there'} {waited:.0f} s after the command had ended"
-        return Leftovers(f"{note}. Have it `wait` for what it starts, or `kill` that", bool(filters))
+    def after_grace(
+        pids: Callable[[], list[int]],
+        stopped: threading.Event,
+        has_failed: bool,
+        is_held: Callable[[], bool],
+        on_work: Callable[[], object] = int,
+        holds: Callable[[], int] = int,
+    ) -> "Leftovers":
+        """Blocks. No time counts while the host holds them up, and no work once the command has failed.
+
+        `holds` rises with each snapshot, which wakes them.
+        """
+        activity, gap, looked_at = _Activity(), 0.001, time.monotonic()
+        waited = worked_at = computed_at = 0.0
+        seen_holds, settled_at = holds(), 0.0
+        while left := pids() or pids():  # one pass can miss an orphan on its way to a new parent
+            before, looked_at = looked_at, time.monotonic()
+            if not is_held():
+                waited += min(looked_at - before, LONGEST_STEP_SECONDS)
+                if not has_failed and activity.has_computed(left, waited):
+                    computed_at = waited
+                has_stirred, has_woken = activity.stirrings(left, waited)
+                if seen_holds != (seen_holds := holds()) or is_held():
+                    settled_at = waited + 2 * gap
+                has_stirred |= has_woken and waited > settled_at
+                if not has_failed and (has_stirred or computed_at == waited):
+                    worked_at = waited
+                    on_work()
+            idle = waited - worked_at
+            if idle >= GRACE_SECONDS and (idle >= FILTER_SECONDS or not any(map(_may_be_filter, left))):
+                return Leftovers(_note(left, f"idle for {idle:.0f} s"))
+            if worked_at - computed_at >= TRICKLE_SECONDS or stopped.is_set():
+                return Leftovers(_note(left, f"still at work {waited:.0f} s"), is_output_cut=True)
+            stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS, GRACE_SECONDS / 30))
+        return Leftovers()
 
 
-def _is_runnable(pid: int) -> bool:
-    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "").startswith(("R", "D"))
+class _Activity:
+    """Compares the kernel's counts from look to look, so that what happens between two is seen too."""
+
+    def __init__(self) -> None:
+        self._since = 0.0  # of this stretch, of which a grace period has several
+        self._used: dict[int, float] = {}  # by each process, at its start
+        self._is_restless = True  # some thread was runnable at each look, though the owner may leave no CPU
+        self._written: dict[int, str] = {}  # by each process, with the children that it has collected
+        self._read: dict[str, str] = {}  # by each thread that has slept, as any program reads while it loads
+        self._ran: dict[str, tuple[float, float]] = {}  # by those: when we noted its CPU time, and that
+
+    def has_computed(self, pids: list[int], now: float) -> bool:
+        states = (each["State"][0] for pid in pids for each in process_tree.thread_statuses(pid))
+        self._is_restless &= any(state in "RD" for state in states)
+        if (seconds := now - self._since) < GRACE_SECONDS / 6:
+            return False
+        used = {pid: process_tree.cpu_seconds(pid) for pid in pids}
+        spent = sum(max(used[pid] - self._used.get(pid, used[pid] * (not self._since)), 0) for pid in used)
+        has_computed = self._is_restless or spent > IDLE_SHARE * seconds
+        self._since, self._used, self._is_restless = now, used, True
+        return has_computed
+
+    def stirrings(self, pids: list[int], now: float) -> tuple[bool, bool]:
+        """Whether any has written, and whether any has done what a snapshot too may make it do."""
+        written = {pid: _count(f"/proc/{pid}", "wchar") for pid in pids}
+        has_stirred = False
+        has_written = any(count not in ("", self._written.get(pid, "0")) for pid, count in written.items())
+        read, ran = {}, {}
+        for pid in pids:
+            is_unseen = _maps_a_result(pid)
+            for status in process_tree.thread_statuses(pid):
+                if (thread := f"/proc/{pid}/task/{status['Pid']}") in self._read or status["State"][0] == "S":
+                    read[thread] = (
+                        str(process_tree.switches(status)) if is_unseen else _count(thread, "rchar")
+                    )
+                    has_stirred |= read[thread] not in ("", self._read.get(thread, read[thread]))
+                    used = _own_seconds(thread)
+                    then, before = ran[thread] = self._ran.get(thread, (now, used))
+                    is_much = used - before > max(OWN_IDLE_SHARE * GRACE_SECONDS, 0.02)  # two ticks
+                    has_stirred |= is_much
+                    if is_much or now - then >= GRACE_SECONDS:
+                        ran[thread] = now, used
+        self._written, self._read, self._ran = written, read, ran
+        return has_written, has_stirred
 
 
-def _is_unfinished_filter(pid: int, is_busy: bool) -> bool:
-    """It is fed by a pipe, and has unread input, a file open in /work, or work in hand that it can print."""
-    folder = f"/proc/{process_tree.living_thread(pid)}/fd"
-    with suppress(OSError):
-        links = [f"{folder}/{number}" for number in os.listdir(folder)]
-        writes = any(map(_writes_a_result, links))
-        if inputs := list(filter(_is_piped_input, links)):
-            return writes or any(map(_has_unread, inputs)) or (is_busy and _has_reader(f"{folder}/1"))
-        return is_busy and writes  # it may have closed its input
+def _note(pids: list[int], state: str) -> str:
+    statuses = (process_tree.read_fields(f"/proc/{process_tree.living_thread(pid)}/status") for pid in pids)
+    names = sorted({each["Name"] for each in statuses if each and each["State"][0] != "Z"})
+    return (
+        f"killed {', '.join(names[:MOST_NAMED]) or 'a process'}, {state} after the command had ended. "
+        "Have it `wait` for what it starts, or `kill` that"
+    )
+
+
+def _count(folder: str, name: str) -> str:
+    """Of bytes. An undumpable process hides those, so each time that it wakes counts."""
+    try:
+        return process_tree.read_fields(f"{folder}/io").get(name, "")
+    except PermissionError:
+        status = process_tree.read_fields(f"{folder}/status")
+        return status["voluntary_ctxt_switches"] if status.get("State", "").startswith("S") else ""
+
+
+def _own_seconds(thread: str) -> float:
+    ticks = process_tree.read(f"{thread}/stat").rpartition(")")[2].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def _maps_a_result(pid: int) -> bool:
+    """Then it may write whenever it wakes."""
+    with suppress(PermissionError):
+        return bool(_MAPPED_RESULT.search(process_tree.read(f"/proc/{process_tree.living_thread(pid)}/maps")))
     return False
 
 
-def _may_yet_print(pid: int) -> bool:
-    """A filter that sleeps on what it has read looks like a monitor that inherited a drained pipe."""
-    folder = f"/proc/{process_tree.living_thread(pid)}/fd"
+def _may_be_filter(pid: int) -> bool:
+    """Nothing tells one that rests from a helper that inherited a pipe. But `sleep` never reads or prints."""
+    folder = f"/proc/{process_tree.living_thread(pid)}"
     with suppress(OSError):
-        is_fed = any(_is_piped_input(f"{folder}/{number}") for number in os.listdir(folder))
-        return is_fed and _has_reader(f"{folder}/1")
+        is_fed = any(_is_piped_input(f"{folder}/fd/{number}") for number in os.listdir(f"{folder}/fd"))
+        return is_fed and not os.readlink(f"{folder}/exe").endswith("/bin/sleep")
     return False
 
 
@@ -87,23 +160,4 @@ def _is_piped_input(link: str) -> bool:
         is_named = os.readlink(link).startswith((WORK, *SCRATCH))
         is_input = link.endswith("/0") or (is_named and not os.lstat(link).st_mode & stat.S_IWUSR)
         return is_input and stat.S_ISFIFO(os.stat(link).st_mode)
-    return False
-
-
-def _has_unread(link: str) -> bool:
-    with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
-        return any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)))
-
-
-def _has_reader(link: str) -> bool:
-    if not stat.S_ISFIFO(os.stat(link).st_mode):
-        return False
-    with open(os.open(link, os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as pipe:
-        (errors := select.poll()).register(pipe, 0)
-        return not errors.poll(0)
-
-
-def _writes_a_result(link: str) -> bool:
-    with suppress(OSError):
-        return bool(os.lstat(link).st_mode & stat.S_IWUSR) and os.readlink(link).startswith(f"{WORK}/")
     return False

@@ -33,6 +33,7 @@ class Life(ABC, Generic[R]):
         self._verdict: Outcome | None = None  # why we ended it, which outranks how it died
         self._limits: Watch | None = None
         self._cgroup: cgroups.JobCgroup | None = None
+        self._killed_note = ""  # of the latest run that left a process behind
         self._news = asyncio.Event()
         self._go_on = asyncio.Event()
         self._life = asyncio.create_task(self._live())
@@ -101,7 +102,7 @@ class Life(ABC, Generic[R]):
                 if self._verdict:
                     break
                 if (outcome.cause, outcome.exit_code) != (Cause.EXITED, CHECKPOINT_EXIT_CODE):
-                    return outcome
+                    return self._naming_the_killed(outcome)
                 await self._rest_between_runs()
         except BadImage as error:
             self._end(Outcome(Cause.CANNOT_START, 127, str(error)))
@@ -109,6 +110,12 @@ class Life(ABC, Generic[R]):
             self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
         assert self._verdict is not None
         return self._verdict
+
+    def _naming_the_killed(self, outcome: Outcome) -> Outcome:
+        """It is judged first, as `judged_by` would take the note for a verdict."""
+        if outcome.detail or not self._killed_note:
+            return outcome
+        return replace(outcome.judged_by(self._launch.spec.success_codes), detail=self._killed_note)
 
     async def _rest_between_runs(self) -> None:
         self._go_on.clear()
@@ -144,6 +151,7 @@ class Life(ABC, Generic[R]):
             run.kill()
             self._thaw()
             await asyncio.wait([ending])
+        self._killed_note = run.leftovers.note or self._killed_note
         return ending.result()
 
     def _look_over(self, run: R, limits: Watch) -> Outcome | None:

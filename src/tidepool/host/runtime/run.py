@@ -8,9 +8,8 @@ import socket
 import subprocess
 import threading
 from abc import ABC, abstractmethod
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-
-from msgspec.structs import replace
 
 from tidepool import linux, process_tree
 from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
@@ -40,8 +39,10 @@ class Run(ABC):
         self.is_lingering = False  # the command has ended, but not all that it started
         self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
         self._killed = threading.Event()
-        self._is_dying = False
-        self._leftovers = Leftovers()
+        self._is_dying = self._is_held = False
+        self._holds = 0  # rises whenever the host has had its hands on the job's processes
+        self._code: int | None = None  # the command's, while it lingers
+        self.leftovers = Leftovers()
         self._signals = SignalWatch()
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
@@ -66,7 +67,9 @@ class Run(ABC):
                 is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
                 if is_ready and await self._release():
                     report = await self._next_report()
-                if report == "lingering":
+                    self._launch.on_last_work()
+                if report.startswith("lingering "):
+                    self._code = int(report.split()[1])
                     report = await self._let_leftovers_finish()
             if not report:  # bubblewrap is failing, and its own exit status will say how
                 with suppress(TimeoutError):
@@ -157,9 +160,34 @@ class Run(ABC):
 
     async def _let_leftovers_finish(self) -> str:
         self.is_lingering = True
-        self._leftovers = await asyncio.to_thread(Leftovers.after_grace, self.pids, self._killed)
-        self._signal_init(signal.SIGUSR1)
-        return await self._next_report()
+        loop, launch = asyncio.get_running_loop(), self._launch
+        has_failed = self._code != CHECKPOINT_EXIT_CODE and not self._is_success(self._code)
+        thread = ThreadPoolExecutor(1)  # it may take hours, and the loop has only a few
+        waiting = loop.run_in_executor(
+            thread,
+            Leftovers.after_grace,
+            self._left,
+            self._killed,
+            has_failed,
+            lambda: self._is_held or not launch.may_print(),
+            lambda: loop.call_soon_threadsafe(launch.on_last_work),
+            lambda: self._holds,
+        )
+        thread.shutdown(wait=False)
+        report = asyncio.create_task(self._next_report())  # others come first, as the job is still saved
+        try:
+            self.leftovers = await waiting
+            self._signal_init(signal.SIGUSR1)
+            return await report
+        finally:
+            report.cancel()
+
+    def _left(self) -> list[int]:
+        """The job's own processes."""
+        return self.pids()[1:]
+
+    def _is_success(self, code: int | None) -> bool:
+        return code in (self._launch.spec.success_codes or (0,))
 
     async def _release(self) -> bool:
         """Takes hold of the waiting init, so that a kill can never reach a reused pid, and lets it go on."""
@@ -211,16 +239,13 @@ class Run(ABC):
             return Outcome(Cause.LOST, detail="the host signalled the whole sandbox, as a shutdown does")
         if kind == "ended" and (disturbance := self.disturbance()):
             return disturbance
-        would_succeed = kind == "ended" and int(detail) in (self._launch.spec.success_codes or (0,))
-        if self._leftovers.is_output_cut and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
-            return Outcome(Cause.EXITED, 1, self._leftovers.note)
+        would_succeed = kind == "ended" and self._is_success(int(detail))
+        if self.leftovers.is_output_cut and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
+            return Outcome(Cause.EXITED, 1, self.leftovers.note)
         if would_succeed and self.objection:
             return Outcome(Cause.EXITED, 1, self.objection)
         if kind == "ended":
-            ending = _ending(int(detail))
-            if self._leftovers.note and not ending.detail:  # which `judged_by` would take for a verdict
-                return replace(ending.judged_by(self._launch.spec.success_codes), detail=self._leftovers.note)
-            return ending
+            return _ending(int(detail))
         if not complaint and (code < 0 or code > 128):
             return Outcome(Cause.KILLED, code if code > 0 else 128 - code, "its sandbox was killed")
         return Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {complaint or f'exit code {code}'}")

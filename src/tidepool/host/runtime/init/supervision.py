@@ -13,6 +13,7 @@ import time
 
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.exits import Exits
+from tidepool.host.runtime.init.procfs import is_alive, read_proc
 
 TYPE_CHECKING = False  # importing `typing` would slow every start, and so would the enums of `signal`
 if TYPE_CHECKING:
@@ -186,20 +187,37 @@ def end_if_signalled() -> None:
             end(f"signalled {number}")
 
 
-def watch(job: int, exits: Exits, is_watched: bool, serve: "Callable[[], object]" = int) -> str:
+def _kept_code(job: int, reaper: int) -> int | None:
+    """That of a command that has ended, and whose reaper stays for other processes."""
+    if is_alive(str(job)) or len(read_proc(str(reaper), f"task/{reaper}/children").split()) < 2:
+        return None
+    fields = read_proc(str(job), "stat").split()
+    return os.waitstatus_to_exitcode(int(fields[-1])) if fields else None
+
+
+def watch(
+    job: int, exits: Exits, is_watched: bool, serve: "Callable[[], object]" = int, reaper: int = 0
+) -> str:
     """How the job ended. A signal to this process outranks that, even if it comes a moment later."""
-    code, began = None, time.monotonic()
+    code, kept, is_finished, began = None, None, False, time.monotonic()
     while code is None:
+        if reaper and kept is None and (kept := _kept_code(job, reaper)) is not None:
+            report(f"lingering {exits.meant(kept)}")
         if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
             return f"signalled {info.si_signo}"
+        if kept is not None and (info.si_signo, info.si_pid) == (FINISH, 0):
+            is_finished = True
+            seccomp.libc.kill(reaper, signal.SIGKILL)
         if (code := reap(job)) is None:
             serve()
-    if has_children():
-        report("lingering")
-        while ((info := signal.sigwaitinfo(AWAITED)).si_signo, info.si_pid) != (FINISH, 0):
-            if is_from_outside(info):
-                return f"signalled {info.si_signo}"
-            has_children()
+    if kept is None and has_children():
+        report(f"lingering {exits.meant(kept := code)}")
+    while kept is not None and not is_finished:
+        serve()
+        if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
+            return f"signalled {info.si_signo}"
+        is_finished = (info.si_signo, info.si_pid) == (FINISH, 0)
+        has_children()
     end_if_signalled()
     wait = 0.0 if is_watched else min((time.monotonic() - began) * STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS)
     if (late := signal.sigtimedwait(TERMINATIONS, max(wait, STRAGGLER_SECONDS))) and is_from_outside(late):

@@ -3,12 +3,13 @@
 import asyncio
 from contextlib import suppress
 
-from tidepool import linux
+from tidepool import linux, process_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.init.supervision import REQUEST
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.snapshot.layout import REAPER_PID
 from tidepool.model.job import Cause, Outcome
 
 REHEARSED = Outcome(Cause.LOST, detail="it was only rehearsed")
@@ -32,7 +33,27 @@ class SnapshotRun(Run):
             self._answer_no_more()
 
     async def ask(self, request: str) -> tuple[str, str]:
-        """The kind of the answer, and its text. Both are empty if the command has ended."""
+        """The kind of the answer, and its text. Both are empty if there is nothing left to save."""
+        if request == "dump" and self._is_past_saving():
+            return "", ""
+        self._is_held = True
+        kind, text = await self._ask(request)
+        if kind == "held" and self._is_past_saving():
+            await self._ask("resume")
+            kind = text = ""
+        self._is_held = kind in ("held", "still")
+        self._holds += 1
+        return kind, text
+
+    def _is_past_saving(self) -> bool:
+        """A retry must not start from a command that has already failed."""
+        return self._code is not None and not self._is_success(self._code)
+
+    def _left(self) -> list[int]:
+        statuses = {pid: process_tree.read_fields(f"/proc/{pid}/status") for pid in super()._left()}
+        return [pid for pid, each in statuses.items() if not each or not 0 < _inner_pid(each) <= REAPER_PID]
+
+    async def _ask(self, request: str) -> tuple[str, str]:
         if self._has_ended:
             return "", ""
         if request == "dump" and self._gives_way_by_sessions():
@@ -72,7 +93,7 @@ class SnapshotRun(Run):
             self._started.set()
         elif not super()._take_in(kind, text):
             self._is_signalled = kind == "signalled"
-            if kind != "ready":
+            if kind not in ("ready", "lingering"):
                 self._answer_no_more()
             return False
         return True
@@ -94,3 +115,7 @@ class SnapshotRun(Run):
         if kind == "engine_crashed":
             return Outcome(Cause.LOST, detail=f"the engine ended with {detail} in the middle of a snapshot")
         return super()._outcome(report, complaint)
+
+
+def _inner_pid(status: dict[str, str]) -> int:
+    return int(status["NSpid"].split()[-1])

@@ -34,6 +34,10 @@ class Drive:
         for work in (self._keep_looking, self._keep_committing):
             threading.Thread(target=work, daemon=True).start()
 
+    def tell_again(self) -> None:
+        """At the next look, since the host reads only the latest news."""
+        self._told = []
+
     def look(self, is_last: bool = False, is_full: bool = False) -> None:
         """Once it has been full it stays so, as the job may have gone on from a refused write."""
         with self._lock:

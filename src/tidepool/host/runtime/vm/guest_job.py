@@ -3,6 +3,7 @@
 import ctypes
 import os
 import re
+import select
 import signal
 import socket
 import subprocess
@@ -11,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +26,7 @@ from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_DESCRIPTOR, OFFER_PA
 
 CONTROL = Path("/run/tidepool")
 LOOK_SECONDS = 0.5
+TELL_SECONDS = 5.0
 STARVED_KIB = 8192
 STARVED_LOOKS = 10
 RESERVE_BYTES = 4 << 20
@@ -47,7 +50,7 @@ def live(
 ) -> News:
     furnish()
     (stdout, first), (stderr, second) = carry(open_port("stdout")), carry(open_port("stderr"))
-    job = Job(order, stdout, stderr, Processes({first.pid, second.pid, keep_reserve()}), drive)
+    job = Job(order, stdout, stderr, Processes({first.pid, second.pid, keep_reserve()}), drive, report)
     report(["started"])
     drive.start()
     try:
@@ -105,13 +108,21 @@ class Processes:
 
 class Job:
     def __init__(
-        self, order: dict[str, Any], stdout: int, stderr: int, processes: Processes, drive: Drive
+        self,
+        order: dict[str, Any],
+        stdout: int,
+        stderr: int,
+        processes: Processes,
+        drive: Drive,
+        report: Callable[[News], None],
     ) -> None:
         self.processes = processes
         self._command, self._stdout, self._stderr = order["command"], stdout, stderr
         self._success_codes = order.get("success_codes") or [0]
         self._environment = order["environment"]
         self._exits = Exits()
+        self._killed_note = ""
+        self._drive, self._report, self._told_at = drive, report, -TELL_SECONDS
         allocations = Allocations(drive.size, lambda _: drive.look(is_full=True))
         seccomp.listen([self._exits, allocations], self._exits)
         allocations.make_one()
@@ -135,19 +146,24 @@ class Job:
         except OSError as error:
             return ["cannot_start", f"cannot run {self._command[0]!r}: {error.strerror}"]
         command.returncode = self.processes.wait(lambda ended: command.pid in ended)[command.pid]
-        leftovers = self._let_leftovers_finish()
+        leftovers = self._let_leftovers_finish(self._exits.meant(command.returncode))
+        self._killed_note = leftovers.note or self._killed_note
         self.processes.kill()
         if ran_out_of_memory():
             raise OutOfMemory
         return self._judge(self._exits.meant(command.returncode), leftovers)
 
-    def _let_leftovers_finish(self) -> Leftovers:
+    def _let_leftovers_finish(self, code: int) -> Leftovers:
+        on_work: Callable[[], object] = int if code == RESTART_CODE else self._tell_of_work
+        on_work()
         if len(self.processes.pids()) == 1:
             return Leftovers()
         found = [Leftovers("the guest could not tell whether its processes had finished", is_output_cut=True)]
         stopped = threading.Event()
+        has_failed = code not in (*self._success_codes, RESTART_CODE)
+        wait = partial(Leftovers.after_grace, lambda: self.processes.pids()[1:], stopped, has_failed)
         waiter = threading.Thread(
-            target=lambda: found.append(Leftovers.after_grace(self.processes.pids, stopped)), daemon=True
+            target=lambda: found.append(wait(self._is_output_held, on_work)), daemon=True
         )
         waiter.start()
         try:
@@ -155,6 +171,16 @@ class Job:
         finally:
             stopped.set()
         return found[-1]
+
+    def _tell_of_work(self) -> None:
+        """For `Launch.on_last_work`."""
+        if (now := time.monotonic()) >= self._told_at + TELL_SECONDS:
+            self._told_at = now
+            self._report(["worked", round(now)])
+            self._drive.tell_again()
+
+    def _is_output_held(self) -> bool:
+        return len(select.select([], [self._stdout, self._stderr], [], 0)[1]) < 2
 
     def _judge(self, code: int, leftovers: Leftovers) -> News:
         if code not in (*self._success_codes, RESTART_CODE):
@@ -165,7 +191,7 @@ class Job:
             return ["exited", code]
         if objection := self._exits.objection():
             return ["left_off", objection]
-        return ["exited", code, leftovers.note * (code == 0)]  # any other code with a detail is a failure
+        return ["exited", code, self._killed_note * (code == 0)]  # any other code with a detail is a failure
 
 
 def carry(port: int) -> "tuple[int, subprocess.Popen[bytes]]":

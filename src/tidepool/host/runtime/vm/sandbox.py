@@ -1,7 +1,10 @@
 """A virtual machine as a sandboxed process job, whose command is monitor.py."""
 
+import asyncio
 import dataclasses
 import os
+import re
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,18 +25,32 @@ MIB = 1 << 20
 DRIVE_TIMES_LIMIT = 10
 SMALLEST_DRIVE_BYTES = 4 << 30
 MAX_ENDING_BYTES = 4096
+LOOK_SECONDS, LONGEST_END_SECONDS = 1.0, 1800.0
 _MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_LIMIT, Cause.HOST_FAULT}
 
 
 class VmSandbox:
     """Implements `Sandbox`. It is the monitor's own, but for the outcome."""
 
-    def __init__(self, monitor: Sandbox, directory: Path) -> None:
+    def __init__(self, monitor: Sandbox, directory: Path, on_last_work: Callable[[], object] = int) -> None:
         self._monitor = monitor
         self._directory = directory
+        self._following = asyncio.create_task(self._follow_last_work(on_last_work))
+
+    async def _follow_last_work(self, tell: Callable[[], object]) -> None:
+        """The image is the user's, so a guest that says that it has ended is believed only for a while."""
+        latest, looks = b"", 0
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            before, latest = latest, await asyncio.to_thread(_last_work, self._directory) or latest
+            looks = looks + bool(latest) if latest == before else 0
+            if latest != before or looks * LOOK_SECONDS > LONGEST_END_SECONDS:
+                tell()
 
     async def next_event(self) -> SafePoint | Outcome:
         event = await self._monitor.next_event()
+        if isinstance(event, Outcome):
+            self._following.cancel()
         if isinstance(event, SafePoint) or event.cause not in (Cause.EXITED, Cause.CANNOT_START):
             return event
         if event == Outcome(Cause.EXITED, 0) and (ending := _read_ending(self._directory)):
@@ -56,6 +73,7 @@ class VmSandbox:
         await self._monitor.resume()
 
     async def kill(self) -> None:
+        self._following.cancel()
         await self._monitor.kill()
 
 
@@ -97,6 +115,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         data={str(number): launch.data[name] for number, name in enumerate(names)},
         control_files=control,
         devices=_devices(flavour),
+        on_last_work=int,
     )
 
 
@@ -111,6 +130,14 @@ def _guests_environment(launch: Launch) -> dict[str, str]:
 
 def _devices(flavour: Flavour) -> tuple[Path, ...]:
     return (qemu.KVM_DEVICE,) if flavour.uses_kvm else ()
+
+
+def _last_work(directory: Path) -> bytes:
+    flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+    with suppress(OSError), open(os.open(directory / "status", flags), "rb") as news:
+        news.seek(max(os.fstat(news.fileno()).st_size - MAX_ENDING_BYTES, 0))
+        return b"".join(re.findall(rb'\["worked", \d+]', news.read(MAX_ENDING_BYTES))[-1:])
+    return b""
 
 
 def _read_ending(directory: Path) -> Outcome | None:

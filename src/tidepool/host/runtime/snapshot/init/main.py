@@ -126,7 +126,9 @@ def main(
         _give_up(f"{failure} {_describe(error)}")
     init.report("started")
     exits.command, reads = str(snapshots.command), DiskReads()
-    init.end(init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads)))
+    init.end(
+        init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads), REAPER_PID)
+    )
 
 
 def _give_up(report: str) -> None:
@@ -138,8 +140,8 @@ def _give_up(report: str) -> None:
 def _has_ended(command: int) -> bool:
     try:
         return init.has_ended(command)
-    except ChildProcessError:  # it is still the reaper's
-        return False
+    except ChildProcessError:  # it is still the reaper's, or we have collected it
+        return not os.path.exists(f"/proc/{command}")
 
 
 def _output() -> "list[int]":
