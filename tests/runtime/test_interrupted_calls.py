@@ -106,7 +106,8 @@ for _ in range(3):  # a thread that changes its mask takes any signal that is wa
     steal = lambda: (signal.pthread_sigmask(2, [12]), signal.pthread_sigmask(2, []))
     threading.Thread(target=again, args=(steal,), daemon=True).start()
 os.write(into, data); time.sleep(0.3)  # the first signal is not foreseen
-print(sum(os.write(into, data) < len(data) for _ in range(30)), flush=True); os._exit(0)
+print(sum(os.write(into, data) < len(data) for _ in range(30)), flush=True)
+signal.signal(10, signal.SIG_IGN); os.kill(0, 10); os._exit(0)  # its helpers would work for ever
 """
 
 
