@@ -1,21 +1,29 @@
 """Matches a pattern of results in a listed tree. Each step visits a path once, however its links loop."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from tidepool.files.bundle import parent_of
-from tidepool.files.links import MAX_HOPS, Links
+from tidepool.files.links import MAX_HOPS, Links, Way
 from tidepool.model import globs
-from tidepool.model.job_paths import SCRATCH
+from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SCRATCH
 
 _ANY_DEPTH = "**"
+
+
+IsGiven = Callable[[bytes], bool]  # whether the job had that absolute path to read
+
+
+def is_mounted(outside: bytes) -> bool:
+    return Way([], outside=outside).leaves_for(DATA, OWN_SOFTWARE)
 
 
 class Matches(NamedTuple):
     paths: set[bytes]
     passed: set[bytes]  # the links and directories by which the pattern got to them
+    named: set[bytes]  # the paths without what folders bring
 
 
 class Matcher:
@@ -26,7 +34,7 @@ class Matcher:
     def match(self, pattern: str) -> Matches:
         """As in a shell, any step but `**` passes through a link to a directory."""
         if pattern.startswith("/"):
-            return Matches(set(), set())
+            return Matches(set(), set(), set())
         steps = [step for step in pattern.split("/") if step not in ("", ".")]
         while steps and steps[-1] == _ANY_DEPTH:
             steps.pop()  # a directory brings its contents anyway
@@ -38,7 +46,7 @@ class Matcher:
                 here = self._with_contents(folders)
             else:
                 here = {to for _, to, _ in self._moves(steps, number, folders)}
-        return Matches(self._with_contents(here), self._passed(steps, began, here))
+        return Matches(self._with_contents(here), self._passed(steps, began, here), here)
 
     def _passed(self, steps: list[str], began: Mapping[bytes, int], ends: set[bytes]) -> set[bytes]:
         """Goes back over the steps, since a link that leads to no match is no result."""
@@ -80,19 +88,20 @@ class Matcher:
 
 
 def choose(
-    links: Links, everything: Collection[bytes], patterns: Sequence[str]
+    links: Links, everything: Collection[bytes], patterns: Sequence[str], is_given: IsGiven = is_mounted
 ) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
     """What matches, what lies behind its links, and the patterns that are missing."""
     matcher = Matcher(links, everything if patterns else {})
     matches = {pattern: matcher.match(pattern) for pattern in patterns}
     chosen = {path for each in matches.values() for path in each.paths if path}
-    behind, dangling = behind_links(links, everything, chosen)
+    behind, dangling = behind_links(links, everything, chosen, is_given)
     behind.update(*(each.passed for each in matches.values()))
-    return chosen, behind, tuple(pattern for pattern, each in matches.items() if dangling >= each.paths)
+    missing = (pattern for pattern, each in matches.items() if not each.paths or dangling & each.named)
+    return chosen, behind, tuple(missing)
 
 
 def behind_links(
-    links: Links, everything: Collection[bytes], chosen: set[bytes]
+    links: Links, everything: Collection[bytes], chosen: set[bytes], is_given: IsGiven = is_mounted
 ) -> tuple[set[bytes], set[bytes]]:
     """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
     waiting = sorted(path for path in chosen if links.is_link(path))
@@ -108,7 +117,7 @@ def behind_links(
             passed.update(way.passed)
             if way.inside is not None:
                 waiting.append(way.inside)
-            elif way.leaves_for(*SCRATCH) or not way.outside:
+            elif way.leaves_for(*SCRATCH) or not (way.outside and is_given(way.outside)):
                 dangling.add(path)
     return (passed | reached) - {b""}, dangling
 

@@ -9,7 +9,7 @@ from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind
 from tidepool.files.cursor import Cursor
 from tidepool.files.links import Links, is_link
-from tidepool.files.matching import behind_links, choose, with_parents
+from tidepool.files.matching import IsGiven, behind_links, choose, is_mounted, with_parents
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
 from tidepool.model.job_paths import WORK
@@ -17,10 +17,15 @@ from tidepool.model.job_paths import WORK
 
 class Results(NamedTuple):
     packed: Packed
-    missing: tuple[str, ...]  # the patterns that matched nothing, or only links that will lead nowhere
+    missing: tuple[str, ...]  # the patterns that matched nothing, or a link that will lead nowhere
 
 
-def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable[Entry] = ()) -> Results:
+def pack_results(
+    directory: Path,
+    patterns: Sequence[str] = (),
+    inputs: Iterable[Entry] = (),
+    is_given: IsGiven = is_mounted,
+) -> Results:
     """Pack what the patterns match, a directory with its contents, and what their links lead to.
 
     With no patterns, or if one is missing, that includes every file that was made or changed.
@@ -28,7 +33,7 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
         links = Links.on_disk(cursor, everything, WORK.encode())
-        chosen, behind, missing = choose(links, everything, patterns)
+        chosen, behind, missing = choose(links, everything, patterns, is_given)
         if missing or not patterns:
             before = _by_path(inputs)
             chosen.update(
@@ -45,10 +50,12 @@ def pack_results(directory: Path, patterns: Sequence[str] = (), inputs: Iterable
     return Results(pack({path: everything[path] for path in chosen}, force=True, targets=targets), missing)
 
 
-def missing_results(directory: Path, patterns: Sequence[str]) -> tuple[str, ...]:
+def missing_results(
+    directory: Path, patterns: Sequence[str], is_given: IsGiven = is_mounted
+) -> tuple[str, ...]:
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
-        return choose(Links.on_disk(cursor, everything, WORK.encode()), everything, patterns)[2]
+        return choose(Links.on_disk(cursor, everything, WORK.encode()), everything, patterns, is_given)[2]
 
 
 def _by_path(inputs: Iterable[Entry]) -> dict[bytes, Entry]:

@@ -10,6 +10,7 @@ from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.retry import with_retries
+from tidepool.host.runtime.shown import is_given
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
@@ -25,18 +26,23 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
     async with place.spool.turn:
         output, receipts = await place.spool.upload(order.epoch, place.spool.positions(), order.committed)
     given = await services.inputs.index(place.order)
+    launch = place.launch(order.epoch)
     async with AsyncExitStack() as lent:
         async with place.reading:
-            files = await lent.enter_async_context(services.runtime.job_files(place.launch(order.epoch)))
-            packed, missing = await in_thread(pack_results, files, spec.results, given)
+            files = await lent.enter_async_context(services.runtime.job_files(launch))
+            packed, missing = await in_thread(
+                pack_results, files, spec.results, given, partial(is_given, launch)
+            )
         results = await _upload_results(place, order.epoch, packed, output)
     place.require_intact()
     return Ending(_judge(order.outcome, missing), output, receipts, results, place.used())
 
 
 async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:
-    async with place.reading, place.services.runtime.job_files(place.launch(epoch)) as files:
-        return _judge(outcome, await in_thread(missing_results, files, place.order.spec.results))
+    async with place.reading, place.services.runtime.job_files(launch := place.launch(epoch)) as files:
+        return _judge(
+            outcome, await in_thread(missing_results, files, launch.spec.results, partial(is_given, launch))
+        )
 
 
 async def _upload_results(place: Workplace, epoch: int, packed: Packed, output: Output) -> ResultsReceipt:
@@ -60,5 +66,5 @@ def _judge(outcome: Outcome, missing: tuple[str, ...]) -> Outcome:
     """A job that failed anyway keeps its own cause."""
     if missing and outcome.cause is Cause.EXITED and outcome.exit_code == 0:
         names = ", ".join(repr(name[:200]) for name in missing[:NAMED_RESULTS])
-        return Outcome(Cause.MISSING_RESULT, 0, f"nothing matches {names}")
+        return Outcome(Cause.MISSING_RESULT, 0, f"nothing matches {names}, or a link that does leads nowhere")
     return outcome

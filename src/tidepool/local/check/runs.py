@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from typing import NamedTuple
@@ -25,6 +26,7 @@ from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.saving import capture_of
 from tidepool.host.runtime.host_disk import HostDisk
 from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
+from tidepool.host.runtime.shown import is_given
 from tidepool.host.runtime.snapshot.plan import make_state
 from tidepool.host.runtime.software_links import laid_entries, lay_links
 from tidepool.host.tasks import in_thread
@@ -328,8 +330,10 @@ class Runner:
         run = self._run
         if run.outcome and run.outcome.is_success:
             patterns = self._subject.spec.results
-            async with self._subject.runtime.job_files(self._launch()) as files:
-                packed, run.missing = await in_thread(pack_results, files, patterns, self._given)
+            async with self._subject.runtime.job_files(launch := self._launch()) as files:
+                packed, run.missing = await in_thread(
+                    pack_results, files, patterns, self._given, partial(is_given, launch)
+                )
                 run.results = _contents(read_index(packed.bundle, packed.blob))
         await in_thread(remove_tree, self._directory)
         self._pin.close()

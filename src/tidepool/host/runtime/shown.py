@@ -1,0 +1,36 @@
+"""What a job's result may be a bare link to: something that it was given to read."""
+
+import os
+import stat
+from pathlib import Path, PurePosixPath
+
+from tidepool.files.containers import ROOT
+from tidepool.host.runtime.interface import Launch
+from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SOFTWARE
+from tidepool.model.spec import VM
+
+
+def is_given(launch: Launch, outside: bytes) -> bool:
+    """`outside` is a normal, absolute path, as the job saw it. It blocks."""
+    path = PurePosixPath(os.fsdecode(outside))
+    for link in launch.spec.software_links:
+        if path.is_relative_to(link.path):
+            path = link.target / path.relative_to(link.path)
+    if launch.spec.runtime == VM:  # whose drives the host never opens
+        return any(map(path.is_relative_to, (DATA, OWN_SOFTWARE, *SOFTWARE)))
+    mounts = {f"{DATA}/{name}": each for name, each in launch.data.items()}
+    mounts |= {OWN_SOFTWARE: launch.software} if launch.software else {}
+    mounts |= {"/": launch.container / ROOT} if launch.container else {each: Path(each) for each in SOFTWARE}
+    top = next(filter(path.is_relative_to, mounts), None)
+    return _has(mounts[top], path.relative_to(top)) if top else bool(launch.data) and str(path) == DATA
+
+
+def _has(folder: Path, path: PurePosixPath) -> bool:
+    """A link on the way is trusted, since the agent must not follow one."""
+    try:
+        for name in path.parts:
+            if stat.S_ISLNK((folder := folder / name).lstat().st_mode):
+                break
+    except OSError:
+        return False
+    return True
