@@ -6,18 +6,14 @@ from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from tidepool.files.bundle import parent_of
-from tidepool.files.links import MAX_HOPS, Links, Way
+from tidepool.files.links import MAX_HOPS, Links
 from tidepool.model import globs
-from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SCRATCH
+from tidepool.model.job_paths import SCRATCH
 
 _ANY_DEPTH = "**"
 
 
 IsGiven = Callable[[bytes], bool]  # whether the job had that absolute path to read
-
-
-def is_mounted(outside: bytes) -> bool:
-    return Way([], outside=outside).leaves_for(DATA, OWN_SOFTWARE)
 
 
 class Matches(NamedTuple):
@@ -88,7 +84,7 @@ class Matcher:
 
 
 def choose(
-    links: Links, everything: Collection[bytes], patterns: Sequence[str], is_given: IsGiven = is_mounted
+    links: Links, everything: Collection[bytes], patterns: Sequence[str], is_given: IsGiven = bool
 ) -> tuple[set[bytes], set[bytes], tuple[str, ...]]:
     """What matches, what lies behind its links, and the patterns that are missing."""
     matcher = Matcher(links, everything if patterns else {})
@@ -101,7 +97,7 @@ def choose(
 
 
 def behind_links(
-    links: Links, everything: Collection[bytes], chosen: set[bytes], is_given: IsGiven = is_mounted
+    links: Links, everything: Collection[bytes], chosen: set[bytes], is_given: IsGiven = bool
 ) -> tuple[set[bytes], set[bytes]]:
     """All that the chosen links lead to in the directory, and those links that lead to scratch or nowhere."""
     waiting = sorted(path for path in chosen if links.is_link(path))

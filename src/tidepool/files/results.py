@@ -9,7 +9,7 @@ from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind
 from tidepool.files.cursor import Cursor
 from tidepool.files.links import Links, is_link
-from tidepool.files.matching import IsGiven, behind_links, choose, is_mounted, with_parents
+from tidepool.files.matching import IsGiven, behind_links, choose, with_parents
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
 from tidepool.model.job_paths import WORK
@@ -24,7 +24,7 @@ def pack_results(
     directory: Path,
     patterns: Sequence[str] = (),
     inputs: Iterable[Entry] = (),
-    is_given: IsGiven = is_mounted,
+    is_given: IsGiven = bool,
 ) -> Results:
     """Pack what the patterns match, a directory with its contents, and what their links lead to.
 
@@ -50,9 +50,7 @@ def pack_results(
     return Results(pack({path: everything[path] for path in chosen}, force=True, targets=targets), missing)
 
 
-def missing_results(
-    directory: Path, patterns: Sequence[str], is_given: IsGiven = is_mounted
-) -> tuple[str, ...]:
+def missing_results(directory: Path, patterns: Sequence[str], is_given: IsGiven = bool) -> tuple[str, ...]:
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
         return choose(Links.on_disk(cursor, everything, WORK.encode()), everything, patterns, is_given)[2]
