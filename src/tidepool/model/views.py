@@ -143,6 +143,7 @@ class JobView(Struct, frozen=True):
     peak_disk: int | None = None
     cpu_seconds: float | None = None
     row: dict[str, str] | None = None  # of a sweep's table, by column
+    columns: tuple[str, ...] = ()  # in order, if any is a number, which JavaScript would put first
     campuses: tuple[CampusName, ...] = ()  # that it is bound to, by its own wish or its parents'
 
     @property

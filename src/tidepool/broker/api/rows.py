@@ -32,9 +32,13 @@ async def with_rows(call: Call, table: Grant | None, views: Sequence[JobView]) -
     if table is None or any(view.counts is not None for view in views):
         return tuple(views)
     try:
-        return tuple([replace(view, row=await _row(call, table, task_of(view.id))) for view in views])
+        return tuple([_with_row(view, await _row(call, table, task_of(view.id))) for view in views])
     except TidepoolError:
         return tuple(views)
+
+
+def _with_row(view: JobView, row: Row) -> JobView:
+    return replace(view, row=row, columns=tuple(row) if any(map(str.isdigit, row)) else ())
 
 
 async def _row(call: Call, table: Grant, task: int) -> Row:

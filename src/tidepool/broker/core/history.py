@@ -12,7 +12,7 @@ from tidepool.broker.core.schema import Snapshot, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.transitions import RECOVERED, clipped
 from tidepool.model.ids import HostName, JobId
-from tidepool.model.job import Cause, JobRecord, Outcome, Placement
+from tidepool.model.job import Cause, JobRecord, JobState, Outcome, Placement
 from tidepool.model.limits import MAX_HISTORY
 from tidepool.model.views import InstanceView
 
@@ -41,6 +41,8 @@ class Histories:
             if each.ended_at is None and record.has_closed(each.epoch):  # by a recovery, which has no clock
                 latest = instances[at + 1].started_at if at + 1 < len(instances) else self._clock.wall
                 instances[at] = replace(each, ended_at=latest, ended=RECOVERED)
+        if record.state is JobState.CANCELLED and all(record.reason not in each.ended for each in instances):
+            instances[-1:] = [replace(x, ended=f"{x.ended}; later: {record.reason}") for x in instances[-1:]]
         return tuple(
             replace(each, lost_at=record.lost_at) if each.epoch == lost else each for each in instances
         )
@@ -79,6 +81,8 @@ class Histories:
                     ended = replace(
                         ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.shown_code
                     )
+                elif old.lost_at and new.state in (JobState.HELD, JobState.CANCELLED):
+                    ended = replace(ended, ended=clipped(f"its host was lost; then: {why}"))
                 else:
                     ended = replace(ended, ended=clipped(why))
                 instances[placement.epoch] = ended

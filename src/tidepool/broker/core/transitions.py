@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from tidepool.broker.core.family import raised
-from tidepool.model.ids import HostName, JobId
+from tidepool.model.ids import HostName, JobId, submission_of
 from tidepool.model.job import JobRecord, JobState, SaveRequest
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
@@ -25,9 +25,9 @@ def clipped(text: str) -> str:
 
 
 def dependency_failed(job: JobId) -> str:
-    return (
-        f"it needs {job}, which failed or was cancelled. It goes on by itself after `tidepool rerun {job}`."
-    )
+    others = f", if it needs no other such job. `tidepool rerun {submission_of(job)}` takes them all"
+    advice = f"It goes on by itself after `tidepool rerun {job}`{others * ('.' in job)}."
+    return f"it needs {job}, which failed or was cancelled. {advice}"
 
 
 def read_lost_results(read: Sequence[JobId]) -> str:

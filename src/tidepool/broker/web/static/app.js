@@ -35,7 +35,8 @@ function restart() {
 // A tab changes only a part of its view, which stays where it is meanwhile.
 function followLink({ oldURL, newURL }) {
   const [from, to] = [oldURL, newURL].map((url) => place(new URL(url).hash));
-  const isTab = ["view", "subject"].every((part) => from[part] === to[part]) && from.query.after === to.query.after;
+  const isTab = ["view", "subject"].every((part) => from[part] === to[part]) &&
+    ["after", "user"].every((part) => from.query[part] === to.query[part]);
   if (!isTab || !session.isOpen()) return show();
   restart();
   setPaused(false);
@@ -110,7 +111,7 @@ function report(pulse, problem = "") {
 function setPaused(value) {
   paused = value;
   element("pause").textContent = paused ? "Resume" : "Pause";
-  report(paused ? "Paused" : "Loading");
+  report(paused ? "Paused" : "Loading", element("problem").textContent);
 }
 
 function signIn(text) {

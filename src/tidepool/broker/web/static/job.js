@@ -4,7 +4,7 @@ import { html } from "./dom.js";
 import { count, counted, duration, moment, size } from "./format.js";
 import { jobList, rowText, stateTabs, unsavedBadge } from "./jobs.js";
 import { outputCard } from "./output.js";
-import { address, card, empty, figure, heading, link, quiet, stateBadge, usersText } from "./parts.js";
+import { address, badge, card, empty, figure, heading, link, quiet, stateBadge, usersText } from "./parts.js";
 import { timelineCard } from "./timeline.js";
 
 const SHOWN_PARENTS = 20;
@@ -17,8 +17,8 @@ export async function jobView(visit) {
   const risk = job.counts && (await get("overview")).arrays?.[job.id];
   const top = [
     heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), unsavedBadge(risk), quiet(usersText(job.name))),
-    html("p", "command", html("code", {}, memory.spec.command.map(quoted).join(" "))),
-    job.row && html("p", "detail", quiet("Row "), rowText(job.row)),
+    html("p", "command", html("code", {}, memory.spec.command.map((word, at) => [at > 0 && " ", usersText(quoted(visible(word)))]))),
+    job.row && html("p", "detail", quiet("Row "), rowText(job)),
     memory.spec.campuses && html("p", "detail", quiet("Kept on "), memory.spec.campuses.join(", ")),
     parents(memory.spec, query.user),
   ];
@@ -33,7 +33,7 @@ export async function jobView(visit) {
       return card("Output", null, empty(error.message));
     }),
   ]);
-  return [top, html("div", "stack", facts(job), timelineCard(job, history), output)];
+  return [top, html("div", "stack", facts(job, history), timelineCard(job, history), output)];
 }
 
 function parents({ after = [], job_data: data = [], excerpts = [] }, user) {
@@ -42,6 +42,9 @@ function parents({ after = [], job_data: data = [], excerpts = [] }, user) {
   const rest = ids.length - links.length;
   return ids.length > 0 && html("p", "detail", quiet("Depends on "), links, rest > 0 && ` and ${count(rest)} more`);
 }
+
+// These would reorder the rest of a script.
+const visible = (word) => word.replace(/\p{Bidi_Control}/gu, (mark) => `\\u${mark.charCodeAt(0).toString(16).padStart(4, "0")}`);
 
 const quoted = (word) => (/^[\w./=:,+@%-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
@@ -60,13 +63,20 @@ function saveCost({ pause, own, restart, cpu = 0 }) {
   return figure("A save costs", seconds(pause + own + restart + cpu), causes(parts));
 }
 
-function lost({ losses: { saving, redone, waiting } }) {
-  const parts = { saving, "doing work again": redone, "waiting to resume": waiting };
-  return figure("Lost so far", seconds(saving + redone + waiting), causes(parts));
+function lost({ state, losses: { saving, redone, waiting } }, { instances }) {
+  const dropped = (state === "cancelled" && instances.findLast((each) => !each.on_trial)?.unsaved_seconds) || 0;
+  const parts = { saving, "doing work again": redone, "waiting to resume": waiting, "never saved": dropped };
+  return figure("Lost so far", seconds(saving + redone + waiting + dropped), causes(parts));
 }
 
-function facts(job) {
-  const { needs, holders, saved_checkpoint: saved, exit_code: code } = job;
+function copies({ holders, ended_at: ended }) {
+  const inReach = holders.filter((each) => each.in_touch);
+  const isOneLab = !ended && inReach.length > 1 && new Set(inReach.map(({ lab }) => lab)).size === 1;
+  return figure("Copies", [inReach.length, isOneLab && [" ", badge("one lab", "warn")]], holders.map(holderName).join(", "));
+}
+
+function facts(job, history) {
+  const { needs, saved_checkpoint: saved, exit_code: code } = job;
   const asOf = job.ended_at ? "" : ", as last saved";
   const remarks = [...new Set([job.reason, job.warning])].filter(Boolean);
   return html(
@@ -77,10 +87,10 @@ function facts(job) {
       "figures small",
       figure("Host", job.host ?? "none", job.host && `${job.lab}, ${job.campus}`),
       figure("Checkpoint", saved || "none", [saved > 0 && `${moment(job.saved_at)}; `, `kind: ${job.checkpoint}`]),
-      figure("Copies", holders.filter((each) => each.in_touch).length, holders.map(holderName).join(", ")),
+      copies(job),
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
       job.save_cost && saveCost(job.save_cost),
-      job.losses && lost(job),
+      job.losses && lost(job, history),
       figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
       job.peak_memory && figure("Peak memory", size(job.peak_memory), `of ${size(needs.memory)}${asOf}`),
       job.peak_disk && figure("Peak disk", size(job.peak_disk), `of ${size(needs.disk)}${asOf}`),

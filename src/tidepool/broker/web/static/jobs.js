@@ -14,7 +14,8 @@ export async function jobsView({ get, query }) {
 
 export const unsavedBadge = (risk) => risk?.unsaved > 0 && badge(`${count(risk.unsaved)} not saved`, "warn");
 
-export const rowText = (row) => Object.entries(row).map(([name, value], at) => [at > 0 && ", ", usersText(`${name}=${value}`)]);
+export const rowText = ({ row, columns }) =>
+  (columns?.length ? columns : Object.keys(row)).map((name, at) => [at > 0 && ", ", usersText(`${name}=${row[name]}`)]);
 
 export function stateTabs(place, counts, { user, state: chosen }) {
   const states = Object.keys(JOB_STATES).filter((state) => counts[state] || state === chosen);
@@ -32,7 +33,7 @@ export async function jobList(get, path, place, { user, state, after }, arrays =
   const rows = jobs.map((job) => [
     link(address(`jobs/${job.id}`, { user }), job.id),
     stateBadge(job.state),
-    html("span", "clipped", job.row ? rowText(job.row) : usersText(job.name)),
+    job.row ? html("span", "wrapped", rowText(job)) : html("span", "clipped", usersText(job.name)),
     job.host,
     job.counts ? unsavedBadge(arrays[job.id]) : job.saved_checkpoint || (job.at_risk_seconds > 0 && badge("none", "warn")),
     unsavedWork(job.counts ? arrays[job.id] : job),

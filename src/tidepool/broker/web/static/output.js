@@ -9,6 +9,8 @@ const STREAMS = ["stdout", "stderr"];
 const NOTE = "Text in italics is not committed. If the host is lost, the job writes it anew. Scroll back to pause it.";
 const OUT_OF_REACH = "Whatever it has written since its last save is out of reach.";
 const UNHEARD = ["restoring", "stranded", "finishing"];
+const STOPPED = ["held", "cancelled"];
+const DROPPED = "Anything that it wrote after its last save was dropped.";
 const NOTHING = { bytes: new Uint8Array(), end: 0 };
 
 export async function outputCard({ get, query, memory }, path, job) {
@@ -29,16 +31,18 @@ export async function outputCard({ get, query, memory }, path, job) {
   const run = [kept.era ?? 0, job.epoch, job.state].join();
   const choices = STREAMS.map((name) => [name, address(path, { ...query, stream: name }), name === stream]);
   const part = isCut ? `the last ${size(kept.bytes.length)} of ` : "";
-  const text = html("pre", {}, html("span", {}, committed), live && html("span", "uncommitted", live));
+  const text = html("pre", {}, html("span", {}, inLines(committed)), live && html("span", "uncommitted", inLines(live)));
   const isOutOfReach = tail ? tail.in_reach === false : UNHEARD.includes(job.state);
+  const wasStopped = job.epoch > 0 && STOPPED.includes(job.state);
   const elsewhere = lengthOf(other) ? ` There is ${size(lengthOf(other))} on ${other}.` : "";
   return card(
     "Output",
     [quiet(`${part}${size(kept.end)} committed`), tabs("Streams", choices)],
     committed || live
       ? html("div", { class: "output", "data-key": stream, "data-run": run, tabindex: 0, role: "region", "aria-label": stream }, text)
-      : empty(`Nothing ${isOutOfReach ? "is committed " : ""}on ${stream}.${elsewhere}`),
+      : empty(`Nothing ${isOutOfReach || wasStopped ? "is committed " : ""}on ${stream}.${elsewhere}`),
     isOutOfReach ? html("p", "footnote warn", OUT_OF_REACH) : tail && html("p", "footnote", NOTE),
+    wasStopped && html("p", "footnote", DROPPED),
   );
 }
 
@@ -64,3 +68,6 @@ function fromACharacter(bytes) {
 }
 
 const bytesOf = (base64) => Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+
+// A browser shows nothing for a carriage return, so 1, 2 and 3 would read as 123.
+const inLines = (text) => text.replace(/\r\n?/g, "\n");

@@ -35,11 +35,12 @@ export async function poolView({ get }) {
 function figures({ pool, labs, exposure }, hosts) {
   const total = (field) => sum(pool.campuses.map((campus) => campus[field]));
   const { running, restoring, stranded, queued } = pool.jobs;
+  const leaving = sum(labs.map(({ hosts: letters, drained = [] }) => drained.filter((at) => "JF".includes(letters[at])).length));
   const enrolled = sum(Object.values(hosts)) - hosts.R;
   return html(
     "dl",
     "figures card",
-    figure("Hosts ready", count(hosts.J + hosts.F), `of ${count(enrolled)} in ${counted(labs.length, "lab")}`),
+    figure("Hosts ready", count(hosts.J + hosts.F + hosts.D), [`of ${count(enrolled)} in ${counted(labs.length, "lab")}`, leaving > 0 && `; ${count(leaving)} drained`]),
     figure("Slots in use", count(total("busy_slots")), `of ${count(total("slots"))}`),
     figure("Running", count(running), `${count(restoring)} restoring, ${count(stranded)} stranded`),
     figure("Queued", count(queued), `${counted(pool.users_waiting, "user")} waiting`),
@@ -58,14 +59,15 @@ function campusCard(campus, labs) {
     : badge("no site controller", "bad");
   const budget = `of its ${rate(plan.uplink * plan.share)} budget`;
   const slow = new Set([...Object.keys(network.slow), ...network.flapping]);
-  const tile = (lab) => labTile(lab, use[lab.name], plan, Object.hasOwn(network.relayed, lab.name));
+  const loads = new Map(Object.entries(use));
+  const tile = (lab) => labTile(lab, loads.get(lab.name), plan, Object.hasOwn(network.relayed, lab.name));
   return card(
     name,
     [
       summary,
       restores > 0 && badge(`${counted(restores, "restore")} waiting`, "warn"),
       slow.size > 0 && badge(counted(slow.size, "slow host"), "warn"),
-      html("span", "uplink", linkLoad("Uplink", use[name]), quiet(budget)),
+      html("span", "uplink", linkLoad("Uplink", loads.get(name)), quiet(budget)),
     ],
     labs.length ? html("div", "labs", labs.map(tile)) : empty("No host has joined."),
   );
@@ -104,7 +106,7 @@ function checkpointsCard({ exposure, risks, more_risks: more, you }) {
     rows.length
       ? table([you.admin ? "Most at risk" : "Yours at risk", "Copies", ">Unsaved"], rows, risks.map(({ job }) => job))
       : empty(`No job${you.admin ? "" : " of yours"} lacks copies, or has an hour of unsaved work.`),
-    more > 0 && html("p", "footnote", `And ${count(more)} more at risk.`),
+    more > 0 && html("p", "footnote", `And ${count(more)} more at risk. `, link(address("jobs"), you.admin ? "Each user's list" : "Your list"), " gives unsaved work."),
   );
 }
 
@@ -117,7 +119,7 @@ function queueCard({ you, shares, active_users: users, active_shares: allShares,
   ];
   const rows = shares.map((share) =>
     row(
-      [link(address("jobs", asUser(share.user, you)), share.user), share.group && quiet(" ", usersText(share.group))],
+      html("span", "wrapped", link(address("jobs", asUser(share.user, you)), share.user), share.group && quiet(" ", usersText(share.group))),
       share,
       count(share.queued),
     ),

@@ -18,7 +18,7 @@ export async function usageView({ get, query: { month } }) {
     heading("Usage", tabs("Months", [["All", address("usage"), !month], ...choices])),
     html(
       "div",
-      "stack",
+      "stack usage",
       groups.some(({ group }) => group) && section("Groups", ["Group", ...ran], groups.map(groupRow)),
       section("Users", ["User", ...ran], users.map((row) => ranBy(row.user, row))),
       section("Campuses", ["Campus", ...slots], campuses.map((row) => [row.campus, ...lentAndUsed(row)])),
