@@ -5,9 +5,11 @@ The answer is the blob in pieces, if the host has it, and then an empty message.
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +23,7 @@ from tidepool.host.tasks import Spawn
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import (
     ANY_RATE,
+    CRAWL_FACTOR,
     Prepare,
     Rendezvous,
     ShareInputs,
@@ -32,7 +35,9 @@ from tidepool.net.pacer import Pacer
 
 IDLE_SECONDS = 600.0  # a guest may unpack one bundle for long before it asks for the next
 SILENCE_SECONDS = 120.0
+MEASURED_SECONDS = 3.0  # of waiting for the other host, over which its speed is judged
 _MAX_QUESTION_BYTES = 256
+_MAX_PIECE_BYTES = 1 << 18  # so that a crawl shows soon
 
 log = logging.getLogger(__name__)
 
@@ -49,6 +54,8 @@ class _Visit:
     stream: asyncio.Future[Stream | None] = field(default_factory=asyncio.Future)
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     used: asyncio.Event = field(default_factory=asyncio.Event)
+    received: int = 0  # since its speed was last judged
+    waited: float = 0.0
 
 
 class SharedInputs:
@@ -82,7 +89,8 @@ class SharedInputs:
         async with visit.turn:
             try:
                 with suppress(OSError):
-                    answer = await _ask(stream, _Question(bundle, blob, order.input_rate or ANY_RATE))
+                    question = _Question(bundle, blob, order.input_rate or ANY_RATE)
+                    answer = await _ask(stream, question, partial(self._measure, order, visit))
             finally:
                 if answer is None:  # it would be taken for the next question's
                     stream.abort()
@@ -92,6 +100,17 @@ class SharedInputs:
         if visit := self._visits.get(order.rendezvous):
             visit.wanted.discard(bundle)
             visit.used.set()
+
+    def _measure(self, order: Prepare, visit: _Visit, size: int, seconds: float) -> None:
+        """The controller may know of a quicker source."""
+        visit.received, visit.waited = visit.received + size, visit.waited + seconds
+        if visit.waited >= MEASURED_SECONDS and order.rendezvous:
+            rate, visit.received, visit.waited = max(1, int(visit.received / visit.waited)), 0, 0.0
+            if CRAWL_FACTOR * rate < (order.input_rate or 0):
+                token = order.rendezvous.token
+                self._report(
+                    TransferFailed(order.job, token, TransferFault.BUSY, allowed=rate, is_measured=True)
+                )
 
     async def _serve(
         self, guest: Peer, rendezvous: Rendezvous, read: Callable[[Digest, Digest], Awaitable[bytes]]
@@ -107,7 +126,7 @@ class SharedInputs:
                                 await stream.receive(), type=_Question
                             )
                         blob = await read(bundle, digest) if bundle in self._shared[rendezvous] else b""
-                        step = max(int(pacer.rate * PIECE_SECONDS), MIN_PIECE_BYTES)
+                        step = min(max(int(pacer.rate * PIECE_SECONDS), MIN_PIECE_BYTES), _MAX_PIECE_BYTES)
                         for start in range(0, len(blob), step):
                             await stream.send(blob[start : start + step])
                         await stream.send(b"")  # once the last piece has had its time
@@ -134,13 +153,15 @@ class SharedInputs:
                 visit.stream.set_result(None)
 
 
-async def _ask(stream: Stream, question: _Question) -> bytes:
-    blob = bytearray()
+async def _ask(stream: Stream, question: _Question, measure: Callable[[int, float], None]) -> bytes:
+    blob, since = bytearray(), time.monotonic()
     async with asyncio.timeout(SILENCE_SECONDS) as silence:
         await stream.send(msgspec.msgpack.encode(question))
         while piece := await stream.receive():
             silence.reschedule(asyncio.get_running_loop().time() + SILENCE_SECONDS)
             blob += piece
+            measure(len(piece), time.monotonic() - since)
+            since = time.monotonic()
             if len(blob) > MAX_BLOB_BYTES:
                 raise ConnectionError("it sent more than a blob")
     return bytes(blob)

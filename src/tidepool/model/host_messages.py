@@ -59,6 +59,7 @@ class InstanceReport(Struct, frozen=True):
     paused_seconds: float = 0.0  # of its agent's whole run, which `ran_seconds` leaves out
     is_declined: bool = False  # `trouble` names something that the job holds, and a snapshot cannot
     is_restoring: bool = False  # its processes are still being made from a snapshot
+    stopped_seconds: float = 0.0  # since `ran_seconds` came to a stand
 
 
 class Holding(Message, frozen=True):

@@ -442,6 +442,12 @@ class CampusCore:
                     holding = host.holdings[job_id]
                     if host.in_touch and (job_id not in state.jobs or (holding.lost_save and host.local)):
                         state.forward(host, holding)
+                    elif (
+                        job_id in state.jobs
+                        and not host.local
+                        and host.name in state.jobs[job_id].record.holders
+                    ):
+                        state.order(host, Ask(job_id))  # no campus repeats the report that a copy is gone
 
     def _measure_links(self) -> None:
         fleet = self.state.fleet

@@ -60,10 +60,10 @@ class Candidate:
     borrowed_disk: int = 0  # see `Prepare`
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(slots=True, eq=False)
 class Capture:
     proposal: Proposal
-    at: float  # its safe point, on our clock
+    at: float  # its safe point, on our clock. A quicker report may show that it was earlier.
 
 
 @dataclass(slots=True)
@@ -86,6 +86,7 @@ class Run:
         self.asked_afar_at = -inf
         self.reserved: tuple[HostName, ...] = ()  # for other jobs, by the queue that it has just left
         self.unanswered = 0  # candidates in a row whose host did not answer in time
+        self.slow_sharers = 0  # of its inputs, that were given up since it last had a runner
         self.overdue = 0  # candidates that were not ready in time
         self.started_at: float | None = None  # of the runner, on our clock
         self.heard_at = -inf  # when the runner was last known to exist
@@ -112,7 +113,7 @@ class Run:
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
-        self.platform, self.reserved = None, ()
+        self.platform, self.reserved, self.slow_sharers = None, (), 0
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
         self._may_have_paused, self._paused_seconds, self.freshness = False, inf, Freshness()
         self.move_after, self.leaves_for, self.trial_failed, self.late_moves = None, None, False, 0

@@ -81,14 +81,21 @@ class Records:
             behind |= instance.phase is Phase.READY
             if instance.phase in (Phase.FINISHING, Phase.ENDED):
                 job.run.ran_at_most = instance.ran_seconds
+            age = instance.ran_seconds + instance.stopped_seconds
             if instance.epoch and job.run.started_at is None:
-                job.run.started_at = state.clock.now - instance.ran_seconds
+                if (
+                    instance.proposal or instance.draft
+                ):  # one report cannot date it, as it may have been held up
+                    state.order(host, Ask(job.id))
+                job.run.started_at = state.clock.now - age
                 saved_since = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
                 job.save.safe_at = state.clock.now if saved_since else job.run.started_at
             elif instance.epoch:
-                job.run.follow_clock(instance.ran_seconds, state.clock.now)
+                job.run.follow_clock(age, state.clock.now)
             if instance.epoch:
                 job.run.note_pauses(instance.paused_seconds)
+                for capture in filter(None, (job.save.capture, job.save.draft)):
+                    capture.at = min(capture.at, job.run.capture_of(capture.proposal).at)
         elif instance:
             on_trial = record.trial is not None and instance.ticket == record.trial.ticket
             behind |= not instance.epoch if on_trial else bool(instance.epoch)

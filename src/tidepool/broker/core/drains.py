@@ -5,7 +5,7 @@ from tidepool.broker.core.dispatch import Dispatcher
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.placed import placed_jobs
-from tidepool.broker.core.platforms import platforms_in_use
+from tidepool.broker.core.platforms import platforms_in_use, stranded_by_drains
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.upkeep import DrainView, PlatformView, no_such_place
 
@@ -28,7 +28,7 @@ class Drainer:
         return self._views(self._members.drained)
 
     def platforms(self) -> tuple[PlatformView, ...]:
-        return tuple(view for view, _ in platforms_in_use(self._jobs, self._directory))
+        return tuple(platforms_in_use(self._jobs, self._directory))
 
     def _campus_of(self, name: str) -> CampusName:
         if host := self._directory.lines.get(name):
@@ -52,10 +52,10 @@ class Drainer:
             for holder in () if record.has_no_copy_left else record.holders:
                 for name in places_of(holder):
                     copies[name] += 1
-        in_use = list(platforms_in_use(self._jobs, self._directory)) if places else []
+        in_use = list(stranded_by_drains(self._jobs, self._directory)) if places else []
 
         def stranded(name: str) -> tuple[PlatformView, ...]:
-            return tuple(view for view, suitable in in_use if name in suitable and not view.labs)
+            return tuple(view for view, suitable in in_use if name in suitable)
 
         return tuple(
             DrainView(name, campus, name in self._members.drained, jobs[name], copies[name], stranded(name))

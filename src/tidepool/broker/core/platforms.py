@@ -2,12 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import chain
 
-from tidepool.broker.core.directory import Directory
+from tidepool.broker.core.directory import Demand, Directory
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.placed import placed_jobs
-from tidepool.model.fleet import HostInfo, bound_platform, describe_platform
-from tidepool.model.ids import HostName, JobId, LabName, task_of
+from tidepool.model.campuses import allows
+from tidepool.model.fleet import HostInfo, Offer, bound_platform, describe_platform
+from tidepool.model.ids import CampusName, HostName, JobId, LabName, task_of
 from tidepool.model.job import FINAL_STATES
 from tidepool.model.platforms import Platform
 from tidepool.model.upkeep import PlatformView
@@ -15,21 +17,62 @@ from tidepool.model.upkeep import PlatformView
 NAMED_JOBS = 20
 
 
-def platforms_in_use(
+def platforms_in_use(jobs: Jobs, directory: Directory) -> Iterator[PlatformView]:
+    bound: defaultdict[Platform, list[JobId]] = defaultdict(list)
+    for (platform, _), ids in _bound_jobs(jobs).items():
+        bound[platform] += ids
+    offers = _hosts_by_offer(directory)
+    for platform, ids in bound.items():
+        suitable = (
+            line for (offer, _), lines in offers.items() if not offer.lacks(platform) for line in lines
+        )
+        yield _view(platform, ids, {line.lab for line in suitable if not directory.is_drained(line)})
+
+
+def stranded_by_drains(
     jobs: Jobs, directory: Directory
 ) -> Iterator[tuple[PlatformView, set[HostName | LabName]]]:
-    """Each with the hosts and labs that could resume its jobs, drained or not."""
-    bound: defaultdict[Platform, list[JobId]] = defaultdict(list)
-    for family, record in placed_jobs(jobs):
+    """The jobs that no host could resume unless it is drained, with the hosts and labs that could."""
+    offers = _hosts_by_offer(directory)
+    staying = dict.fromkeys(
+        offer for offer, lines in offers.items() if not all(map(directory.is_drained, lines))
+    )
+    leaving = [offer for offer in offers if offer not in staying]
+    for (platform, demand), ids in _bound_jobs(jobs).items():
+        if not any(_resumes(*each, platform, demand) for each in staying):
+            suitable = (
+                line for each in leaving if _resumes(*each, platform, demand) for line in offers[each]
+            )
+            yield _view(platform, ids, set()), {name for line in suitable for name in (line.name, line.lab)}
+
+
+def _resumes(offer: Offer, campus: CampusName, platform: Platform, demand: Demand) -> bool:
+    suits = offer.can_run(demand) and demand.needs.within(offer.total) and allows(demand.campuses, campus)
+    return suits and not offer.lacks(platform)
+
+
+def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform, Demand], list[JobId]]:
+    bound: defaultdict[tuple[Platform, Demand], list[JobId]] = defaultdict(list)
+    reruns = (
+        (family, jobs.record(family, task))
+        for family in jobs.families.values()
+        for task in family.submission.origins
+    )
+    queued = ((family, record) for family, record in reruns if record and record.campus is None)
+    for family, record in chain(placed_jobs(jobs), queued):
         platform = bound_platform(record, family.submission.spec_of(task_of(record.id)))
         if platform and record.state not in FINAL_STATES:
-            bound[platform].append(record.id)
-    hosts: defaultdict[Platform, list[HostInfo]] = defaultdict(list)
+            bound[platform, family.demand(record.needs)].append(record.id)
+    return bound
+
+
+def _hosts_by_offer(directory: Directory) -> dict[tuple[Offer, CampusName], list[HostInfo]]:
+    hosts: defaultdict[tuple[Offer, CampusName], list[HostInfo]] = defaultdict(list)
     for line in filter(None, map(directory.usable, directory.lines)):
         if line.offer and line.offer.snapshot_platform:
-            hosts[line.offer.snapshot_platform].append(line)
-    for platform, ids in bound.items():
-        suitable = [line for own, lines in hosts.items() if not own.lacks(platform) for line in lines]
-        labs = sorted({line.lab for line in suitable if not directory.is_drained(line)})
-        view = PlatformView(describe_platform(platform), len(ids), tuple(ids[:NAMED_JOBS]), tuple(labs))
-        yield view, {name for line in suitable for name in (line.name, line.lab)}
+            hosts[line.offer, line.campus].append(line)
+    return hosts
+
+
+def _view(platform: Platform, ids: list[JobId], labs: set[LabName]) -> PlatformView:
+    return PlatformView(describe_platform(platform), len(ids), tuple(ids[:NAMED_JOBS]), tuple(sorted(labs)))

@@ -92,6 +92,9 @@ class HostCore:
         self._is_cut_off = False
         self._not_lending = self._unfit = self._unsaved = self._damage = ""
         self._is_stopping = False
+        self._has_refused = (
+            False  # a job, since it last told its room. Even a small change may be the reason.
+        )
         for job, copy in copies:
             share = self._share(job)
             self._keep(share, copy, now)
@@ -341,7 +344,7 @@ class HostCore:
         instance.shared_disk = shared_disk(disk, copy, lent)
         instance.borrowed_disk = disk_lent_to_mounts(disk, order.spec, lent) + order.borrowed_disk
         if refusal := self._refuse(share, record, instance, order.borrowed_disk):
-            instance.has_directory = False
+            instance.has_directory, self._has_refused = False, True
             instance.abandon(refusal, now)
         else:
             footprint, free = footprint_of(record, order.spec), self._capacity.room().free.memory
@@ -500,6 +503,7 @@ class HostCore:
         told = self._vitals
         return (
             is_worth_telling(room, told.room)
+            or (self._has_refused and room != told.room)
             or told.fit == bool(self._unfit or self._unsaved)
             or told.reason != self.reason
             or told.damaged != self._damaged
@@ -511,6 +515,7 @@ class HostCore:
         )
 
     def _new_vitals(self, room: Room) -> Vitals:
+        self._has_refused = False
         self._sequence += 1
         lending = not (self._not_lending or self._wear.reason)
         return Vitals(

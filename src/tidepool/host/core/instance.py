@@ -196,6 +196,7 @@ class Instance:
             uploading=self.uploading,
             is_declined=self._is_declined,
             is_restoring=self.is_restoring,
+            stopped_seconds=max(now - self._stopped_at, 0.0),
         )
 
     def learn(self, record: JobRecord) -> None:

@@ -10,7 +10,14 @@ uplink is booked, and an attempt that fails ends the belief that it rested on.
 from functools import partial
 from itertools import islice, product
 
-from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, Rendezvous, ShareInputs
+from tidepool.model.host_messages import (
+    CRAWL_FACTOR,
+    UNGRANTED_RATE,
+    Prepare,
+    Rendezvous,
+    ShareInputs,
+    TransferFailed,
+)
 from tidepool.model.ids import Digest, RunId
 from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
@@ -22,6 +29,7 @@ from tidepool.site.state import CampusState
 
 HOSTS_REMEMBERED = 64
 BUNDLES_REMEMBERED = 1000
+MOST_SLOW_SHARERS = 3
 
 
 def can_share(sharer: Host, guest: Host) -> bool:
@@ -93,6 +101,22 @@ class Inputs:
         way, rendezvous = self._ways.get(job, (None, None))
         if way and rendezvous and rendezvous.token == token and self._state.reach.failed(way):
             self._relied_on.pop(job, None)  # the sharer may well have them
+
+    def is_too_slow(self, job: Job, report: TransferFailed) -> bool:
+        """Whether the sharer is best given up. If several crawl, the slow end is likely the guest's."""
+        state, (way, rendezvous) = self._state, self._ways.get(job, (None, None))
+        if not (way and rendezvous and rendezvous.token == report.id and report.is_measured):
+            return False
+        from_vault = min(link.budget for link in state.fleet.path_from_vault(way.target))
+        return (
+            job.run.slow_sharers < MOST_SLOW_SHARERS
+            and self._flows[job].size > report.allowed * state.tuning.recheck_seconds
+            and from_vault > CRAWL_FACTOR * report.allowed
+        )
+
+    def give_up_sharer(self, job: Job) -> None:
+        job.run.slow_sharers += 1
+        self._relied_on[job] = [self._ways[job][0].source]  # so it is forgotten when this attempt ends
 
     def is_outdated(self, job: Job) -> bool:
         """Whether they come at a rate that new budgets have overtaken."""

@@ -1,6 +1,7 @@
 """Chooses the host that runs a job."""
 
 from collections.abc import Callable, Sequence
+from itertools import islice
 from math import exp, inf
 
 from tidepool.model.fleet import least_room
@@ -106,6 +107,7 @@ class RunnerPlacement:
         return (
             self._cramped(job, host)
             + self._confined(job, host)
+            + self._unsavable(job, host)
             + self._crowding.of_drafts(job, host)
             + untried
         )
@@ -118,6 +120,17 @@ class RunnerPlacement:
             return 0.0
         labs = fleet.platforms.resuming(platform)
         return tuning.stranding_loss_seconds * (1 + 1 / labs[host.lab.name]) if len(labs) < 2 else 0.0
+
+    def _unsavable(self, job: Job, host: Host) -> float:
+        """Its copies need two labs, and cannot be on its own host."""
+
+        def could_hold(other: Host) -> bool:
+            return other is not host and other.takes_more and job.may_use(other)
+
+        labs = (
+            lab for lab in self._state.fleet.labs.values() if lab.in_touch and any(map(could_hold, lab.hosts))
+        )
+        return self._state.tuning.stranding_loss_seconds * (len(list(islice(labs, 2))) < 2)
 
     def _cramped(self, job: Job, host: Host) -> float:
         free, tuning = host.unbooked.free, self._state.tuning

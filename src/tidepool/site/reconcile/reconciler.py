@@ -61,8 +61,12 @@ class Reconciler:
     def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
         """Of a checkpoint, or of inputs, whose id is their rendezvous's token."""
         self._transfers.failed(job, reporter, failure)
-        self._inputs.found_no_way(job, failure.id)
-        self.prefetch.found_no_way(job, failure.id)
+        if self._inputs.is_too_slow(job, failure):
+            self._inputs.give_up_sharer(job)
+            self._candidates.abandon(job)
+        elif not failure.is_measured:
+            self._inputs.found_no_way(job, failure.id)
+            self.prefetch.found_no_way(job, failure.id)
 
     def reconsider_move(self, job: Job) -> None:
         """After an outage, through which a job that was about to leave has gone on working."""

@@ -183,7 +183,7 @@ class Pacer:
     def save_due_at(self, job: Job) -> float:
         """When its latest draft is to be saved, if no newer capture has been."""
         due, oldest = self._save_at(job), self._state.tuning.oldest_save_seconds
-        latest = max(due, job.save.safe_at + LATEST_SAVE * oldest)
+        latest = max(due, job.unsaved_since + LATEST_SAVE * oldest)
         return min(due + 2 * job.pace.draft_interval, latest)
 
     def _has_eased(self, job: Job, runner: Host) -> bool:
@@ -194,7 +194,7 @@ class Pacer:
         return job.pace.slowed_by not in route or self._pressure(route) < EASED * job.pace.pressure
 
     def _save_at(self, job: Job) -> float:
-        return job.save.safe_at + max(job.pace.interval, job.pace.earliest_save)
+        return job.unsaved_since + max(job.pace.interval, job.pace.earliest_save)
 
     def _planner(self, job: Job, runner: Host, cost: float) -> Planner:
         pace, tuning, holders = job.pace, self._state.tuning, job.save.holders
@@ -306,7 +306,7 @@ class Pacer:
         pace, saved, asked = job.pace, job.record.saved, job.spec.checkpoint_every
         if pace.draft_interval:
             return pace.captured_at + pace.draft_interval
-        due = job.save.safe_at + pace.interval
+        due = job.unsaved_since + pace.interval
         if asked and saved and pace.captured_at == -inf and saved.checkpoint.epoch == job.record.epoch:
             # If another controller saw that save, `safe_at` is only when this one met the job.
             return min(due, saved.captured_at - self._state.clock.wall_offset + asked)
