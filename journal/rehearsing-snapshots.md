@@ -12,4 +12,4 @@ So the runner restores each sealed snapshot, save or draft, beside the job and u
 
 **Cost.** The prototype took 0.12 to 0.25 s and 8 MB for each snapshot. The final code has not been measured.
 
-**Not covered:** pages, holders' copies, and hosts that differ from the runner. By reading, a rehearsal shares its user's quotas of pipes and inotify with the job, so one that uses over half may be falsely declined.
+**Not covered:** pages, holders' copies, and hosts that differ from the runner. Nor what it would have to take from the running job: see bugs 5100, 5101 and 5106.

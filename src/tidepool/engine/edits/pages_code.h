@@ -4,10 +4,12 @@
 #include <sys/un.h>
 #include "tidepool/overcommit.h"
 #include "tidepool/pages.h"
+#include "tidepool/rehearsals.h"
 #include "tidepool/windows_code.h"
 
 #define PAGES_SOCKET "pages.socket"
 #define PAGES_HUGE (2UL << 20)
+#define PAGES_LOCKED_IN_REHEARSAL (1UL << 20) /* a lock brings every page into being */
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
 enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8 };
@@ -427,7 +429,7 @@ int pages_fill_process(struct pstree_item *task)
 	struct rst_info *info = rsti(task);
 	struct pages_reply reply;
 	struct vma_area *vma;
-	uint64_t size = PAGE_SIZE, done = 0;
+	uint64_t size = PAGE_SIZE, done = 0, locked = 0;
 	char *next;
 
 	if (!info->vmas.nr)
@@ -443,6 +445,8 @@ int pages_fill_process(struct pstree_item *task)
 	list_for_each_entry(vma, &info->vmas.h, list) {
 		struct pages_mapping *mapping = reply.mappings + done;
 
+		if (vma->e->flags & MAP_LOCKED && (locked += vma_area_len(vma)) > PAGES_LOCKED_IN_REHEARSAL && is_rehearsal())
+			vma->e->flags &= ~MAP_LOCKED;
 		if (!vma_area_is_private(vma, kdat.task_size))
 			continue;
 		if (done == reply.count || mapping->start != vma->e->start || mapping->end != vma->e->end) {

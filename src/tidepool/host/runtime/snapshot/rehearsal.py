@@ -73,6 +73,7 @@ def _lay_out(manifest: Manifest, essentials: Mapping[str, Pieces], is_thinned: b
         hollow.keep_only(_names_in(essentials), layout.IMAGE.encode())
     hollow.lay_out(state)
     plan.make_state(state, hollow)
+    (state / layout.IMAGE / layout.REHEARSAL).touch()
     return hollow
 
 

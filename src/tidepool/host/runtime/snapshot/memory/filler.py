@@ -126,7 +126,7 @@ class Filler(Server):
         reply = _Reply(line, _Areas(self._common))
         reply.steps(Step.DROP, change.dropped)
         for lender, places in change.written.items():
-            reply.steps(Step.ZERO, places[places[:, 0] >= FAMILY_PAGES])
+            self._touch(reply, Step.ZERO, places[places[:, 0] >= FAMILY_PAGES])
             for near in _clusters(places):
                 self._send_pages(lender, near % FAMILY_PAGES, reply, int(near[0, 0]) // FAMILY_PAGES)
         reply.end()
@@ -142,15 +142,20 @@ class Filler(Server):
         # Its other mappings are new, so they have nothing to drop, and a locked one would refuse.
         unused = union([self._common], without=inheriting)
         reply.steps(Step.DROP, _pages_at(union([change.dropped], without=unused)))
-        reply.steps(Step.HUGE, decode(process.huge))
+        self._touch(reply, Step.HUGE, decode(process.huge))
         shared = _pages_at(union(map(decode, (process.lent, *process.borrowed.values()))))
-        reply.steps(Step.ZERO, union([decode(process.over_files)], without=shared))
+        self._touch(reply, Step.ZERO, union([decode(process.over_files)], without=shared))
         self._send_pages(name, union([mappings], without=shared), reply)
         for lender, places in change.written.items():
-            reply.steps(Step.ZERO, _pages_at(places[places[:, 0] >= FAMILY_PAGES]))
+            self._touch(reply, Step.ZERO, _pages_at(places[places[:, 0] >= FAMILY_PAGES]))
             for near in _clusters(_pages_at(places)):
                 self._send_pages(lender, near, reply)
         reply.end()
+
+    def _touch(self, reply: _Reply, step: Step, pages: Spans) -> None:
+        """These steps take memory even with no content, and a rehearsal's job still has its own."""
+        if not self._carried.is_hollow:
+            reply.steps(step, pages)
 
     def _send_object(self, name: str, line: socket.socket) -> None:
         found = self._index.objects[name]
