@@ -9,3 +9,16 @@ State: open. It can fail a sound job.
 **Not tried.** Linux fixes a time namespace's offsets once it has a process, so only a restore can set the clock back. The shim could subtract the pauses from what a program reads, but would also have to shift each absolute deadline that it gives the kernel.
 
 **Test.** An expected failure in `tests/snapshot/test_letting_go.py`.
+
+## A wait that began afresh
+
+This part is fixed. Independent testing of jobs' ends saw a `poll` of 10 s end after a sleep of 13 s.
+
+**Cause.** Linux does not say what is left of most timeouts, so the first snapshot that met one started it again.
+
+**Fix.** Just before it interrupts a thread, the engine reads from /proc's `sched` when that last ran. The time is believed only if the thread has not slept again by its stop. A kernel without that file behaves as before.
+A thread that wakes in those microseconds, and is stopped on its way into another timed call, would end that one early. We have not seen it.
+
+**Test.** `tests/snapshot/test_unharmed_waits.py`.
+
+**Cost.** Four reads of /proc and a change of CPU for each waiting thread, in the pause.

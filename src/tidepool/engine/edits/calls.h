@@ -3,6 +3,7 @@
  * its registers and signal mask go into a file, and it is made to call pause() with all signals blocked.
  * The agent takes over once CRIU has ended, after a failure too. See host/runtime/snapshot/calls.py.
  */
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/user.h>
@@ -15,13 +16,15 @@
 #define INT_80	      0x80cd
 #define PAUSE_ON_I386 29
 #define MOST_SEIZURES 60 /* of a thread that refuses, over 0.1 s */
+#define CPU_FIELD     39 /* of a thread's stat */
+#define CLOCK_SLEW    2000 /* the monotonic clock may be slowed by one part in this */
 #define RESTART_FROM_BLOCK -516
 #define BLOCKED_IF_PARKED (1UL << 31) /* signal 32, which the C library lets no program block */
 
 struct parked {
 	long thread; /* 0 until it is parked */
 	unsigned long mask;
-	long control_room, nanoseconds_left; /* -1 if unknown */
+	long control_room, nanoseconds_left; /* -1 if unknown. Less than that is the time for which it has slept. */
 	struct user_regs_struct regs;
 };
 
@@ -33,6 +36,7 @@ static struct interrupted {
 	long resumed_call;	/* that a restart_syscall stands for */
 	unsigned long message;	/* to which control_room belongs */
 	unsigned long pause_at; /* a syscall instruction */
+	long slept, sleeps; /* just before it was interrupted: for how long, and how often it had */
 	bool is_early; /* interrupted before CRIU came to it, and not yet seen stopped */
 	bool is_unlisted; /* by CRIU, which must not find a thread gone once it has listed it */
 } *interrupted;
@@ -80,6 +84,47 @@ static long resumed_call(int thread, long first_argument)
 	return strstr(function, "futex") ? SYS_futex : strstr(function, "poll") ? SYS_poll : 0;
 }
 
+/* The scheduler's record of when a thread last ran, by its CPU's own clock, and of how often it has slept. */
+static bool last_run(int thread, long *nanoseconds, long *sleeps)
+{
+	char text[4096] = {}, *at;
+	long milli;
+
+	read_proc(thread, "sched", text, sizeof(text) - 1, 0);
+	if (!(at = strstr(text, "-\nse.exec_start")) || sscanf(at, "%*[^:]: %ld.%ld", &milli, nanoseconds) != 2)
+		return false;
+	*nanoseconds += milli * 1000000;
+	return (at = strstr(at, "\nnr_voluntary_switches")) && sscanf(at, "%*[^:]: %ld", sleeps) == 1 && milli;
+}
+
+/* Most waits do not say how much of their time is left. That clock may run slow, but never fast. */
+static long time_asleep(int thread, long *sleeps)
+{
+	char text[1024] = {}, *at;
+	long then, now = 0, ours;
+	cpu_set_t any, one;
+
+	if (!last_run(thread, &then, sleeps) || sched_getaffinity(0, sizeof(any), &any))
+		return 0;
+	read_proc(thread, "stat", text, sizeof(text) - 1, 0);
+	at = strrchr(text, ')');
+	for (int field = 2; at && field < CPU_FIELD; field++)
+		at = strchr(at + 1, ' ');
+	CPU_ZERO(&one);
+	if (at)
+		CPU_SET(atoi(at), &one);
+	if (sched_setaffinity(0, sizeof(one), &one) || !last_run(getpid(), &now, &ours))
+		now = 0;
+	sched_setaffinity(0, sizeof(any), &any);
+	return now > then ? (now - then) - (now - then) / CLOCK_SLEW : 0;
+}
+
+/* Those whose timeouts would begin anew, as in host/runtime/freezer/timeouts.py. Most of a futex's do not. */
+static bool may_be_timed(int number, unsigned long arguments[2])
+{
+	return number == SYS_futex ? !(arguments[1] & 0x7f) : number >= 0 && number != SYS_wait4 && number != SYS_pause;
+}
+
 /* Notes what the interruption will destroy, and takes room in the file while a full disk can still do no harm. */
 static int note_call(int thread)
 {
@@ -99,6 +144,7 @@ static int note_call(int thread)
 		return 0;
 	if ((number = sleeps_in(thread, arguments)) == SYS_restart_syscall)
 		it->resumed_call = resumed_call(thread, arguments[0]);
+	it->slept = may_be_timed(number, arguments) ? time_asleep(thread, &it->sleeps) : 0;
 	if (number == SYS_recvmsg)
 		read_proc(thread, "mem", &it->record.control_room, sizeof(long),
 			  (it->message = arguments[1]) + offsetof(struct msghdr, msg_controllen));
@@ -189,6 +235,7 @@ static bool may_be_in_vdso(const struct user_regs_struct *regs)
 static void park_if_in_call(struct interrupted *it)
 {
 	struct user_regs_struct regs;
+	long then, sleeps;
 	u16 instruction;
 
 	if (!it || it->record.thread || ptrace(PTRACE_GETREGS, it->thread, 0, &regs) || (int)regs.orig_rax < 0)
@@ -204,6 +251,8 @@ static void park_if_in_call(struct interrupted *it)
 	}
 	if (regs.rsi != it->message || !it->record.control_room)
 		it->record.control_room = -1;
+	if (it->slept && last_run(it->thread, &then, &sleeps) && sleeps == it->sleeps + 1) /* so it is the same call */
+		it->record.nanoseconds_left = -1 - it->slept;
 	park(it, regs, regs.rip - 2);
 }
 

@@ -5,6 +5,7 @@ from math import inf
 
 from tidepool.host.runtime import bubblewrap, host_memory, usage
 from tidepool.host.runtime.cgroups import JobCgroup
+from tidepool.host.runtime.init import sleeper
 from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
 
@@ -19,6 +20,7 @@ LEAST_SLEEP_SECONDS = 0.1
 NOTICEABLE_BYTES = 32 << 20
 # The kernel freezes every thread for it, which cuts blocked writes short.
 SUSPENDED = Outcome(Cause.LOST, detail="the host was suspended")
+FROZEN = Outcome(Cause.LOST, detail="the host froze it, which may have cut a system call short")
 
 
 class Watch:
@@ -62,6 +64,8 @@ class Watch:
         """Whether the host has done something to the job that process 1 cannot see."""
         if time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic() > self._slept + LEAST_SLEEP_SECONDS:
             return SUSPENDED
+        if any(sleeper.was_woken(str(init)) for init in self._launch.use.pids()[:1]):
+            return FROZEN
         if self._cgroup:
             return self._cgroup.check()
         # The kernel does not tell an ordinary user whom it killed, so any kill near the job counts.

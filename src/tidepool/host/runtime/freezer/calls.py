@@ -4,12 +4,16 @@ import ctypes
 import os
 import socket
 import struct
-from contextlib import ExitStack
+import termios
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from typing import NamedTuple
 
 from tidepool import linux, process_tree
 
 BRIEF_MILLISECONDS = 1000
+_TERMINALS = 136  # the major number of /dev/pts
+_libc = ctypes.CDLL(None, use_errno=True)
 _NUMBERS = {  # on x86_64, and on arm64
     "read": ((0,), (63,)),
     "readv": ((19,), (65,)),
@@ -173,8 +177,7 @@ def put_words(thread: int, address: int, *values: int) -> None:
 
 
 def put_memory(thread: int, address: int, content: bytes) -> None:
-    with open(f"/proc/{thread}/mem", "r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), content, address)
+    _move("process_vm_writev", thread, address, ctypes.create_string_buffer(content, len(content)))
 
 
 def word_size(thread: int) -> int:
@@ -185,12 +188,43 @@ def _layout(thread: int, count: int) -> struct.Struct:
     return struct.Struct(f"{count}{'I' if is_32_bit(thread) else 'Q'}")
 
 
-def socket_option(thread: int, descriptor: int, option: int, size: int) -> bytes:
-    """Zeros if that is no socket."""
+@contextmanager
+def borrowed(thread: int, descriptor: int) -> Iterator[int]:
     with ExitStack() as stack:
         leader = int(process_tree.read_fields(f"/proc/{thread}/status").get("Tgid", thread))
         stack.callback(os.close, process := linux.pidfd_open(leader))
         stack.callback(os.close, copy := linux.pidfd_getfd(process, ctypes.c_int(descriptor).value))
+        yield copy
+
+
+@contextmanager
+def path_of(thread: int, descriptor: int) -> Iterator[str]:
+    """/proc hides the descriptors of an undumpable process even from its tracer."""
+    if os.access(f"/proc/{thread}/fd", os.X_OK):
+        yield f"/proc/{thread}/fd/{descriptor & 0xFFFFFFFF}"
+    else:
+        with borrowed(thread, descriptor) as copy:
+            yield f"/proc/self/fd/{copy}"
+
+
+def raw_terminal(thread: int, descriptor: int) -> tuple[int, float]:
+    """The bytes and the seconds that a read of it waits for: VMIN and VTIME. Zeros for anything else."""
+    with path_of(thread, descriptor) as path:
+        if os.major(os.stat(path).st_rdev) != _TERMINALS:
+            return 0, 0
+    with borrowed(thread, descriptor) as copy:
+        try:
+            _, _, _, modes, _, _, special = termios.tcgetattr(copy)
+        except termios.error:  # it has been hung up
+            return 0, 0
+        if modes & termios.ICANON or not os.get_blocking(copy):
+            return 0, 0
+        return special[termios.VMIN], special[termios.VTIME] / 10
+
+
+def socket_option(thread: int, descriptor: int, option: int, size: int) -> bytes:
+    """Zeros if that is no socket."""
+    with borrowed(thread, descriptor) as copy:
         value = ctypes.create_string_buffer(size)  # a Python socket could change the job's blocking mode
         ctypes.CDLL(None).getsockopt(copy, socket.SOL_SOCKET, option, value, ctypes.byref(ctypes.c_int(size)))
         return value.raw
@@ -205,5 +239,15 @@ def is_32_bit(thread: int) -> bool:
 
 
 def memory(thread: int, address: int, length: int) -> bytes:
-    with open(f"/proc/{thread}/mem", "rb", buffering=0) as file:
-        return os.pread(file.fileno(), length, address)
+    content = ctypes.create_string_buffer(length)
+    count = _move("process_vm_readv", thread, address, content)
+    return content.raw[:count]
+
+
+def _move(how: str, thread: int, address: int, content: "ctypes.Array[ctypes.c_char]") -> int:
+    """Unlike /proc's file, these also reach an undumpable process."""
+    ours, theirs = (struct.pack("2Q", at, len(content)) for at in (ctypes.addressof(content), address))
+    one = ctypes.c_ulong(1)
+    if (count := int(_libc[how](thread, ours, one, theirs, one, ctypes.c_ulong(0)))) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return count

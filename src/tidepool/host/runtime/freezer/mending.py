@@ -5,8 +5,8 @@ import errno
 import os
 import signal
 import struct
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls, ptrace
@@ -20,8 +20,9 @@ _NARROW_CALL = b"\xcd\x80"  # the kernel makes a quicker way in look like this o
 SYSCALL_BYTES = 2
 _CLOSE, _NARROW_CLOSE = 3, 6
 RESTART_IF_ASKED, RESTART_UNLESS_HANDLED = -512, -514  # the kernel's own results, which no program sees
-_NUMBERS = {name: number for number, name in calls.NAMES.items()}
-_NARROW_NUMBERS = {name: number for number, name in calls.NARROW_NAMES.items()}
+RESTART_FROM_BLOCK = -516
+_NUMBERS = {name: number for number, name in calls.NAMES.items()} | {"poll": 7}
+_NARROW_NUMBERS = {name: number for number, name in calls.NARROW_NAMES.items()} | {"poll": 168}
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGCONT, signal.SIGURG, signal.SIGWINCH)
 GONE = (OSError, OverflowError, struct.error)  # the thread, or the memory that its call names
 
@@ -38,7 +39,7 @@ class Transfer:
     def go_on(self) -> bool:
         """Sets up the next call, if any data is left."""
         self._step = None
-        with suppress(*GONE):
+        with self._knowing():
             if (done := self.cut.close_gaps(self.registers[RESULT])) != self.registers[RESULT]:
                 self.registers[RESULT] = done
                 self.end()  # in case nothing is left
@@ -54,8 +55,8 @@ class Transfer:
             return True
         result = (ptrace.registers(self.cut.thread) or [0] * len(self.registers))[RESULT]
         if result <= 0 or not self._step:
-            return result in (-errno.EINTR, RESTART_IF_ASKED) and self.go_on()
-        with suppress(*GONE):
+            return result in (-errno.EINTR, RESTART_IF_ASKED, RESTART_FROM_BLOCK) and self.go_on()
+        with self._knowing():
             added = self._step.book(result)
             self.registers[RESULT] += added
             return bool(added or self._step.arguments) and self.go_on()  # a peek may find no more
@@ -63,6 +64,17 @@ class Transfer:
 
     def end(self) -> None:
         ptrace.set_registers(self.cut.thread, self.registers)
+
+    @contextmanager
+    def _knowing(self) -> Iterator[None]:
+        """An error means that nothing is left to do only if the call's memory is bad, or its thread dead."""
+        try:
+            yield
+        except (OverflowError, struct.error):
+            pass
+        except OSError as error:
+            if error.errno != errno.EFAULT and ptrace.registers(self.cut.thread):
+                raise Unmendable from error
 
     def _make(self, step: Step) -> None:
         registers = self.registers.copy()
@@ -90,6 +102,13 @@ class Mender:
 
     def at_stop(self, thread: int, status: int, control_room: int | None = None) -> Transfer | None:
         """Lets go of it, or else gives the transfer that it has yet to finish."""
+        try:
+            return self._at_stop(thread, status, control_room)
+        except Unmendable:
+            self._on_cut()
+            return None
+
+    def _at_stop(self, thread: int, status: int, control_room: int | None) -> Transfer | None:
         number, is_interrupt = os.WSTOPSIG(status), status >> 16
         arriving = 0 if is_interrupt or number == ptrace.CALL_STOP else number
         transfer = self.transfers.pop(thread, None)
@@ -97,11 +116,7 @@ class Mender:
             transfer = mend(thread, control_room)
             goes_on = not arriving or _is_ignored(thread, arriving)
         elif number == ptrace.CALL_STOP:
-            try:
-                goes_on = transfer.stopped_at_call()
-            except Unmendable:
-                self._on_cut()
-                return None
+            goes_on = transfer.stopped_at_call()
         else:  # a handler finds the transfer ended, as it would anywhere
             goes_on = _is_ignored(thread, arriving) if arriving else number == signal.SIGTRAP
         if transfer and goes_on:

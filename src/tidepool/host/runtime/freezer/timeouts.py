@@ -22,9 +22,10 @@ _IN_A_TIMESPEC = {
     208: (4, 0),  # io_getevents
     333: (4, 0),  # io_pgetevents
 }
+_READS = (0, 19, 327)
 _OF_A_SOCKET = {
     # read, readv, preadv2, recvfrom, recvmsg, recvmmsg, accept and accept4
-    **dict.fromkeys((0, 19, 327, 45, 47, 299, 43, 288), socket.SO_RCVTIMEO),
+    **dict.fromkeys((*_READS, 45, 47, 299, 43, 288), socket.SO_RCVTIMEO),
     # write, writev, pwritev2, sendto, sendmsg, sendmmsg and sendfile
     **dict.fromkeys((1, 20, 328, 44, 46, 307, 40, _CONNECT), socket.SO_SNDTIMEO),
 }
@@ -38,11 +39,13 @@ class Timeout(NamedTuple):
     left: float | None = None  # if the kernel has said
 
 
-def timeout_of(thread: int, number: int, arguments: tuple[int, ...]) -> Timeout | None:
+def timeout_of(thread: int, number: int, arguments: tuple[int, ...], has_begun: bool) -> Timeout | None:
     """Of a call that has just been interrupted. select, ppoll and the absolute waits keep their own time."""
     if number in _IN_MILLISECONDS:
         milliseconds = ctypes.c_int(arguments[_IN_MILLISECONDS[number]]).value
         return Timeout(milliseconds / 1000, 0) if milliseconds > 0 else None
+    if number in _READS and (terminal := calls.raw_terminal(thread, arguments[0]))[1]:
+        return Timeout(terminal[1], 0) if has_begun or not terminal[0] else None
     if number in _OF_A_SOCKET:
         whole, micro = struct.unpack(
             "2q", calls.socket_option(thread, arguments[0], _OF_A_SOCKET[number], 16)

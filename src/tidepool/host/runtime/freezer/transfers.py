@@ -5,6 +5,7 @@ Such a count may also have been short by nature, so that next call never waits w
 
 import io
 import os
+import select
 import socket
 import stat
 import struct
@@ -102,9 +103,28 @@ class Cut:
 
     def _read(self, buffers: Buffers, done: int) -> Step | None:
         descriptor = self.call.arguments[0]
-        if os.readlink(self._path(descriptor)) in calls.ENDLESS_DEVICES:
-            return Step("read", (descriptor, *left)) if (left := _left(buffers, done)) else None
+        if not (left := _left(buffers, done)):
+            return None
+        with calls.path_of(self.thread, descriptor) as path:
+            if os.readlink(path) in calls.ENDLESS_DEVICES:
+                return Step("read", (descriptor, *left))
+        least, seconds = calls.raw_terminal(self.thread, descriptor)
+        if done < least:
+            return self._read_terminal(left[0], min(left[1], least - done), seconds)
         return self._receive(buffers, done)
+
+    def _read_terminal(self, address: int, length: int, seconds: float) -> Step:
+        """Its timer runs only between bytes, so a new read would wait for its first one for ever."""
+        descriptor = self.call.arguments[0]
+        if not seconds:
+            return Step("read", (descriptor, address, length))
+        with calls.borrowed(self.thread, descriptor) as copy:
+            (news := select.poll()).register(copy, select.POLLIN)
+            if news.poll(0):
+                return Step("read", (descriptor, address, 1))
+        awaited = struct.pack("Ihh", descriptor & 0xFFFFFFFF, select.POLLIN, 0)
+        calls.put_memory(self.thread, self._scratch, awaited)
+        return Step("poll", (self._scratch, 1, round(seconds * 1000)), lambda _: 0)
 
     def _write(self, buffers: Buffers, done: int) -> Step | None:
         descriptor, left = self.call.arguments[0], _left(buffers, done)
@@ -202,14 +222,13 @@ class Cut:
         calls.put_words(self.thread, self._scratch, *words)
         return self._scratch
 
-    def _path(self, descriptor: int) -> str:
-        return f"/proc/{self.thread}/fd/{descriptor & 0xFFFFFFFF}"
-
     def _kind(self, descriptor: int) -> int:
-        return stat.S_IFMT(os.stat(self._path(descriptor)).st_mode)
+        with calls.path_of(self.thread, descriptor) as path:
+            return stat.S_IFMT(os.stat(path).st_mode)
 
     def _is_stream(self, descriptor: int) -> bool:
-        kind = os.getxattr(self._path(descriptor), "system.sockprotoname")
+        with calls.path_of(self.thread, descriptor) as path:
+            kind = os.getxattr(path, "system.sockprotoname")
         return kind.rstrip(b"\0") in (b"UNIX-STREAM", b"TCP", b"TCPv6")
 
 

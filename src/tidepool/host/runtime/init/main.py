@@ -2,7 +2,7 @@
 
 import sys
 
-from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init import seccomp, sleeper
 from tidepool.host.runtime.init import supervision as init
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
@@ -22,6 +22,7 @@ def main(
     exits = Exits(lambda text: init.report(f"left_off {text}"), may_be_asked=True)
     allocations = Allocations(disk, init.end)
     try:
+        sleeper.start()
         seccomp.listen([exits, allocations, init.IDLE_DISK], exits)
         allocations.make_one()
     except OSError as error:

@@ -11,7 +11,7 @@ import os
 import resource
 import time
 
-from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init import seccomp, sleeper
 from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.init.procfs import is_alive, read_proc
 
@@ -78,7 +78,7 @@ def confine_and_wait(max_processes: int, memory: int) -> bool:
     """For the agent's word. Returns whether the kernel notes signals from outside too (signal_watch.py)."""
     seccomp.libc.syscall(KEYCTL, KEYCTL_JOIN_SESSION_KEYRING, None)  # no namespace hides the owner's keyring
     seccomp.libc.syscall(IOPRIO_SET, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE)
-    resource.setrlimit(resource.RLIMIT_NPROC, (max_processes + 1,) * 2)  # for our listening thread
+    resource.setrlimit(resource.RLIMIT_NPROC, (max_processes + 2,) * 2)  # for our listener and sleeper
     hint_at_memory(0, memory // 2)
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
@@ -178,6 +178,8 @@ def has_children() -> bool:
 
 def is_from_outside(info: "signal.struct_siginfo") -> bool:
     """A sender outside the sandbox has no pid in it."""
+    if info.si_signo == signal.SIGCONT:
+        sleeper.settle()
     return info.si_signo in TERMINATIONS and info.si_pid == 0 and (info.si_signo, info.si_code) != VOUCHED
 
 
@@ -185,6 +187,8 @@ def end_if_signalled() -> None:
     for number in signal.sigpending() & TERMINATIONS:
         if is_from_outside(signal.sigwaitinfo({number})):
             end(f"signalled {number}")
+    if sleeper.was_woken():
+        end(f"signalled {signal.SIGCONT}")
 
 
 def _kept_code(job: int, reaper: int) -> int | None:

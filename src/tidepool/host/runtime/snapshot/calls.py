@@ -20,17 +20,19 @@ from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls, mending, ptrace
 from tidepool.host.runtime.freezer.mending import GONE, NUMBER, RESULT, Mender
 from tidepool.host.runtime.freezer.timeouts import Timeout, timeout_of
-from tidepool.host.runtime.snapshot import image_files
+from tidepool.host.runtime.snapshot import fifo_waits, image_files
 
 _FILE, _LAYOUT = "calls", struct.Struct("qQqq27q")
 _PAUSE, _NARROW_PAUSE, _ALL_SIGNALS = 34, 29, (1 << 64) - 1
 _BLOCKED_IF_PARKED = 1 << 31  # signal 32, which the C library lets no program block
-_RESTART_FROM_BLOCK = -516  # what the kernel keeps for that does not outlast a dump
+_RESTART_FROM_BLOCK = mending.RESTART_FROM_BLOCK  # what the kernel keeps for that does not outlast a dump
 _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, mending.RESTART_UNLESS_HANDLED)
 # In the upper half of a call's number, which the kernel ignores. It tells a restarted call from a new one.
 _SEEN = 1 << 32
 _MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
 _PSELECT = 270
+_IN_VIEW = (*fifo_waits.OPENS, 65, 220, 243)  # and semop, semtimedop and mq_timedreceive
+_RETURN_SECONDS, _RETURN_CPU_NANOSECONDS = 2.0, 5_000_000  # for a thread to be back in such a call
 _MOST_LOOKS = 16
 _HEAD_START = 0.05  # seconds, at most
 _OPTIONS = ptrace.MARK_CALL_STOPS | 1 << 20  # and PTRACE_O_EXITKILL, as a transfer must not go on by itself
@@ -60,11 +62,18 @@ class Calls:
         self._mender = Mender(on_cut)
         self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
         self._waits: dict[int, _Wait] = {}
+        self._at_fifos: set[int] = set()  # threads, just before that dump
         self._is_dumping = False
         self._may_trace = False  # one that is killed while it is held stays ours until we have waited for it
         self._work: SimpleQueue[tuple[Callable[[], None], Future[None]] | None] = SimpleQueue()
         self._queueing, self._is_closed = threading.Lock(), False
         threading.Thread(target=self._serve, name="job-calls", daemon=True).start()
+
+    def would_lose_a_fifo(self) -> bool:
+        """If so, there must be no dump."""
+        threads = (each for pid in process_tree.tree(self._init)[1:] for each in process_tree.threads(pid))
+        self._at_fifos = set(filter(fifo_waits.is_waiting, threads))
+        return any(map(fifo_waits.has_lost_its_path, self._at_fifos))
 
     def before_dump(self) -> None:
         self._run(self._park_transfers)
@@ -179,7 +188,9 @@ class Calls:
     def _records(self) -> list[bytes]:
         records = []
         threads = {inner: thread for process in self._threads() for inner, thread in process.items()}
-        for inner, (parked, _) in self._read().items():
+        for inner, (parked, left) in self._read().items():
+            if inner in threads and threads[inner] not in self._parked:
+                self._note_wait(threads[inner], parked.registers, left)
             parked, wait = (
                 self._parked.get(threads.get(inner, 0), parked),
                 self._waits.get(threads.get(inner, 0)),
@@ -195,29 +206,64 @@ class Calls:
         return records
 
     def _unpark(self) -> None:
-        listed, earlier, self._waits = self._read(), self._waits, {}
+        listed, processes = self._read(), []
         for process in self._threads(listed.keys()) if listed or self._parked else []:
             parked = {}
             for inner, thread in process.items():
                 record, left = listed.get(inner, (None, -1))
                 if record := self._parked.get(thread, record):
                     parked[thread] = record
-                if record and left >= 0 and not self._is_dumping:
-                    earlier[thread] = _Wait(
-                        time.monotonic() + left / 1e9, max(record.registers[RESULT], 0), False
-                    )
-            stopped = self._stop(parked)
-            for place, (thread, record) in enumerate(parked.items()):
-                if thread in stopped:
-                    has_head_start = (
-                        not place and len(parked) > 1 and record.registers[RESULT] in _INTERRUPTED
-                    )
-                    self._let_go_of(thread, stopped[thread], record, earlier.get(thread))
-                    if has_head_start:
-                        _await_sleep(thread)
-                elif process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0] == "S":
-                    raise PermissionError(f"thread {thread} cannot be traced")
-        self._parked, self._is_dumping = {}, False
+                    self._note_wait(thread, record.registers, left)
+                    self._check_fifo(thread, record.registers)
+            processes.append(parked)
+        # Any thread may look for such a waiter, so none runs until those are back in their calls.
+        processes.sort(key=lambda parked: not any(map(_waits_in_view, parked.values())))
+        for parked in processes:
+            if seen := [thread for thread, record in parked.items() if _waits_in_view(record)]:
+                self._release(
+                    {each: parked.pop(each) for each in (list(parked) if _pending(seen[0]) else seen)}
+                )
+                for thread in seen:
+                    _await_call(thread)
+        for parked in processes:
+            self._release(parked)
+        now = time.monotonic()
+        self._waits = {
+            thread: wait
+            for thread, wait in self._waits.items()
+            if wait.deadline > now or not wait.ends_itself or thread in self._mender.transfers
+        }
+        self._parked, self._at_fifos, self._is_dumping = {}, set(), False
+
+    def _release(self, parked: dict[int, _Parked]) -> None:
+        """Threads of one process."""
+        stopped = self._stop(parked)
+        for place, (thread, record) in enumerate(parked.items()):
+            if thread in stopped:
+                has_head_start = not place and len(parked) > 1 and record.registers[RESULT] in _INTERRUPTED
+                self._let_go_of(thread, stopped[thread], record, self._waits.pop(thread, None))
+                if has_head_start:
+                    _await_sleep(thread)
+            elif process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0] == "S":
+                raise PermissionError(f"thread {thread} cannot be traced")
+
+    def _note_wait(self, thread: int, registers: list[int], left: int) -> None:
+        """From its record. Below -1, `left` is the time that the engine found it to have slept."""
+        now, done = time.monotonic(), max(registers[RESULT], 0)
+        if left >= 0 and not self._is_dumping:
+            self._waits[thread] = _Wait(now + left / 1e9, done, False)
+        elif left < -1 and not _was_seen(registers):
+            timeout = _timeout(thread, registers)
+            if timeout and timeout.left is None:
+                self._waits[thread] = _Wait(now + timeout.seconds + left / 1e9, done, False)
+                registers[NUMBER] |= _SEEN
+
+    def _check_fifo(self, thread: int, registers: list[int]) -> None:
+        number = mending.number_of(registers)
+        if thread in self._at_fifos and number in fifo_waits.OPENS and registers[RESULT] in _INTERRUPTED:
+            call = mending.ended_call(thread, registers)
+            if fifo_waits.leads_elsewhere(thread, number, call.arguments):
+                raise FileNotFoundError("a FIFO that one was opening was moved as the snapshot began")
 
     def _let_go_of(self, thread: int, status: int, parked: _Parked, earlier: _Wait | None) -> None:
         if self._is_dumping and not ptrace.signal_mask(thread) & _BLOCKED_IF_PARKED:
@@ -293,10 +339,10 @@ def _was_seen(registers: list[int]) -> bool:
 
 def _timeout(thread: int, registers: list[int]) -> Timeout | None:
     call, result = mending.ended_call(thread, registers), registers[RESULT]
-    is_unfinished = result in _INTERRUPTED or (result > 0 and call.is_transfer)
+    is_unfinished = result in _INTERRUPTED or (result > 0 and (call.is_transfer or call.name in calls.READS))
     if call.name and is_unfinished and not mending.is_narrow(registers):
         with suppress(*GONE):
-            return timeout_of(thread, mending.number_of(registers), call.arguments)
+            return timeout_of(thread, mending.number_of(registers), call.arguments, result > 0)
     return None
 
 
@@ -312,6 +358,27 @@ def _await_sleep(thread: int) -> None:
         and time.monotonic() < patience
     ):
         time.sleep(_LEAST_PAUSE)
+
+
+def _waits_in_view(parked: _Parked) -> bool:
+    return parked.registers[RESULT] in _INTERRUPTED and mending.number_of(parked.registers) in _IN_VIEW
+
+
+def _await_call(thread: int) -> None:
+    """Or until it has run too long to be on its way there. A trap into the shim is a stop on that way."""
+    patience, began = time.monotonic() + _RETURN_SECONDS, _cpu_time(thread)
+    while time.monotonic() < patience and _cpu_time(thread) < began + _RETURN_CPU_NANOSECONDS:
+        place = process_tree.read(f"/proc/{thread}/wchan")
+        state = process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0]
+        if state in "TZX" or (
+            state == "S" and place != "0" and not any(map(place.count, ("seccomp", "ptrace")))
+        ):
+            return
+        time.sleep(_LEAST_PAUSE)
+
+
+def _cpu_time(thread: int) -> int:
+    return int(process_tree.read(f"/proc/{thread}/schedstat").partition(" ")[0] or 0)
 
 
 def _pending(thread: int) -> int:

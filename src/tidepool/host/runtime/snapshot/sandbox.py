@@ -29,6 +29,10 @@ from tidepool.model.platforms import ANYWHERE, Platform
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
 _WAS_ENDING = "Zombies with threads"  # process 1 declines those itself, unless they have since ended
+_MOVED_FIFO = (
+    "A process is waiting to open a FIFO that has since been moved or deleted, and would not find it again. "
+    "That passes once the other end is opened."
+)
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
 _PAUSED = Outcome(Cause.LOST, detail="the host paused its restore")  # after which the engine may hang
 _CUT = Outcome(Cause.LOST, detail="a snapshot cut short a system call that could not be finished")
@@ -131,6 +135,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
         return Frozen(output.stdout, output.stderr, self._platform, carried, reads, essentials)
 
     async def _hold(self) -> tuple[str, str]:
+        if await self._with_calls(Calls.would_lose_a_fifo):
+            return "declined", _MOVED_FIFO
         try:
             await asyncio.to_thread(self._begin_image)
         except OSError as error:
@@ -153,15 +159,18 @@ class SnapshotSandbox(Life[SnapshotRun]):
     def _copy_essentials(self) -> dict[str, Pieces]:
         return plan.copy_image(self._launch.directory) | self._memory.essentials()
 
-    async def _with_calls(self, step: Callable[[Calls], None], cause: Cause = Cause.LOST) -> None:
+    async def _with_calls(
+        self, step: Callable[[Calls], bool | None], cause: Cause = Cause.LOST
+    ) -> bool | None:
         if init := self._init():
             on_cut = partial(asyncio.get_running_loop().call_soon_threadsafe, self._end, _CUT)
             self._calls = self._calls or Calls(init, self._image, on_cut)
             try:
                 async with asyncio.timeout(ANSWER_SECONDS):
-                    await asyncio.shield(asyncio.to_thread(step, self._calls))
+                    return await asyncio.shield(asyncio.to_thread(step, self._calls))
             except (OSError, ValueError) as error:
                 self._end(Outcome(cause, detail=f"its threads could not be let go: {error}"))
+        return None
 
     def _thaw(self) -> None:
         if self._calls:

@@ -8,7 +8,7 @@ import os
 import select
 import sys
 
-from tidepool.host.runtime.init import seccomp
+from tidepool.host.runtime.init import seccomp, sleeper
 from tidepool.host.runtime.init import supervision as init
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
@@ -109,6 +109,7 @@ def main(
             identity.mount_table()
         privileges.keep_only(privileges.FOR_ENGINE)
         refusals.install()
+        sleeper.start()
         allocations = Allocations(disk, init.end)
         watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK]
         if first_pid:
