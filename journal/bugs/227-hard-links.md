@@ -11,8 +11,8 @@ files.
 **Fix.** The last name is made by renaming the scratch one. A checkpoint's bundle may link to FIFOs and symbolic links. A test of hostile
 bundles had forbidden the second; it now shows that such a name is never followed.
 
-**What remains.** A directory in memory allows more than 65,000 names, which a host that restores it onto ext4 cannot make. That host
-reports a fault, and the job is held if all do.
+**More names than that.** A directory in memory allows over 65,000, which independent testing showed to be called saved and then held. No
+restore could make them on ext4, so such a capture is declined, with that reason.
 
 **Cost.** A host or client of an earlier release refuses a bundle with such a link as malformed.
 

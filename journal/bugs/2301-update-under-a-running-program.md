@@ -25,3 +25,5 @@ Looking for its kind found three ways in which an update hurt a job more than on
 | Start the job again from its inputs | A job never goes back before its last save, and its output is already committed. |
 
 **Test.** An expected failure in `tests/snapshot/test_host_files.py`, and Java's in `tests/snapshot/test_snapshot_programs.py`.
+
+Independent testing showed it again with a Python package that no system package owns, and of which the job has no file open or mapped when it is saved. Carrying whole packages would not mend that case, and was not built.

@@ -48,3 +48,8 @@ def test_it_follows_no_link_and_sets_no_bit_on_a_file_of_the_agents(state):
     apply(state, table, lambda folder: modes.append((folder / "file").stat().st_mode))
     assert (*modes, (state / "file").stat().st_mode) == (0o100700, 0o106700)
     assert (after := (state / "link").stat()) == before and after.st_atime_ns == before.st_atime_ns
+
+
+def test_a_time_that_no_manifest_can_hold_comes_back(state):
+    apply(state, [bytes(24), {}, [], {1: [10**10, 7]}])
+    assert (state / "file").stat().st_mtime_ns == 10**19 + 7

@@ -3,7 +3,11 @@
 import errno
 import os
 
+import pytest
+
 from tests.checkpoint.copy_helpers import describe, restored, save
+from tidepool.checkpoint.capture import scan
+from tidepool.checkpoint.errors import TooLarge
 from tidepool.files.pack import pack_whole
 from tidepool.files.unpack import unpack
 
@@ -32,3 +36,15 @@ def test_an_export_keeps_the_names_of_a_pipe_and_of_a_link_together(work, tmp_pa
     assert [os.path.samestat((new / n).lstat(), (new / f"{n}2").lstat()) for n in ("pipe", "link")] == [
         True
     ] * 2
+
+
+def test_a_file_with_more_names_than_a_disk_allows_is_not_saved(runner, work, monkeypatch):
+    monkeypatch.setattr(scan, "MOST_NAMES", 3, raising=False)
+    (work / "a").touch()
+    for name in "bc":
+        os.link(work / "a", work / name)
+        (work / "folder" / name).mkdir(parents=True)
+    save(runner, work, 1)
+    os.link(work / "a", work / "d")
+    with pytest.raises(TooLarge, match="over 3 names"):
+        save(runner, work, 2)

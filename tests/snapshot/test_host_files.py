@@ -205,3 +205,18 @@ async def test_a_job_that_checks_its_installed_version_outlasts_an_update(start,
     await job.restore(saved)
     job.go_on()
     assert await output_of(job) == "True"
+
+
+async def test_what_lies_under_a_written_page_of_a_replaced_file_is_kept(start, packages):
+    program = f"""
+import ctypes
+(libc := ctypes.CDLL(None)).mmap.restype = ctypes.c_void_p
+with open("{packages}/mapped") as file: at = libc.mmap(None, 3, 3, 2, file.fileno(), None)
+ctypes.memset(at, 0, 3); move(); libc.madvise(ctypes.c_void_p(at), 3, 4); print(ctypes.string_at(at))
+"""
+    job = await start(python=program)
+    await job.at_move()
+    install(packages, "b")
+    await job.restore(await job.save())
+    job.go_on()
+    assert await output_of(job) == "b'aaa'"

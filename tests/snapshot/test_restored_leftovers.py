@@ -3,11 +3,11 @@
 ORPHANS = """
 import resource, signal
 move()
-awaited, held = os.pipe()
+command, (awaited, held) = os.getpid(), os.pipe()
 for _ in range(60):
     if not os.fork():
         os.close(held); os.read(awaited, 1)
-        while os.getppid() != 1: time.sleep(0.001)
+        while os.getppid() == command: time.sleep(0.001)
         os.times(); resource.getrusage(0); signal.signal(10, print); time.process_time(); os.listdir("/")
         os.write(1, b"."); os._exit(0)
 os._exit(0)

@@ -38,6 +38,9 @@ class Attributes(Struct, array_like=True):
     access: bytes  # for each name, its atime less its mtime: nanoseconds, as a little-endian int64
     set_id: dict[int, int]  # by number
     sockets: list[Socket]
+    far_times: dict[
+        int, tuple[int, int]
+    ] = {}  # each mtime that a manifest cannot hold, in seconds and nanoseconds
 
 
 def read(carried: Carried) -> Attributes:
@@ -75,6 +78,7 @@ def without(table: Attributes, numbers: list[int]) -> Attributes:
         np.frombuffer(table.access, "<i8")[is_kept].tobytes(),
         {int(new[number]): bits for number, bits in table.set_id.items() if is_kept[number]},
         [replace(each, folder=int(new[each.folder])) for each in table.sockets],
+        {int(new[number]): time for number, time in table.far_times.items() if is_kept[number]},
     )
 
 
@@ -88,7 +92,7 @@ def put_back(directory: Path, carried: Carried, give_away: Callable[[Path], None
     try:
         with Cursor(directory, stat.S_IRWXU) as cursor:
             _Walk(attributes, cursor).run()
-    except (ValueError, IndexError, FileExistsError):
+    except (ValueError, IndexError, OverflowError, FileExistsError):
         raise malformed(_MISFIT) from None
 
 
@@ -96,6 +100,7 @@ class _Walk:
     def __init__(self, attributes: Attributes, cursor: Cursor) -> None:
         self._access: list[int] = np.frombuffer(attributes.access, "<i8").tolist()
         self._set_id, self._cursor, self._count = attributes.set_id, cursor, 1
+        self._far_times = attributes.far_times
         self._sockets = defaultdict(list)
         for each in attributes.sockets:
             if b"/" in each.name:
@@ -132,7 +137,7 @@ class _Walk:
 
     def _finish_name(self, number: int, status: os.stat_result, name: bytes) -> None:
         here = self._cursor.descriptor
-        if self._access[number]:
+        if self._access[number] or number in self._far_times:
             os.utime(name, ns=self._times(number, status), dir_fd=here, follow_symlinks=False)
         if number in self._set_id and not stat.S_ISLNK(status.st_mode):
             os.chmod(name, self._mode(number, status), dir_fd=here)
@@ -142,7 +147,9 @@ class _Walk:
         os.fchmod(descriptor, self._mode(number, status))
 
     def _times(self, number: int, status: os.stat_result) -> tuple[int, int]:
-        return status.st_mtime_ns + self._access[number], status.st_mtime_ns
+        seconds, nanoseconds = self._far_times.get(number, (0, status.st_mtime_ns))
+        modified = seconds * 10**9 + nanoseconds
+        return modified + self._access[number], modified
 
     def _mode(self, number: int, status: os.stat_result) -> int:
         return stat.S_IMODE(status.st_mode) | self._set_id.get(number, 0) & SET_ID_BITS

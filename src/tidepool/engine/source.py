@@ -12,6 +12,7 @@ from platform import freedesktop_os_release
 
 NAME = "criu_4.1.1.orig.tar.xz"
 SHA256 = "f80a66cb3726bb2116266d4759ce3bcbfab7abdb6b6d430bf20dd41911717afe"
+OS_RELEASE = (Path("/etc/os-release"), Path("/usr/lib/os-release"))
 
 
 class NoEngine(Exception):
@@ -73,7 +74,9 @@ def unpack(folder: Path) -> None:
 
 
 def os_release() -> str:
-    found = freedesktop_os_release()
+    """Read each time, unlike `freedesktop_os_release`, as an agent outlasts an upgrade."""
+    lines = next(filter(Path.exists, OS_RELEASE)).read_text().splitlines()
+    found = {name: value.strip("\"' ") for name, _, value in (line.partition("=") for line in lines)}
     return "-".join(filter(None, (found["ID"], found.get("VERSION_ID") or found.get("VERSION_CODENAME"))))
 
 

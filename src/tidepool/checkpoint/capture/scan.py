@@ -33,6 +33,7 @@ from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, require_fits
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor, open_file
 
+MOST_NAMES = 65_000  # of one file. The next host's ext4 could make no more.
 _KINDS = {
     stat.S_IFDIR: Kind.DIRECTORY,
     stat.S_IFREG: Kind.FILE,
@@ -116,7 +117,9 @@ class Scan:
                 time = _clamped(seconds * 10**9 + nanoseconds)
                 sockets.append(Socket(folder, names[number], mode & MODE_BITS, time))
         set_id = {at: int(modes[at]) & SET_ID_BITS for at in np.flatnonzero(modes & SET_ID_BITS).tolist()}
-        return Attributes(found["access"].astype("<i8").tobytes(), set_id, sockets)
+        far = np.flatnonzero(np.abs(found["seconds"]) >= 2**63 // 10**9).tolist()
+        far_times = {at: (int(found["seconds"][at]), int(found["nanoseconds"][at])) for at in far}
+        return Attributes(found["access"].astype("<i8").tobytes(), set_id, sockets, far_times)
 
     def finish(self) -> tuple[Iterator[Entry], Blocks]:
         """Once the entries have been gone through, each block's owner is the index of its entry."""
@@ -230,6 +233,8 @@ class Scan:
             self._targets[batch.first + at] = target = os.readlink(batch.names[at], dir_fd=batch.folders[at])
             self._count_up(name_bytes=len(target))
         sizes = found["size"] * (types == stat.S_IFREG)
+        if ((found["links"] > MOST_NAMES) & (found["mode"] & _TYPE_BITS != stat.S_IFDIR)).any():
+            raise TooLarge(f"One of its files has over {MOST_NAMES:,} names. Make some symbolic links.")
         for at in np.flatnonzero((sizes > 0) & (found["links"] > 1)).tolist():
             sizes[at] *= self._linked.setdefault(_identity(found[at]), batch.first + at) == batch.first + at
         formers = np.array(batch.formers, np.int64)

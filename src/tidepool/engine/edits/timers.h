@@ -3,28 +3,57 @@
 #include <sys/user.h>
 #include <compel/ptrace.h>
 
+#define OWN_THREADS_CLOCK -2
+
 static struct early_timer { long id, interval[2], left[2]; } *early_timers; /* the alarm, and then the POSIX ones */
 
+/* With `timer_settime` it sets the timer instead. */
 static int read_timer(int pid, struct vm_area_list *vmas, int call, struct early_timer *it)
 {
 	struct user_regs_struct registers;
-	long kept[4], result;
+	long kept[4] = { it->interval[0], it->interval[1], it->left[0], it->left[1] }, result;
 	void *room;
 	int failed;
 
-	if (ptrace(PTRACE_GETREGS, pid, 0, &registers) || ptrace_peek_area(pid, kept, room = (void *)registers.rsp - sizeof(kept), sizeof(kept)))
+	if (ptrace(PTRACE_GETREGS, pid, 0, &registers) || ptrace_swap_area(pid, room = (void *)registers.rsp - sizeof(kept), kept, sizeof(kept)))
 		return -1;
-	failed = call_in(pid, place_for_code(vmas, 0), call, (long[6]){ it->id, (long)room }, &result) || result;
+	failed = call_in(pid, place_for_code(vmas, 0), call, (long[6]){ it->id, call == __NR_timer_settime ? 0 : (long)room, (long)room }, &result) || result;
 	BUG_ON(ptrace_swap_area(pid, room, kept, sizeof(kept)));
 	*it = (struct early_timer){ it->id, { kept[0], kept[1] }, { kept[2], kept[3] } };
 	return -failed;
 }
 
-static int read_timers_early(int pid, struct vm_area_list *vmas, struct proc_posix_timers_stat *listed)
+/* The kernel does not say whose CPU time a timer counts. But it runs down only while that thread makes a call. */
+static int name_its_thread(struct pstree_item *item, struct vm_area_list *vmas, struct str_posix_timer *timer)
+{
+	struct early_timer was = { timer->it_id }, first, second;
+	int pid = item->pid->real, failed = read_timer(pid, vmas, __NR_timer_gettime, &was);
+	bool is_overdue = !failed && !was.left[0] && was.left[1] == 1; /* and stays so until its thread has had a tick */
+
+	first = second = was, first.left[0] = 1000;
+	failed = failed || (is_overdue && read_timer(pid, vmas, __NR_timer_settime, &first));
+	for (int i = -(timer->it_sigev_notify == SIGEV_THREAD_ID); !failed && timer->clock_id == OWN_THREADS_CLOCK && i < item->nr_threads; i++) {
+		int thread = i < 0 ? timer->notify_thread_id : item->threads[i].real;
+
+		failed = read_timer(thread, vmas, __NR_timer_gettime, &first) || read_timer(thread, vmas, __NR_timer_gettime, &second);
+		if (memcmp(first.left, second.left, sizeof(first.left)))
+			timer->clock_id = ~thread * 8 | (OWN_THREADS_CLOCK & 7);
+	}
+	BUG_ON(is_overdue && read_timer(pid, vmas, __NR_timer_settime, &was));
+	if (!failed && (failed = timer->clock_id == OWN_THREADS_CLOCK))
+		pr_err("A thread of process %d has a timer on its own CPU time that is not running\n", pid);
+	return failed;
+}
+
+static int read_timers_early(struct pstree_item *item, struct vm_area_list *vmas, struct proc_posix_timers_stat *listed)
 {
 	struct early_timer *next = early_timers = xrealloc(early_timers, (listed->timer_n + 1) * sizeof(*next));
 	struct proc_posix_timer *timer;
+	int pid = item->pid->real;
 
+	list_for_each_entry(timer, &listed->timers, list)
+		if (timer->spt.clock_id == OWN_THREADS_CLOCK && item->nr_threads > 1 && name_its_thread(item, vmas, &timer->spt))
+			return -1;
 	if (!next || (next->id = ITIMER_REAL, read_timer(pid, vmas, __NR_getitimer, next)))
 		return -1;
 	list_for_each_entry(timer, &listed->timers, list)

@@ -61,6 +61,8 @@ static bool returns_to_vdso(int thread, unsigned long stack_pointer, unsigned lo
 	unsigned long start, end;
 
 	close(memory);
+	if (mask >> (SIGCHLD - 1) & 1 && !has_signal(thread, "SigCgt:", SIGCHLD)) /* `system` blocks it, and no handler */
+		mask &= ~(1UL << (SIGCHLD - 1));
 	for (long at = 0; at + old_mask < count; at++)
 		if (stack[at + segments] == USER_SEGMENTS && (mask & ~stack[at + old_mask]) &&
 		    find_vdso(thread, stack[at], &start, &end))

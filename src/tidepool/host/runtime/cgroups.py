@@ -89,6 +89,11 @@ class JobCgroup:
         for name, value in settings.items():
             (self.path / name).write_text(str(value))
 
+    def allow_more(self, size: int) -> None:
+        """Bytes that are not the job's, until the next call."""
+        with suppress(FileNotFoundError):  # the sandbox has ended
+            (self.path / "memory.max").write_text(str(self._most_bytes + size))
+
     def take(self, pid: int) -> None:
         with suppress(ProcessLookupError):
             (self.path / "cgroup.procs").write_text(str(pid))

@@ -65,6 +65,17 @@ def saved_host_name(directory: Path) -> str:
     return name.decode()
 
 
+def engines_memory(image: Path) -> int:
+    """What a restore takes besides the job's pages. The engine forks itself for each process."""
+    names = os.listdir(image)
+    processes, threads = (
+        min(sum(name.startswith(kind) for name in names), bubblewrap.MAX_PROCESSES)
+        for kind in ("mm-", "core-")
+    )
+    parsed = 4 * sum((image / name).stat().st_size for name in names if name.endswith(".img"))
+    return (16 << 20) + (processes << 20) + (threads << 16) + min(parsed, 1 << 30)
+
+
 def copy_image(directory: Path) -> dict[str, Pieces]:
     copies: dict[str, Pieces] = {}
     for name in os.listdir(directory / layout.IMAGE):

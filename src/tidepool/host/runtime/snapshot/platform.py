@@ -28,6 +28,11 @@ def this_platform() -> Platform:
     return Platform(source.os_release(), cpu_of(source.run(building.program("cpuid"))), FORMAT)
 
 
+def has_been_upgraded() -> bool:
+    """Since `this_platform` last looked."""
+    return not os.environ.get(CLAIM) and this_platform().os != source.os_release()
+
+
 def cpu_of(report: str) -> Cpu:
     """From what engine/cpuid.c prints."""
     (enabled,), *rows = ([int(word) for word in line.split()] for line in report.splitlines())

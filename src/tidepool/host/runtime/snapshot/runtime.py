@@ -10,7 +10,7 @@ from tidepool.engine.source import NoEngine
 from tidepool.host.runtime import old_logs
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.snapshot import proof
-from tidepool.host.runtime.snapshot.platform import this_platform
+from tidepool.host.runtime.snapshot.platform import has_been_upgraded, this_platform
 from tidepool.host.runtime.snapshot.sandbox import SnapshotSandbox
 from tidepool.host.tasks import in_thread, uninterrupted
 from tidepool.model.errors import Code, TidepoolError
@@ -38,6 +38,8 @@ class SnapshotRuntime:
 
     async def start(self, launch: Launch) -> Sandbox:
         """Any restore is over when this returns. Cancelling it ends the restore, and leaves nothing."""
+        if has_been_upgraded():  # the job was sent here for the release that the host offered
+            raise TidepoolError(Code.UNFIT_MACHINE, "The host's OS release has just changed.")
         launch, copies = await in_thread(old_logs.adopt, launch)
         sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:

@@ -67,6 +67,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
             self._restores = False
             await self._with_calls(Calls.unpark, Cause.CANNOT_RESTORE)
             await asyncio.to_thread(self._memory.release)
+            if self._cgroup:
+                await asyncio.to_thread(self._cgroup.allow_more, 0)
 
     def set_due(self, due: bool) -> None:
         self._due = due
@@ -230,6 +232,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
         if self._restores and self._launch.carried:
             size = sum(each.stat().st_size for each in self._image.iterdir())
             self._progress = Progress(size, self._rehearses)
+            if self._cgroup:
+                self._cgroup.allow_more(plan.engines_memory(self._image))
             try:
                 self._host_files.lay_out(self._image, self._launch.carried)
                 self._memory.before_restore(self._launch.carried)

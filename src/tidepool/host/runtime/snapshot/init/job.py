@@ -60,6 +60,15 @@ class Process:
         return [Mapping(line) for line in read(f"/proc/{self.pid}/maps").split("\n")[:-1]]
 
 
+class MappedFile:
+    def __init__(self, views: "list[tuple[Process, Mapping]]", descriptors: "list[Descriptor]") -> None:
+        self.views, self.descriptors = views, descriptors
+        process, first = views[0]
+        path = os.readlink(f"/proc/{process.pid}/map_files/{first.start:x}-{first.end:x}")
+        path = descriptors[0].path if descriptors else path
+        self.way = path if os.path.isfile(path) else ""  # none if only its mappings hold it
+
+
 class Job:
     def __init__(self, image: str, scratch: str, engine: int) -> None:
         self.image = image  # a path to that folder, for process 1 and CRIU alone
@@ -80,3 +89,20 @@ class Job:
     def processes(self) -> "list[Process]":
         """The job's own that are alive."""
         return [each for each in self.living if each.pid != REAPER_PID]
+
+    def mapped_files(self, under: "tuple[str, ...]") -> "list[MappedFile]":
+        views: dict[tuple[int, int], list[tuple[Process, Mapping]]] = {}
+        for process in self.processes:
+            for mapping in process.mappings:
+                if mapping.path.startswith(under):
+                    views.setdefault((mapping.device, mapping.inode), []).append((process, mapping))
+        opened: dict[
+            tuple[str, int], list[Descriptor]
+        ] = {}  # not by device, as btrfs shows a mapping another
+        for each in (each for process in self.processes for each in process.descriptors if views):
+            opened.setdefault((each.target.replace("\n", "\\012"), each.status.st_ino), []).append(each)
+        files = []
+        for (_, inode), its in views.items():
+            paths = sorted({mapping.path for _, mapping in its})
+            files.append(MappedFile(its, [each for path in paths for each in opened.get((path, inode), ())]))
+        return files

@@ -35,22 +35,12 @@ class MappedLocks(Part):
 
     def check(self, job: Job) -> None:
         self._files = []
-        by_file: dict[tuple[int, int], list[View]] = {}
-        for process in job.processes:
-            for mapping in process.mappings:
-                if mapping.path.startswith((*TOPS, "/memfd:")):
-                    by_file.setdefault((mapping.device, mapping.inode), []).append((process, mapping))
-        opened: dict[tuple[str, int], list[Descriptor]] = {}
-        for each in (each for process in job.processes for each in process.descriptors if by_file):
-            opened.setdefault((each.target.replace("\n", "\\012"), each.status.st_ino), []).append(each)
         locked = []
-        for (device, inode), views in by_file.items():
-            paths = sorted({mapping.path for _, mapping in views})
-            descriptors = [each for path in paths for each in opened.get((path, inode), ())]
-            if (felt := _feel(descriptors[0].path if descriptors else _path(*views[0]))) is not None:
-                locked.append(
-                    (f"{os.major(device):02x}:{os.minor(device):02x}:{inode}", felt, views, descriptors)
-                )
+        for file in job.mapped_files((*TOPS, "/memfd:")):
+            if file.way and (felt := _feel(file.way)) is not None:
+                its = file.views[0][1]
+                name = f"{os.major(its.device):02x}:{os.minor(its.device):02x}:{its.inode}"
+                locked.append((name, felt, file.views, file.descriptors))
         listed = _listed({name for name, *_ in locked}) if locked else []
         for name, felt, views, descriptors in locked:
             shown = [lock for same in _by_open_file(descriptors) for lock in _locks_of(same[0])]
@@ -91,13 +81,9 @@ def _question(job: Job, process: Process, mapping: Mapping) -> str:
     return f"{job.scratch}/through-{process.pid}-{mapping.start:x}"
 
 
-def _path(process: Process, mapping: Mapping) -> str:
-    return os.readlink(f"/proc/{process.pid}/map_files/{mapping.start:x}-{mapping.end:x}")
-
-
 def _feel(path: str) -> "list[Lock] | None":
     """An flock that is in the way, or None if no lock of any kind is. Listing all takes milliseconds."""
-    if not os.path.isfile(path) or os.statvfs(path).f_flag & os.ST_RDONLY:  # out of reach, or the host's
+    if os.statvfs(path).f_flag & os.ST_RDONLY:  # the host's
         return None
     with open(path, "rb", buffering=0) as file:
         for attempt, kind in ((fcntl.LOCK_SH, fcntl.F_WRLCK), (fcntl.LOCK_EX, fcntl.F_RDLCK)):

@@ -7,7 +7,8 @@ from tidepool.host.runtime.snapshot.init.locks import MappedLocks
 from tidepool.host.runtime.snapshot.init.nameless import Nameless
 from tidepool.host.runtime.snapshot.init.network import Network
 from tidepool.host.runtime.snapshot.init.part import Part
-from tidepool.host.runtime.snapshot.init.tasks import Tasks, TimerSlack
+from tidepool.host.runtime.snapshot.init.tails import Tails
+from tidepool.host.runtime.snapshot.init.tasks import Parents, Tasks, TimerSlack
 from tidepool.host.runtime.snapshot.init.terminals import Terminals
 from tidepool.host.runtime.snapshot.init.watches import Watches
 
@@ -15,6 +16,7 @@ from tidepool.host.runtime.snapshot.init.watches import Watches
 def all_parts(oom_score: int, nice: int) -> "list[Part]":
     return [
         Tasks(),
+        Parents(),
         TimerSlack(),
         Confinement(oom_score, nice),
         Holdings(),
@@ -24,4 +26,5 @@ def all_parts(oom_score: int, nice: int) -> "list[Part]":
         Nameless(),
         Watches(),
         MappedLocks(),
+        Tails(),
     ]

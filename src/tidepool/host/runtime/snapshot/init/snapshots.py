@@ -1,5 +1,6 @@
 """Takes a snapshot of the job, or restores one, with each part's help."""
 
+import fcntl
 import json
 import os
 
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 LAST_PID = "/proc/sys/kernel/ns_last_pid"
+_SET_PIPE_SIZE, _GET_PIPE_SIZE = 1031, 1032
 
 
 class Snapshots:
@@ -37,6 +39,7 @@ class Snapshots:
                 "parts": {part.name: part.save(job) for part in self._parts if part.name},
                 "command": self.command,
                 "output": [os.fstat(pipe).st_ino for pipe in self._output],
+                "output_sizes": [fcntl.fcntl(pipe, _GET_PIPE_SIZE) for pipe in self._output],
                 "last_pid": int(read(LAST_PID)),
                 "clocks": privileges.read_clocks(),
             }
@@ -79,6 +82,8 @@ class Snapshots:
 
         for part in self._parts:
             part.prepare(self._criu.image, records["parts"].get(part.name))
+        for pipe, size in zip(self._output, records.get("output_sizes", ())):  # noqa: B905
+            fcntl.fcntl(pipe, _SET_PIPE_SIZE, int(size))
         words = ["restore", "--restore-detached"]
         for at, pipe in enumerate(self._output):
             words.append(f"--inherit-fd=fd[{pipe}]:pipe:[{records['output'][at]:d}]")

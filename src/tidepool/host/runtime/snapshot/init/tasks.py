@@ -9,7 +9,6 @@ from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
 _KCMP, _FILES, _FOLDERS = 312, 2, 3
 _EXIT_SIGNAL, _SIGCHLD = 35, "17"
-_THREADS_CLOCK = "ClockID: -2\n"  # the kernel does not say whose
 
 
 class Tasks(Part):
@@ -18,7 +17,6 @@ class Tasks(Part):
     name = "pinned"
 
     def check(self, job: Job) -> None:
-        by_pid = {each.pid: each for each in job.everyone}
         for process in job.processes:
             if os.stat(f"/proc/{process.pid}/fd").st_uid != os.getuid():
                 raise lasting(f"{process.name} has forbidden reading its memory")
@@ -31,8 +29,6 @@ class Tasks(Part):
         for process in job.everyone[1:]:
             if process.status["TracerPid"] != str(job.engine) and process.status["State"][0] != "Z":
                 raise lasting(f"{process.name} has left the job's tree of processes")
-            if not _can_join_session(process, by_pid):
-                raise lasting(f"{process.name} was adopted from another session")
 
     def save(self, job: Job) -> "dict[int, list[int]]":
         usual = sorted(os.sched_getaffinity(0))
@@ -45,6 +41,22 @@ class Tasks(Part):
         for thread in (thread for each in job.processes for thread in each.threads):
             if places := record.get(str(thread)):
                 os.sched_setaffinity(thread, {usual[at % len(usual)] for at in places})
+
+
+class Parents(Part):
+    """A restore has an orphan adopted again, by whichever process above it collects orphans by then."""
+
+    name = "parents"
+
+    def save(self, job: Job) -> "dict[int, str]":
+        return {each.pid: each.status["PPid"] for each in job.everyone[1:]}
+
+    def restore(self, job: Job, record: "dict[str, str] | None") -> None:
+        for each in job.everyone[1:]:
+            if record and record.get(str(each.pid), each.status["PPid"]) != each.status["PPid"]:
+                raise ChildProcessError(
+                    f"{each.name} was adopted from another session, and would get another parent"
+                )
 
 
 class TimerSlack(Part):
@@ -75,8 +87,6 @@ def _check_program(process: Process) -> None:
     paths = {each.path for each in process.mappings}
     if "[vvar]" in paths and "[vdso]" not in paths:
         raise lasting(f"{process.name} has unmapped its vDSO, as Valgrind does")
-    if len(process.threads) > 1 and _THREADS_CLOCK in read(f"/proc/{process.pid}/timers"):
-        raise lasting(f"A thread of {process.name} has a timer on its own CPU time")
 
 
 def explain_refusal() -> None:
@@ -101,13 +111,3 @@ def explain_refusal() -> None:
 
 def _filters(status: "dict[str, str]") -> int:
     return int(status["Seccomp_filters"])
-
-
-def _can_join_session(process: Process, by_pid: "dict[int, Process]") -> bool:
-    """It gets one by starting it, from a parent that has yet to start its own, or as the reaper's orphan."""
-    session, parent = process.status["NSsid"], by_pid.get(int(process.status["PPid"]))
-    if session == str(process.pid) or (parent and parent.pid == REAPER_PID):
-        return True
-    while parent and session != parent.status["NSsid"] == str(parent.pid):
-        parent = by_pid.get(int(parent.status["PPid"]))
-    return bool(parent and parent.status["NSsid"] == session)
