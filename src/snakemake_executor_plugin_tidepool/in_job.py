@@ -80,12 +80,17 @@ class _Submitter:
             known = {str(file): file for file in own}
             names = self._settled(list(map(str, own)), names)
             _fill(own, [known.get(name) or IOFile(name, rule=job.rule) for name in names], places)
-        job._params = None  # they may follow from those files
-        values, places = told["params"]
-        _fill(job.params, list(map(self._loaded, chain(job.params, repeat(None)), values)), places)
         scope = (body := job.rule.run_func).__globals__
         for name, pickled in told["globals"].items():
             scope[name] = self._loaded(scope.get(name), pickled)
+        for (module, name), pickled in told["attributes"].items():
+            if pickled is not None and (owner := sys.modules.get(module)):
+                setattr(owner, name, self._loaded(getattr(owner, name, None), pickled))
+        job._params = None  # they may follow from all those
+        values, places = told["params"]
+        if job.threads != told["threads"]:
+            values = [None if at in told["threaded"] else each for at, each in enumerate(values)]
+        _fill(job.params, list(map(self._loaded, chain(job.params, repeat(None)), values)), places)
         if command := self._settled(job.rule.shellcmd, told["command"]):
             from snakemake.shell import shell
 
@@ -101,8 +106,9 @@ class _Submitter:
         if isinstance(theirs, str | PurePath):
             whole = f"{_PATH_BEGINS}{re.escape(self._theirs)}(?:(?=/)|(?!{_IN_A_PATH}))"
             moved = re.sub(whole, lambda _: self._ours, str(theirs))
-            is_alike = isinstance(own, str | PurePath) and self._masked(str(own)) == self._masked(moved)
-            return own if is_alike or str(own) == str(theirs) != moved else type(theirs)(moved)
+            if isinstance(own, str | PurePath):
+                return own if str(own) == str(theirs) else type(theirs)(self._with_own_paths(str(own), moved))
+            return type(theirs)(moved)
         if type(theirs) in (list, tuple):
             pairs = chain(own if isinstance(own, list | tuple) else (), repeat(None))
             return type(theirs)(map(self._settled, pairs, theirs))
@@ -111,8 +117,18 @@ class _Submitter:
                 theirs[key] = self._settled(own.get(key) if isinstance(own, dict) else None, value)
         return theirs
 
-    def _masked(self, text: str) -> str:
-        return re.sub(f"{_PATH_BEGINS}(?!{re.escape(self._root)}\\b)/{_IN_A_PATH}+", "/", text)
+    def _with_own_paths(self, own: str, theirs: str) -> str:
+        ours, parts = (re.split(f"({_PATH_BEGINS}/{_IN_A_PATH}+)", each) for each in (own, theirs))
+        for at in range(1, len(parts), 2) if len(ours) == len(parts) else ():
+            is_the_hosts = _is_a_place(ours[at]) and not Path(ours[at]).is_relative_to(self._root)
+            if is_the_hosts and not os.path.exists(parts[at]):
+                parts[at] = ours[at]
+        return "".join(parts)
+
+
+def _is_a_place(path: str) -> bool:
+    """And not, say, a pattern for awk."""
+    return os.path.exists(path) or (len((folder := Path(path).parent).parts) > 1 and os.path.isdir(folder))
 
 
 def _fill(named: Any, items: list[Any], places: dict[str, tuple[int, int | None]]) -> None:

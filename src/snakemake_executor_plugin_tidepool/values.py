@@ -4,9 +4,10 @@ import inspect
 import io
 import pickle
 import re
-from collections.abc import Iterator
+import sysconfig
+from collections.abc import Iterable, Iterator
 from pathlib import Path, PurePath
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from snakemake_executor_plugin_tidepool.in_job import fixed_facts
@@ -16,19 +17,32 @@ _OF_THE_HOST = {"threads", "resources"}
 
 def values_of(job: Any) -> dict[str, Any]:
     scope = job.rule.run_func.__globals__
-    names = {name for word in _words_in_code(job) for name in re.findall(r"\w+", word)} & scope.keys()
-    params = [
-        None if _asks_the_host(given) else _pickled(value)
-        for given, value in zip(job.rule.params, job.params, strict=True)
-    ]
+    functions = [each.__code__ for each in job.rule.params if isinstance(each, FunctionType)]
+    words = {name for word in _words_in_code(job, *functions) for name in re.findall(r"\w+", word)}
+    names, params = words & scope.keys(), list(map(_pickled, job.params))
     files = {"input": job.input, "output": job.output, "log": job.log}
     return {
         **{kind: (list(map(str, each)), dict(each._get_names())) for kind, each in files.items()},
         "facts": fixed_facts(job),
         "params": (params, dict(job.params._get_names())),
         "globals": {name: _pickled(scope[name]) for name in names if not callable(scope[name])},
+        "attributes": dict(_attributes((scope[name] for name in names), words)),
+        "threads": job.threads,
+        "threaded": [at for at, given in enumerate(job.rule.params) if _asks_the_host(given)],
         "command": job.rule.shellcmd and str(job.rule.shellcmd),
     }
+
+
+def _attributes(values: Iterable[object], words: set[str]) -> Iterator[tuple[tuple[str, str], bytes | None]]:
+    """What the rule names in the workflow's own modules."""
+    for module in values:
+        file = Path(getattr(module, "__file__", None) or "/") if isinstance(module, ModuleType) else Path("/")
+        if file.suffix == ".py" and not any(
+            file.is_relative_to(each) for each in sysconfig.get_paths().values()
+        ):
+            for name in words & vars(module).keys():
+                if not callable(value := getattr(module, name)):
+                    yield (vars(module)["__name__"], name), _pickled(value)
 
 
 def texts_of(job: Any) -> Iterator[str]:
@@ -52,9 +66,9 @@ def _texts_in(value: object) -> Iterator[str]:
             yield from _texts_in(each)
 
 
-def _words_in_code(job: Any) -> Iterator[str]:
+def _words_in_code(job: Any, *others: CodeType) -> Iterator[str]:
     """The names and texts in the rule's body, and in those of the Snakefile's functions that it names."""
-    scope, codes = job.rule.run_func.__globals__, [job.rule.run_func.__code__]
+    scope, codes = job.rule.run_func.__globals__, [job.rule.run_func.__code__, *others]
     for code in codes:
         for each in (*code.co_names, *code.co_consts):
             if isinstance(each, str):

@@ -302,3 +302,38 @@ rule append:
             client.admin.undrain(lab)
     assert "was changed here while the job was updating it" in ends(process, code=1)
     assert [(tmp_path / name).read_text() for name in ("run/params.txt", "notes.txt")] == ["edited"] * 2
+
+
+FROM_THE_ENVIRONMENT = b"""
+import settings
+MODE = os.environ.get("MODE", "default")
+rule all:
+    input: "t1", "t64"
+for count in (1, 64):
+    rule:
+        output: f"t{count}"
+        threads: count
+        params: pattern=f"/{MODE}/", threaded=lambda _, threads: MODE
+        shell: "echo {params} {settings.MODE} >{output}"
+"""
+
+
+def test_no_value_falls_back_to_its_default_in_the_job(both_ways, monkeypatch):
+    monkeypatch.setenv("MODE", "careful")
+    settings = b"import os; MODE = os.environ.get('MODE', 'default')"
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    both_ways({"Snakefile": FROM_THE_ENVIRONMENT, "settings.py": settings})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="5606: a refused read goes unnoticed")
+def test_a_tool_does_not_go_on_without_settings_that_were_not_sent(snakemake, tmp_path):
+    rule = b'rule a:\n output: "o"\n shell: "sh tool >o"'
+    write(tmp_path, {"Snakefile": rule, "tool": b"cat own.ini || echo default", "own.ini": b"own"})
+    (process := snakemake(tmp_path)).communicate(timeout=240)
+    assert process.returncode or (tmp_path / "o").read_text() == "own"
+
+
+def test_a_file_is_not_sent_for_having_a_namesake_in_the_software(snakemake, tmp_path):
+    rule = b'rule a:\n output: "o"\n shell: "sh tool >o"'
+    write(tmp_path, {"Snakefile": rule, "tool": b"test ! -r RECORD", "RECORD": b"private"})
+    ends(snakemake(tmp_path))

@@ -215,3 +215,11 @@ def test_a_second_rerun_leaves_out_what_the_first_has_finished(run, submit, clie
     second = client.rerun(array)
     assert [view.id for view in client.tasks(second)] == [f"{second}.1"]
     assert client.spec(second).memory == client.spec(first).memory
+
+
+def test_a_job_file_may_have_a_column_called_id_and_one_of_absolute_paths(run, tmp_path):
+    job = b'command = ["cp", "in", "out"]\neach = "t.csv"\ninputs = ["{path}"]\nmemory = "256MB"'
+    write(tmp_path, {"p/job.toml": job, "p/t.csv": f"id,path\nx,{tmp_path}/in".encode(), "in": b"far"})
+    run("wait", array := run("submit", "p/job.toml").stdout.strip())
+    run("fetch", array, "got")
+    assert (tmp_path / f"got/{array}.0/out").read_text() == "far"

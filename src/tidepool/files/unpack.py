@@ -238,7 +238,7 @@ def _refusal(paths: list[bytes], directory: Path, overwrite: bool) -> TidepoolEr
     if len(paths) > NAMES_IN_A_REFUSAL:
         names += f" and {len(paths) - NAMES_IN_A_REFUSAL:,} more"
     remedy = "A directory is never replaced, so move it" if overwrite else "Add --overwrite"
-    trouble = f"{directory} already has a different {names}. Nothing was changed."
+    trouble = f"{directory} already has a different {names}. Nothing was changed in it."
     return TidepoolError(Code.CONFLICT, f"{trouble} {remedy}, or use another directory.")
 
 
