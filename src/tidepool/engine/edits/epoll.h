@@ -1,7 +1,32 @@
 /* Part of eventpoll.c. Processes share an epoll, but each has only some of its files. So each entry names a table of
  * descriptors that has both, and the file's number there. The entry's own number stays, as the job knows it by that. */
 #include <dirent.h>
+#include <poll.h>
+#include <sys/statfs.h>
+#include "fs-magic.h"
 #include "pstree.h"
+#include "rst-malloc.h"
+
+/* A spent EPOLLONESHOT entry is made by letting it fire. That would use up other entries' events, so those wait. */
+static struct { mutex_t turn; futex_t left; } *spent;
+
+static bool is_spent(EventpollTfdEntry *entry)
+{
+	return !(entry->events & EPOLLHUP);
+}
+
+static int count_spent(EventpollFileEntry *saved)
+{
+	if (!spent) {
+		if (!(spent = shmalloc(sizeof(*spent))))
+			return -1;
+		mutex_init(&spent->turn), futex_init(&spent->left);
+	}
+	for (size_t at = 0; at < saved->n_tfd; at++)
+		if (is_spent(saved->tfd[at]))
+			futex_inc(&spent->left);
+	return 0;
+}
 
 /* That process's number for the epoll or, given a slot, for the file in it. Or -1. */
 static int number_in(int pid, const struct fd_parms *epoll, kcmp_epoll_slot_t *slot)
@@ -42,7 +67,7 @@ static int find_holder(EventpollTfdEntry *entry, const struct fd_parms *epoll, u
 
 static int add_as(int epoll, int file, EventpollTfdEntry *entry)
 {
-	struct epoll_event wanted = { entry->events, { .u64 = entry->data } };
+	struct epoll_event wanted = { entry->events | (is_spent(entry) ? EPOLLIN | EPOLLOUT : 0), { .u64 = entry->data } };
 	int key = entry->tfd, flags, displaced = -1, failed;
 
 	if (file == key)
@@ -55,8 +80,26 @@ static int add_as(int epoll, int file, EventpollTfdEntry *entry)
 	return failed || dup3(displaced, key, flags ? O_CLOEXEC : 0) < 0 || close(displaced);
 }
 
-/* Once this process has all of its descriptors. */
-int fill_epolls(void)
+/* An empty pipe is lent a byte for that. */
+static int add_spent(int epoll, int file, EventpollTfdEntry *entry)
+{
+	struct epoll_event event;
+	struct statfs kind;
+	int writer = -1, failed;
+	char byte = 0;
+
+	mutex_lock(&spent->turn);
+	failed = add_as(epoll, file, entry) || fstatfs(file, &kind);
+	if (!failed && kind.f_type == PIPEFS_MAGIC && !(fcntl(file, F_GETFL) & O_ACCMODE) && !poll(&(struct pollfd){ file, POLLIN }, 1, 0))
+		failed = write(writer = do_open_proc(PROC_SELF, O_WRONLY, "fd/%d", file), &byte, 1) != 1;
+	while (TEMP_FAILURE_RETRY(epoll_wait(epoll, &event, 1, 0)) > 0) {}
+	failed = failed || (writer >= 0 && (read(file, &byte, 1) != 1 || close(writer)));
+	mutex_unlock(&spent->turn);
+	futex_dec_and_wake(&spent->left);
+	return failed;
+}
+
+static int add_entries(bool are_spent)
 {
 	struct fdinfo_list_entry *own, *each;
 
@@ -72,15 +115,23 @@ int fill_epolls(void)
 			is_a_copy |= each->pid == own->pid && each->fe->fd < own->fe->fd;
 		}
 		saved = container_of(own->desc, struct eventpoll_file_info, d)->efe;
+		if (!are_spent)
+			futex_wait_until(&spent->left, 0);
 		for (size_t at = 0; !is_a_copy && at < saved->n_tfd; at++) {
 			EventpollTfdEntry *entry = saved->tfd[at];
 
 			if ((entry->has_table ? entry->table : first_table) == current->ids->files_id &&
-			    add_as(own->fe->fd, entry->has_number ? entry->number : entry->tfd, entry)) {
+			    is_spent(entry) == are_spent && (are_spent ? add_spent : add_as)(own->fe->fd, entry->has_number ? entry->number : entry->tfd, entry)) {
 				pr_perror("Cannot put descriptor %u back into its epoll", entry->tfd);
 				return -1;
 			}
 		}
 	}
 	return 0;
+}
+
+/* Once this process has all of its descriptors. */
+int fill_epolls(void)
+{
+	return add_entries(true) || add_entries(false);
 }

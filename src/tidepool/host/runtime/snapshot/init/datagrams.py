@@ -39,6 +39,18 @@ def peek(each: _socket.socket) -> "Iterator[tuple[bytes, bool, str]]":
         each.setsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF, offset)
 
 
+def first(each: _socket.socket) -> "bytes | None":
+    """A byte of the next message, even if that is an empty one at which somebody has peeked."""
+    offset = each.getsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF)
+    each.setsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF, -1)
+    try:
+        return each.recv(1, _socket.MSG_PEEK | _socket.MSG_DONTWAIT)
+    except BlockingIOError:
+        return None
+    finally:
+        each.setsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF, offset)
+
+
 def is_open_to_all(each: _socket.socket) -> bool:
     """A path may have come to name another socket, but an abstract name cannot."""
     try:

@@ -80,12 +80,18 @@ class Network(Part):
             return True
         if each.family != _socket.AF_UNIX:
             return False
+        # After the last byte, the end of a connection reads just as an empty message does.
+        left = unread(each.fileno()) if has_ended and each.type == _socket.SOCK_SEQPACKET else None
+        if left == 0 or (first := datagrams.first(each)) is None:
+            self._have_empty.discard(inode)
+            return True
         seen, senders = list(datagrams.peek(each)), _senders(sockets)
         are_plain = all(not has_more and (name in senders or name[:1] in "\0") for _, has_more, name in seen)
         if are_plain and datagrams.is_open_to_all(each) and not has_ended:
             self._queues[datagrams.name_of(each.getsockname())] = datagrams.copy_queue(each, senders)
             return True
-        if not (has_ended or (unread(each.fileno()) and all(content for content, _, _ in seen))):
+        sizes = [len(content) for content, _, _ in seen]
+        if not (first and (all(sizes) or sum(sizes) == left)):
             self._have_empty.add(inode)
         return inode not in self._have_empty and not (
             each.type == _socket.SOCK_DGRAM and any(name for _, _, name in seen)

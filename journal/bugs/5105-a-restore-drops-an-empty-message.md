@@ -1,0 +1,11 @@
+# 5105: A restore lost an empty message of a Unix socket
+
+State: fixed.
+
+**Found by** independent testing of the core. The sender had shut down, and the job succeeded.
+
+**Cause.** The engine takes an empty message for the last, so those decline a snapshot. That guard passed over sockets that had ended, and missed a message at which the job had peeked.
+
+**Fix.** It compares what it can peek with what is unread, and looks at the first message without an offset. Such snapshots are declined until the queue is read, like others with empty messages. Restoring them was not tried.
+
+**Tests.** `tests/snapshot/test_spent_events.py`.

@@ -1,0 +1,59 @@
+"""What a job has already been told, or has yet to read, is the same after a restore."""
+
+import pytest
+
+from tidepool.host.runtime.interface import Declined
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("is_read", [False, True])
+@pytest.mark.parametrize("pair", ["os.pipe()", "[each.detach() for each in socket.socketpair()]"])
+async def test_a_spent_one_shot_stays_spent_and_the_others_stay_armed(moved, pair, is_read, is_shared):
+    program = f"""import select, socket
+epoll, once = select.epoll(), select.EPOLLIN | select.EPOLLONESHOT
+armed, to_armed = {pair}
+epoll.register(armed, once)
+if {is_shared} and os.fork(): os._exit(os.wait()[1] and 1)
+spent, to_spent = {pair}
+epoll.register(spent, once), os.write(to_spent, b"x"), epoll.poll(0), os.write(to_armed, b"x")
+got = os.read(spent, 9) if {is_read} else b""
+move(), move()
+os.close(to_spent)
+print([*dict(epoll.poll(0))] == [armed], got + os.read(spent, 9))
+epoll.modify(spent, once)
+print([*dict(epoll.poll(0))] == [spent])"""
+    assert await moved(program) == "True b'x'\nTrue\n"
+
+
+@pytest.mark.xfail(strict=True, reason="5104: an entry is spent by firing, for which its file must be ready")
+async def test_a_spent_one_shot_of_an_empty_fifo_stays_spent(moved):
+    program = """import select
+os.mkfifo("fifo")
+reader, writer = os.open("fifo", os.O_NONBLOCK), os.open("fifo", os.O_WRONLY)
+(epoll := select.epoll()).register(reader, select.EPOLLIN | select.EPOLLONESHOT)
+os.write(writer, b"x"), epoll.poll(0), os.read(reader, 1), move(), os.close(writer)
+print(epoll.poll(0))"""
+    assert await moved(program) == "[]\n"
+
+
+@pytest.mark.parametrize("kind", ["SOCK_SEQPACKET", "SOCK_DGRAM"])
+@pytest.mark.parametrize(
+    "then",
+    ["a.shutdown(SHUT_WR)", "a.close()", "b.shutdown(SHUT_RD)", "b.recv(9), b.recv(9, MSG_PEEK)"],
+)
+async def test_an_empty_message_declines_until_it_is_read(start, kind, then):
+    program = f"""from socket import *
+a, b = socketpair(AF_UNIX, {kind})
+for message in (b"1", b"", b"end"): a.send(message)
+{then}
+move()
+while b.recv(9) != b"end": pass
+move()"""
+    job = await start(python=program)
+    await job.at_move()
+    for _ in range(2):
+        with pytest.raises(Declined, match="has datagrams to read"):
+            await job.save()
+    job.go_on()
+    await job.at_move()
+    assert await job.save()
