@@ -60,7 +60,7 @@ class SnakefileReads:
 
 def _is_for_a_snakefile() -> bool:
     for frame, _ in walk_stack(sys._getframe()):
-        if frame.f_globals.get("__name__", "").startswith("tidepool."):  # as it packs the software
+        if str(frame.f_globals.get("__name__")).startswith("tidepool."):  # as it packs the software
             return False
         if {"workflow", "rules", "checkpoints"} <= frame.f_globals.keys():
             return not frame.f_code.co_name.startswith("__rule_")  # the body of a local rule
