@@ -25,6 +25,8 @@ _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second ex
 _SEARCH_SHARE = 0.01  # of the time
 _FORTRAN_UNITS, _LONGEST_FLUSH_SECONDS = {1: 6, 2: 0}, 2.0  # by descriptor
 _WORK = "/work"
+_LOOK = f"{_CONTROL}/looks/at"
+_told: "list[str]" = []
 
 
 def due() -> bool:
@@ -36,11 +38,14 @@ def safe_point() -> None:
     """Says that the working directory is consistent, and waits while any checkpoint is taken.
 
     Flushes this process's stdout and stderr. Flush your own files first, and bring all else to rest.
+    Within a Fortran `print`, whose lines cannot be flushed, it offers nothing.
     """
     if os.access(_PASSING, os.F_OK):
         _flush(is_thorough=False)
     elif os.access(_OFFERS, os.F_OK):
-        _flush(is_thorough=True)
+        if not _flush(is_thorough=True):
+            _pass_up("a safe point within a Fortran print cannot flush its lines")
+            return
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(None)  # whatever default the program has set
             connection.connect(_OFFERS)
@@ -63,6 +68,7 @@ def save_in_background(write: "Callable[[Path], object]", *, despite_threads: bo
             write(Path(folder))
         except Exception:
             traceback.print_exc()
+            _pass_up("")
             return False
         _move_into(Path(folder), Path(_WORK), folder)
     safe_point()
@@ -74,8 +80,8 @@ def resumed_from() -> int:
     return int(os.environ.get("TIDEPOOL_CHECKPOINT", "0"))
 
 
-def _flush(is_thorough: bool) -> None:
-    """Whatever stands in for the streams goes first, as it may write to the real ones."""
+def _flush(is_thorough: bool) -> bool:
+    """False if lines are left. What stands in for the streams goes first, as it may write to them."""
     streams: list[object] = [sys.stdout, sys.stderr]
     if is_thorough:
         is_replaced = sys.stdout is not sys.__stdout__ or sys.stderr is not sys.__stderr__
@@ -85,18 +91,29 @@ def _flush(is_thorough: bool) -> None:
             getattr(stream, "flush", int)()
     if is_thorough:
         _c_flusher()()
-        for flush in _fortran_flushers(int(time.monotonic()), _due_since()):
-            _call_briefly(flush)
+        return all(map(_call_briefly, _fortran_flushers(int(time.monotonic()), _due_since())))
+    return True
 
 
-def _call_briefly(flush: "Callable[[], object]") -> None:
+def _call_briefly(flush: "Callable[[], object]") -> bool:
     """On a thread, as a `print` that has called back into Python holds its unit's lock."""
     from threading import Thread
 
     thread = Thread(target=flush, daemon=True)
-    with suppress(RuntimeError):  # Python is shutting down, and the library will flush by itself
+    with suppress(RuntimeError):  # Python is shutting down
         thread.start()
-        thread.join(_LONGEST_FLUSH_SECONDS)
+        thread.join(_LONGEST_FLUSH_SECONDS / (20 if _told else 1))
+        return not thread.is_alive()
+    return False
+
+
+def _pass_up(why: str) -> None:
+    """The job goes on unsaved. Its look is taken back, or its end might pass for an answer to that."""
+    with suppress(OSError):
+        os.utime(_LOOK, (0, 1), follow_symlinks=False)
+    if why and why not in _told:
+        _told.append(why)
+        print(f"tidepool: not saved, as {why}", file=sys.stderr)
 
 
 def _due_since() -> int:

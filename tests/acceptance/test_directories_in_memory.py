@@ -1,6 +1,7 @@
 """Where a job's directory lives."""
 
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -126,3 +127,22 @@ sys.exit({then == "fails"} and not steps.exists())
     world.status(job, lambda view: view.is_over)
     assert world.run("logs", job).stdout.splitlines() == ["one in memory", "True"]
     assert "cleaned" in world.instances(job)[0].ended
+
+
+@pytest.mark.usefixtures("on_disk")
+def test_a_young_job_is_not_stopped_for_a_move_while_no_broker_could_start_it_again(up):
+    world = up()
+    maps = """
+while not os.path.exists("/tmp/finish-" + os.environ["TIDEPOOL_JOB"]): time.sleep(0.05)
+with open("state", "w+b") as file:
+    os.posix_fallocate(file.fileno(), 0, 300 << 20)
+    state = mmap.mmap(file.fileno(), 0)
+time.sleep(500)
+"""
+    job = world.submit("--", "python3", "-c", PROGRAM + maps)
+    host = world.status(job, lambda view: view.state == "running").host
+    world.until(lambda: world.tmp_folders(host))
+    world.local("kill", "broker1")
+    world.tell_to_finish(job, host)
+    time.sleep(12)
+    assert list(_directories(world, host))

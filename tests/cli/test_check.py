@@ -40,6 +40,11 @@ JOBS = {
     "exit 85": (f"{LOAD}; [ $n = 4 ] && exit; echo $n; echo $((n+1)) > n; exit 85", 0, "resumes properly"),
     "saves when due": (counting("echo $n", save=WHEN_DUE, offer=":"), 0, "to be its state"),
     "forgets a sum": (counting("s=$((s+n))", end="echo $s > sum"), 1, "These results differ: 'sum'."),
+    "leaves with 0 once saved": (
+        counting("echo $n; sleep 0.1", save=WHEN_DUE.replace("; fi", "; exit 0; fi"), offer=":", until=20),
+        1,
+        "ends early once it has been saved",
+    ),
     "repeats itself": (counting("echo $n", start="n=0"), 1, "resumes wrongly"),
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
     "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "no pipe holds output"),
@@ -90,7 +95,7 @@ def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_pa
     (tmp_path / "tools/word").write_text("step\n")
     script = counting("cat /software/word || exit 9; echo $n; sleep 0.02", until=10**9)
     exit_code, said = check(script, WITHIN, more='software = "tools"')
-    assert exit_code == 0, said
+    assert exit_code == 4, said
     for words in (
         "checkpoint 2: pause",
         "delta",
@@ -98,6 +103,12 @@ def test_a_long_job_is_checked_as_far_as_it_gets_with_its_software(check, tmp_pa
         "results and later output were not checked",
     ):
         assert words in said
+
+
+@pytest.mark.parametrize(("own", "code"), [(10, 0), (0, 1)])
+def test_success_codes_count(check, own, code):
+    exit_code, said = check(counting("echo $n", end=f"exit {own}"), more="success_codes = [10]")
+    assert exit_code == code, said
 
 
 def test_the_job_keeps_the_priority_of_whoever_checks_it(check):
@@ -124,13 +135,15 @@ def test_a_wrappers_slip_is_found_though_the_job_is_too_long_to_have_results(che
 
 
 @pytest.mark.parametrize(
-    ("start", "more", "code"), [(": >log", "", 4), (":", "", 0), (": >log", 'results = ["n"]', 0)]
+    ("start", "more", "is_doubted"),
+    [(": >log", "", True), (":", "", False), (": >log", 'results = ["n"]', False)],
 )
-def test_a_log_is_not_passed_by_a_check_that_missed_its_third_save(check, start, more, code):
+def test_a_log_is_not_passed_by_a_check_that_missed_its_third_save(check, start, more, is_doubted):
     step = "echo $n; echo $n >>log; sleep 0.02"
     script = counting(step, f"{start}; {LOAD}", until=10**9, offer=f"[ $n != 3 ] || {{ {OFFER}; }}")
     exit_code, said = check(script, WITHIN, more=more)
-    assert (exit_code, "whether it begins 'log' again" in said) == (code, start != ":"), said
+    assert (exit_code, "whether it begins 'log' again" in said) == (4, start != ":"), said
+    assert ("does not show that it resumes" in said) == is_doubted, said
 
 
 def test_a_full_disk_here_is_not_blamed_on_the_job(tmp_path, tidepool, mount):

@@ -528,3 +528,10 @@ def test_work_after_the_commands_end_is():
     host.step(events.Stood)
     assert "Kill" not in host.wait(101)
     assert "Kill" in host.step(events.Stood) + host.wait(1)
+
+
+def test_an_exit_with_85_is_saved_though_no_save_is_due():
+    host = Script().run().save(FIRST)
+    host.wait(8)
+    assert host.step(events.SafePoint) == "Continue"
+    assert host.step(events.SafePoint, 0, True) == "Capture"

@@ -59,11 +59,11 @@ def test_a_job_that_has_been_asked_is_saved_even_if_the_order_is_put_off():
     assert host.step(events.SafePoint) == "Capture"
 
 
-@pytest.mark.parametrize(("role", "work"), [("runner", "UploadOutput"), ("trial", "")])
-def test_output_that_piles_up_is_uploaded_without_a_snapshot(role, work):
+@pytest.mark.parametrize(("role", "work"), [("runner", "UploadOutput SetDue"), ("trial", "")])
+def test_output_that_piles_up_is_uploaded_at_once_and_makes_a_snapshot_due(role, work):
     host = Script(spec=SPEC).run(role)
     assert host.step(events.OutputPiledUp) == work
-    assert not any(each.at_safe_point for each in host.work)
+    assert not any(each.at_safe_point for each in host.work[:1])
 
 
 def test_an_end_that_cannot_be_captured_is_not_tried_again_at_once_near_its_time_limit():

@@ -63,8 +63,9 @@ async def test_and_what_a_fortran_extension_has_printed_to_a_log(start, tmp_path
     assert await frozen_beside_fortran(start, tmp_path / "built", statement, redirection) == "line\n"
 
 
-async def test_that_flush_does_not_hang_an_offer_from_within_a_print(start, tmp_path):
-    assert await frozen_beside_fortran(start, tmp_path / "built", "print *, offer()", ">>log") == ""
+async def test_no_offer_is_made_from_within_a_print_and_it_does_not_hang(start, tmp_path):
+    statement = "print '(a)', 'line'; print '(i1)', offer(); k = offer()"
+    assert await frozen_beside_fortran(start, tmp_path / "built", statement, ">>log") == "line\n0\n"
 
 
 async def test_the_search_for_streams_does_not_upset_a_thread_that_builds_tuples(start):

@@ -142,3 +142,15 @@ def loop(body):
 async def test_a_loop_over_cases_must_pass_the_code_on_at_once_as_the_pool_may_have_asked(start):
     outcome = await (await start(loop(f"sleep 0.05; {CASE} $case /dev/null"))).finish()
     assert (outcome.exit_code, "pipefail" in outcome.detail) == (1, True)
+
+
+SOLVE = (
+    "sh -c 'read c; sleep 0.3; [ $c = b ] || cat $c.state || { echo whole >$c.state; exit 85; }; sleep 0.3'"
+)
+
+
+@pytest.mark.parametrize("feed", ["<$c.in", "echo $c |", "cp $c.in in; <in"])
+@pytest.mark.parametrize(("cases", "is_whole"), [("a b", False), ("a a", True)])
+async def test_the_next_case_on_stdin_is_no_new_start(start, feed, cases, is_whole):
+    job = await start(f"echo a >a.in; echo b >b.in; for c in {cases}; do {feed} {SOLVE}; done")
+    assert (await job.finish()).is_success == is_whole

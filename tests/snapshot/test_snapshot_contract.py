@@ -287,3 +287,10 @@ while True: times(0)"""
     for _ in range(40):
         with pytest.raises(Declined):
             await job.save()
+
+
+@pytest.mark.parametrize("folder", ["/tmp", "/var/tmp"])
+async def test_a_stage_may_not_build_on_a_half_done_scratch_file(start, folder):
+    stage = f"sh -c 'echo >>{folder}/data; [ -e $0 ] || {{ touch $0; exit 85; }}'"
+    job = await start(f"code=0; for each in a b; do {stage} $each || code=$?; done; exit $code")
+    assert (await job.finish()).outcome.exit_code == 1

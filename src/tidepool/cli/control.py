@@ -10,6 +10,7 @@ import click
 from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_option, user_option
 from tidepool.cli.text import note, print_json, show_warnings
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import FINAL_STATES
 from tidepool.model.units import counted
 from tidepool.model.views import Saving
 
@@ -54,7 +55,12 @@ def hold(jobs: tuple[str, ...], now: bool, user: str | None) -> None:
     def save_and_hold(job: str) -> int:
         if (saving := saved(job)).unsaved:
             note(f"Warning: {_unsaved(job, saving)}, and went back to the last save.")
-        return saving.jobs
+        view = connect(user).status(job)
+        counts = view.counts or {view.state: 1}
+        held = min(saving.jobs, sum(count for state, count in counts.items() if state not in FINAL_STATES))
+        if held < saving.jobs:
+            note(f"{job}: {counted(saving.jobs - held, 'job')} ended first.")
+        return held
 
     _apply(save_and_hold, jobs, "held")
 

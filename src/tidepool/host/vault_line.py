@@ -70,13 +70,14 @@ class VaultLine:
     async def keep_watch(self, on_cut_off: Callable[[bool], None]) -> None:
         """Only the controller can tell whether the brokers are away, or just out of this host's reach."""
         while await self._overdue.wait():
-            is_cut_off = (
-                await self._first_to_answer(self._brokers(), LAST_PING_SECONDS, FULL_PACKET_BYTES) is None
-            )
+            is_cut_off = not await self.has_a_broker()
             on_cut_off(is_cut_off)
             if not is_cut_off:
                 self._overdue.clear()
             await asyncio.sleep(PING_SECONDS)
+
+    async def has_a_broker(self) -> bool:
+        return await self._first_to_answer(self._brokers(), LAST_PING_SECONDS, FULL_PACKET_BYTES) is not None
 
     async def request(self, method: str, path: str, body: Body = None) -> bytes:
         alarm = asyncio.get_running_loop().call_later(OVERDUE_SECONDS, self._overdue.set)

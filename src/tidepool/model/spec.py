@@ -76,8 +76,9 @@ class Origin(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     bundle: Bundle
     number: int
-    is_end: bool = False  # its command had exited with 0, so only its results remain to be sent
+    is_end: bool = False  # its command had succeeded, so only its results remain to be sent
     platform: Platform | None = None  # if it is a snapshot
+    own_code: int | None = None  # of that end, as in `Outcome`
 
 
 class Excerpt(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -153,9 +153,9 @@ class Exports:
         known = self._kept.get(record.id)
         until = known.until if known and is_over else self._hour + DAY_HOURS
         if origin:
-            is_end = record.saved.end is not None and origin.number == record.saved.checkpoint.number
+            end = record.saved.end if origin.number == record.saved.checkpoint.number else None
             origin, before = (
-                replace(origin, is_end=is_end),
+                replace(origin, is_end=end is not None, own_code=end.own_code if end else None),
                 known.origin.number if known and known.origin else 0,
             )
             self._resumes.arrived((record.id, record.id.partition(".")[0]), record.id, before, origin.number)

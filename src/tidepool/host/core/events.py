@@ -42,6 +42,7 @@ class SafePoint(InstanceEvent, frozen=True):
     """The job wrote its byte or exited with 85. It waits for `Continue`, `UploadOutput` or `Capture`."""
 
     piles: int = 0  # how many times over its waiting output is enough for `OutputPiledUp`
+    has_exited: bool = False
 
 
 class OutputPiledUp(InstanceEvent, frozen=True):

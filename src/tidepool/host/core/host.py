@@ -290,9 +290,9 @@ class HostCore:
             return
         match event:
             case events.SafePoint():
-                instance.safe_point(record, now, event.piles)
+                instance.safe_point(record, now, event.piles, event.has_exited)
             case events.OutputPiledUp():
-                instance.piled_up(record)
+                instance.piled_up(record, now)
             case events.Stood():
                 instance.stood(now)
             case events.WentOn():

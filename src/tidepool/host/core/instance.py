@@ -51,6 +51,8 @@ SNAPSHOT_RETRY_PAUSES = (5, 1000)  # the least and the most
 MANY_RECEIPTS, GAP_OF_UNSAVED = 200, 1 / 16
 LATE_SECONDS = 0.25
 RARE_GAP_INTERVALS = 0.5  # taking safe points this far apart at most doubles the rate of saves
+EXIT_GAP_SECONDS = 5.0  # an exit with 85 that follows a capture sooner is not worth another
+PILE_PAUSES = 20  # output makes a snapshot due no more often than costs the job a twentieth
 ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
 LAST_SAVE_SECONDS = (
     1.0,
@@ -130,7 +132,8 @@ class Instance:
         self._last_call_at = inf  # for a safe point before its time limit
         self._last_call_patience = inf  # for which that waits for the answer to an earlier capture
 
-        first_end = Outcome(Cause.EXITED, 0) if order.spec.resume_end else None
+        resume = order.spec.resume
+        first_end = Outcome(Cause.EXITED, 0, own_code=resume.own_code) if resume and resume.is_end else None
         self._saved_end = record.saved.end if record.saved else first_end
         self._outcome: Outcome | None = None
         self._believe_at = -inf
@@ -232,21 +235,23 @@ class Instance:
             return
         self._due, self._due_at, self._interval = due, now + due.after, due.interval
 
-    def piled_up(self, record: JobRecord) -> None:
+    def piled_up(self, record: JobRecord, now: float) -> None:
         """A snapshot may be dear or declined, and the output need not wait for one to leave the disk."""
         if not self.spec.snapshots:
             self._is_piled_up = True
         elif self.is_runner and self.phase is Phase.RUNNING:
+            self._is_piled_up |= now - self._captured_at >= PILE_PAUSES * self._answer_seconds
             self._effects.append(
                 UploadOutput(self.job, self.ticket, self.epoch, record.output, at_safe_point=False)
             )
 
-    def safe_point(self, record: JobRecord, now: float, piles: int) -> None:
+    def safe_point(self, record: JobRecord, now: float, piles: int, has_exited: bool = False) -> None:
         if self.phase is not Phase.RUNNING:
             return
         self._is_piled_up |= piles > 0 and not self._capturing
         rare_gap = RARE_GAP_INTERVALS * self._interval
         rare = now - self._last_safe_point >= rare_gap
+        rare |= has_exited and now - self._captured_at >= EXIT_GAP_SECONDS
         self._last_safe_point = now
         # One that must be let pass is made up for at the next, whether or not that is due.
         self._owes_capture |= rare or (self.spec.snapshots and self._due_shown)
@@ -303,6 +308,7 @@ class Instance:
             self._answer_seconds = max(self._answer_seconds, proposal.pause_seconds)
         if self.phase is not Phase.ENDED:
             is_last = self._move is not None or self._captured_at >= self._last_call_at
+            is_last |= self._kill_at is not None
             proposal = replace(proposal, must_be_saved=True) if is_last else proposal
             if self.proposal:
                 self._next_proposal = proposal

@@ -2,7 +2,7 @@
 
 import logging
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from tidepool.checkpoint import attributes, extra
 from tidepool.checkpoint.capture.held import Limits
@@ -106,6 +106,14 @@ class SaveAttempt(ExitStack):
         finally:
             self._adapter.memory.admission.leave(self._tracker)
 
+    async def take_again(self, sandbox: Sandbox, point: SafePoint) -> None:
+        """What it has is kept, if the job cannot be frozen."""
+        with suppress(Declined):
+            if await sandbox.freeze():
+                self.discard()
+                self._platform = ANYWHERE
+                await self.take_frozen(sandbox, point)
+
     async def _take_frozen(self, sandbox: Sandbox, point: SafePoint) -> None:
         for _ in range(FREEZE_ATTEMPTS):
             try:
@@ -160,10 +168,10 @@ class SaveAttempt(ExitStack):
 
     async def upload(self) -> None:
         """Hold the spool's `turn`, so that no later output goes first."""
-        if self._taken:
+        if taken := self._taken:
             await in_thread(lambda: usage.note_cpu(self._place.use.pids(), self._place.use))
             self._use = self._place.used()
-            positions, order = self._taken[1], self._order
+            positions, order = taken[1], self._order
             try:
                 self._uploaded = await self._place.spool.upload(order.epoch, positions, order.committed)
             except _PASSING_FAULTS as error:

@@ -67,6 +67,7 @@ class Worker:
         self.most_output = 0  # as in the latest `Due`
         self._disk_used = Gauge()
         self._waits = Waits(place)
+        self._stale: SaveAttempt | None = None  # a snapshot that waits for its output's upload
         self._taking = asyncio.Lock()  # from the order for a capture until it is in line for the spool's turn
 
     @property
@@ -219,7 +220,7 @@ class Worker:
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
             self._may_go_on.clear()
             self._unwanted_seconds = 0.0
-            self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles))
+            self._services.tell(events.SafePoint(self.place.job, self.place.ticket, piles, event.exited))
             await self._may_go_on.wait()
             if not event.exited and self._is_output_quiet():
                 self._pass_offers(sandbox, self._paused_at - previous)
@@ -227,7 +228,7 @@ class Worker:
                 await sandbox.resume()
                 if event.exited:
                     self._time_start()
-        await self._kill()
+        await self._kill_once_taken()
 
     def _may_print(self) -> bool:
         """A job that prints faster than the vault takes it may have no safe point to wait at."""
@@ -344,12 +345,17 @@ class Worker:
             if self._killing:
                 save.discard()  # the end's upload may already have passed this safe point
             self._may_go_on.set()
+            self._stale = save if self.place.order.spec.snapshots and not self._killed else None
             cost = self._meter.taken(time.monotonic() - self._paused_at)
             async with (
                 self.place.spool.turn
             ):  # in line before the job goes on, or later output could go first
                 cpu = await in_thread(lambda: self._meter.shared_cpu(self.place.use.pids()))
                 await save.upload()
+                was_retaken, self._stale = self._killed, None
+                if was_retaken:
+                    await self._kill_once_taken()
+                    await save.upload()
             await save.finish(replace(cost, cpu=cpu))
 
     async def _save_end(self, order: effects.Capture) -> None:
@@ -376,6 +382,11 @@ class Worker:
     async def _kill_once_taken(self) -> None:
         """The job is frozen meanwhile, and that capture is the last before its time limit."""
         async with self._taking:
+            save, self._stale = self._stale, None
+            if save and self._killed and self._sandbox and not self._killing:
+                self._sandbox.set_due(True)
+                if isinstance(point := await self._sandbox.next_event(), SafePoint):
+                    await save.take_again(self._sandbox, point)
             await self._kill()
 
     async def _kill(self) -> None:

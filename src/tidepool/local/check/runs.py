@@ -33,7 +33,7 @@ from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
 from tidepool.model.job import Outcome, SaveCost
 from tidepool.model.job_paths import WORK
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import VM, JobSpec
 
 JOB = "1"
 RETRY_SECONDS = 0.1  # after a declined snapshot
@@ -67,6 +67,11 @@ class Restored(NamedTuple):
     state: tuple[bytes, ...]  # the files that the job had made or changed
 
 
+class End(NamedTuple):
+    printed: int
+    results: dict[bytes, object]
+
+
 @dataclass
 class Run:
     """One history of the job, as a pool would keep it."""
@@ -84,6 +89,7 @@ class Run:
     may_be_logs: tuple[bytes, ...] = ()  # of an undisturbed run
     continued: tuple[bytes, ...] = ()  # files that were added to after the last restore
     has_tried_logs: bool = False  # it got far enough for `begun_again` to be whole
+    lost_ends: list[End] = field(default_factory=list)  # successes after a save, which a pool would keep
     declined: str = ""  # why its latest safe point was, if it was
 
     @property
@@ -132,6 +138,7 @@ class Runner:
             is_over = run.outcome and (not run.outcome.is_success or len(run.saves) == saves)
             if not run.saves or is_over:
                 return await self._finish()
+            await self._note_lost_end()
             await in_thread(self._restore, store, self._directory)
         async with self._instance() as sandbox:
             await self._let_run(sandbox, min(time.monotonic() + longest, deadline))
@@ -163,6 +170,7 @@ class Runner:
                 return await self._finish()
             for saved in run.saves[max(saves - 1, 0) : -1]:
                 await in_thread(store.drop, JOB, saved.sealed.checkpoint)
+            await self._note_lost_end()
             await in_thread(self._restore, store, next(places))
             if run.outcome or not is_new:
                 break
@@ -258,7 +266,7 @@ class Runner:
                     self._point = event
                     self._meter.safe_point(event.exited)
                     return True
-                self._run.outcome = event
+                self._run.outcome = event.judged_by(self._subject.spec.success_codes)
         return False
 
     async def _let_run(self, sandbox: Sandbox, deadline: float) -> None:
@@ -326,15 +334,21 @@ class Runner:
         state = tuple(entry.path for entry in read_index(changed.bundle, changed.blob))
         run.restores.append(Restored(saved, seconds, state))
 
+    async def _note_lost_end(self) -> None:
+        if self._run.outcome and not self._subject.spec.snapshots and self._subject.spec.runtime != VM:
+            self._run.lost_ends.append(End(self._run.stdout.stat().st_size, (await self._results())[0]))
+
+    async def _results(self) -> tuple[dict[bytes, object], tuple[str, ...]]:
+        async with self._subject.runtime.job_files(launch := self._launch()) as files:
+            packed, missing = await in_thread(
+                pack_results, files, launch.spec.results, self._given, partial(is_given, launch)
+            )
+            return _contents(read_index(packed.bundle, packed.blob)), missing
+
     async def _finish(self) -> Run:
         run = self._run
         if run.outcome and run.outcome.is_success:
-            patterns = self._subject.spec.results
-            async with self._subject.runtime.job_files(launch := self._launch()) as files:
-                packed, run.missing = await in_thread(
-                    pack_results, files, patterns, self._given, partial(is_given, launch)
-                )
-                run.results = _contents(read_index(packed.bundle, packed.blob))
+            run.results, run.missing = await self._results()
         await in_thread(remove_tree, self._directory)
         self._pin.close()
         return run

@@ -142,7 +142,7 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     if (
         found.answer is not Answer.RESUMES or not plain.outcome or is_vm
     ):  # a guest is saved whole at any stage
-        return found
+        return verdict.with_unseen_stages(found, plain, subject.spec)
 
     runner, gap = Runner(subject, folder / "throughout"), plain.seconds / STAGES
     with _in_memory(subject.spec) as elsewhere:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
-from tidepool.local.check.runs import MOST_RESTORES, Run
+from tidepool.local.check.runs import MOST_RESTORES, End, Run
 from tidepool.model.globs import plain
 from tidepool.model.job import Cause
 from tidepool.model.spec import VM, JobSpec
@@ -44,7 +44,7 @@ def failure_of(run: Run, when: str) -> Verdict | None:
         return Verdict(Answer.BROKEN, [f"The job fails {when}: no result matches {', '.join(run.missing)}."])
     if outcome is None or outcome.is_success:
         return None
-    why = outcome.detail.removesuffix(".") or f"it exits with code {outcome.exit_code}"
+    why = outcome.detail.removesuffix(".") or f"it exits with code {outcome.shown_code}"
     if outcome.cause in (Cause.LOST, Cause.HOST_FAULT):
         return Verdict(Answer.UNKNOWN, [f"This machine could not run the job: {why}."])
     with run.stderr.open("rb") as file:
@@ -202,6 +202,9 @@ def judge_difference(found: Comparison, control: Comparison, spec: JobSpec) -> V
 
 
 def judge_agreement(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> Verdict:
+    if any(_is_short(end, plain, resumed) for end in resumed.lost_ends):
+        advice = "Any exit but 85 is final, so a pool would keep its work half done. Go on, or exit with 85."
+        return Verdict(Answer.BROKEN, ["The job ends early once it has been saved.", advice])
     if doubt := _doubt(plain, resumed, found, spec):
         return Verdict(Answer.UNKNOWN, [NOT_SHOWN, doubt])
     lines = counted(found.stdout.alike, "line")
@@ -219,6 +222,20 @@ def judge_agreement(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) 
     if found.stderr.parting:
         said.append(f"Its stderr, which is not judged, differs from line {found.stderr.alike + 1}.")
     return Verdict(Answer.RESUMES, said)
+
+
+def _is_short(end: End, plain: Run, resumed: Run) -> bool:
+    return end.printed < resumed.stdout.stat().st_size or any(
+        end.results.get(path) != content for path, content in plain.results.items()
+    )
+
+
+def with_unseen_stages(verdict: Verdict, plain: Run, spec: JobSpec) -> Verdict:
+    """Each stage of a job that saves itself has its own way to go wrong."""
+    if verdict.answer is not Answer.RESUMES or plain.outcome or spec.snapshots or spec.runtime == VM:
+        return verdict
+    advice = "A later stage may resume wrongly. Check a smaller case, or give a longer --within."
+    return Verdict(Answer.UNKNOWN, [*verdict.lines, advice])
 
 
 def _doubt(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> str:

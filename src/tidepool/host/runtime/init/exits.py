@@ -8,7 +8,7 @@ import os
 import time
 
 from tidepool.host.runtime.init.call_offs import CallOffs
-from tidepool.host.runtime.init.leavings import Leavings, program_of
+from tidepool.host.runtime.init.leavings import Leavings, State, program_of
 from tidepool.host.runtime.init.procfs import ancestors_of, live_pids, read_proc, status_of
 from tidepool.host.runtime.init.seccomp import (
     ALLOW,
@@ -46,6 +46,15 @@ class _LeftOff:
         self.name = read_proc(pid, "comm").decode(errors="replace").strip()
         self.ancestors = ancestors_of(pid)
         self.runs: dict[Run, set[str]] = {}  # each with the processes that were there at its exit
+        self._state, self._has_twin = State(pid), False
+
+    def is_started_by(self, pid: str, run: "Run") -> bool:
+        """With another stdin it may be the next case, until what this one wrote has been read."""
+        if pid not in self.runs.get(run, {pid}):
+            self._has_twin = True
+            if self._state.has_same_input(pid):
+                return True
+        return self._has_twin and self._state.was_read()
 
 
 class Exits:
@@ -133,7 +142,7 @@ class Exits:
                 self._is_awaiting = True
 
     def _note_start(self, pid: str, run: "Run") -> None:
-        self._left_off = [each for each in self._left_off if pid in each.runs.get(run, {pid})]
+        self._left_off = [each for each in self._left_off if not each.is_started_by(pid, run)]
 
     def _await_new_starts(self) -> None:
         """A start that is too brief to be seen leaves the job in doubt, which is the safe side."""

@@ -20,12 +20,16 @@ class Inotify:
             self._descriptor = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
         return int(_libc.inotify_add_watch(self._descriptor, os.fsencode(path), ctypes.c_uint32(mask)))
 
+    def has_events(self) -> bool:
+        if self._descriptor < 0:
+            return False
+        poller = select.poll()
+        poller.register(self._descriptor, select.POLLIN)
+        return bool(poller.poll(0))
+
     def finish(self) -> bool:
         """Whether there has been any event."""
-        descriptor, self._descriptor = self._descriptor, -1
-        if descriptor < 0:
-            return False
-        with open(descriptor, "rb", buffering=0):
-            poller = select.poll()
-            poller.register(descriptor, select.POLLIN)
-            return bool(poller.poll(0))
+        has_events, descriptor, self._descriptor = self.has_events(), self._descriptor, -1
+        if descriptor >= 0:
+            os.close(descriptor)
+        return has_events

@@ -5,7 +5,7 @@ import time
 
 from tidepool.host.runtime.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
 
-PLACES = ("/work", "/tmp", "/dev/shm")
+PLACES = ("/work", "/tmp", "/var/tmp", "/dev/shm")
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
 TICK_SECONDS = 0.01  # a file's time may lag by that
 
@@ -38,6 +38,42 @@ class Leavings:
     def forget(self) -> None:
         self._inotify.finish()
         self._is_in_doubt = False
+
+
+class State:
+    """Tells a program's new start from its run on another case, where only their stdin differs."""
+
+    def __init__(self, pid: str) -> None:
+        """While that process is held at its exit."""
+        self._stdin, self._inotify = _stdin_of(pid), Inotify()
+        self._is_empty = False
+        try:  # the next case's input may have been made in the tick in which this began
+            paths = _changed_since(_start_of(pid) + 2 * TICK_SECONDS) if self._stdin else []
+            outputs = [os.path.realpath(f"/proc/{pid}/fd/{number}") for number in (0, 1, 2)]
+            paths = [path for path in paths if path not in outputs and os.lstat(path).st_size]
+            for path in paths[:MAX_WATCHED]:
+                self._inotify.watch(path, ACCESS | NO_LINKS)
+            self._is_empty = not paths
+        except OSError:
+            pass
+
+    def has_same_input(self, pid: str) -> bool:
+        return _stdin_of(pid) == self._stdin
+
+    def was_read(self) -> bool:
+        return self._is_empty or self._inotify.has_events()
+
+    def __del__(self) -> None:
+        self._inotify.finish()
+
+
+def _stdin_of(pid: str) -> "tuple[int, ...]":
+    """Empty for a device, such as /dev/null."""
+    try:
+        found = os.stat(f"/proc/{pid}/fd/0")
+    except OSError:
+        return ()
+    return () if found.st_rdev else (found.st_dev, found.st_ino, found.st_size and found.st_mtime_ns)
 
 
 def program_of(pid: str) -> "list[bytes]":

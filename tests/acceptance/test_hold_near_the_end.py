@@ -1,0 +1,18 @@
+"""`hold` says that a job is held only if it is."""
+
+
+def test_a_job_whose_filter_is_still_at_work_is_saved_and_held(up):
+    world = up()
+    job = world.submit("--", "bash", "-c", "seq 3 > >(wc -l; sleep 1; echo ready; sleep 100; echo late)")
+    world.until(lambda: "ready" in world.run("logs", job, "--live", check=False).stdout)
+    assert world.run("hold", job).stderr == f"{job}: 1 job held.\n"
+    assert world.status(job).state == "held"
+
+
+def test_one_that_ends_before_it_can_be_saved_is_not_called_held(up):
+    world = up()
+    script = "cat $TIDEPOOL_SAFE_POINT; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; sleep 6"
+    job = world.submit("--checkpoint=files", "--", "sh", "-c", script)
+    world.tell_to_finish(job, world.saved(job).host)
+    said = world.run("hold", job, check=False).stderr
+    assert ("1 job held" in said) == (world.status(job).state == "held"), said
