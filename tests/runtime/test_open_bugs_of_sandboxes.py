@@ -1,9 +1,13 @@
 """What the README's known issues say of a job's sandbox. Each test asserts the right behaviour."""
 
+import os
+import secrets
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from tidepool import process_tree
 from tidepool.host.runtime import autogroups, usage
 
 MIB = 2**20
@@ -33,3 +37,15 @@ async def test_the_writes_of_a_child_count_if_its_parent_ignores_sigchld(start):
     job = await start(["python3", "-c", UNCOLLECTED_WRITER])
     await job.reach_safe_point()
     assert usage.written(job.launch.use.pids()) >= (job.work / "out").stat().st_size == 8 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116: arguments show in ps")
+async def test_a_jobs_arguments_are_hidden_on_a_host_that_is_no_service(start):
+    if "hidepid" in Path("/proc/mounts").read_text():
+        pytest.skip("this machine hides users' processes from each other")
+    job = await start(["sh", "-c", "cat $TIDEPOOL_SAFE_POINT; :", word := secrets.token_hex(8)])
+    await job.reach_safe_point()
+    stranger = {"user": 12345} if os.geteuid() == 0 else {}
+    files = [f"/proc/{pid}/cmdline" for pid in process_tree.tree(job.sandbox._init())]
+    seen = subprocess.run(["cat", *files], capture_output=True, cwd="/", **stranger)
+    assert word.encode() not in seen.stdout

@@ -225,3 +225,15 @@ async def test_older_debts_are_paid_first_and_count_until_then(two, monkeypatch)
     assert await lagging(two, "b1", since=asked_at) == []
     assert await lagging(two, "b1", since=time.monotonic()) == ["b2"]
     catching_up.cancel()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="303: rot is unknown until something reads it")
+async def test_no_broker_may_stop_while_it_has_the_only_sound_copy(two):
+    [receipt] = await two.print(two.host(via=["b1"]), job := two.run_job(), b"precious")
+    await two.settle()
+    await two.catch_up()
+    await asyncio.to_thread(
+        two.running["b2"].replicas.disk.get, Namespace.of_job("ada", job), receipt.after.digest
+    )
+    rot(two.blobs("b2")[receipt.after.digest])
+    assert await lagging(two, "b1") == ["b2"]
