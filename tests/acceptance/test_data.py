@@ -95,3 +95,26 @@ def test_small_files_of_data_leave_a_job_less_of_its_disk(up, tmp_path):
     world = up(labs=1)
     job = world.submit("--disk", "10MB", "--data", samples, "--", "sh", "-c", "yes | head -c 5M >large")
     assert world.status(job, lambda view: view.is_over or view.state == "held").state == "held"
+
+
+def test_jobs_on_one_host_share_no_locks_on_their_software_or_data(up, job_file):
+    world = up(labs=["slots = 2"])
+    flags = ("--software", job_file.with_name("my ref"), "--data", job_file.with_name("table.txt"))
+    locks = (
+        "--disk=50MB",
+        "--memory=100MB",
+        "--",
+        "flock",
+        "-n",
+        "/software",
+        "flock",
+        "-n",
+        "/data/table.txt",
+    )
+    first = world.submit(*flags, *locks, "sh", "-c", "echo locked; sleep 600")
+    world.until(lambda: "locked" in world.run("logs", "--live", first).stdout)
+    second = world.submit(
+        *flags, "--retries=0", *locks[:3], "sh", "-c", f"{' '.join(locks[3:])} true; echo $?"
+    )
+    world.run("wait", second)
+    assert world.run("logs", second).stdout == "0\n"

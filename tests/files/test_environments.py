@@ -2,6 +2,7 @@
 
 import subprocess
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -9,7 +10,7 @@ from tidepool.client import TidepoolError
 from tidepool.files.environments import packed_software, unreachable_paths
 from tidepool.files.tree import READ_BYTES
 from tidepool.files.unpack import unpack
-from tidepool.host.runtime.software_links import lay_links
+from tidepool.host.runtime.software_links import lay_links, link_options
 from tidepool.model.limits import check_spec
 from tidepool.model.software_links import SoftwareLink
 from tidepool.model.spec import Bundle, JobSpec
@@ -139,3 +140,21 @@ def test_a_line_that_leads_out_of_the_software_is_named(tmp_path):
     (venv / "pyvenv.cfg").write_text("version = 3.13\nhome = /home/ann/.pyenv/bin\n")
     with pytest.raises(TidepoolError, match=r"Line 2 of .*pyvenv.cfg' names '/home/ann/.pyenv/bin'"):
         as_sent(venv, tmp_path / "sent")
+
+
+def test_software_is_found_at_a_path_that_led_through_a_link(tmp_path, monkeypatch):
+    (tmp_path / "nfs/users/ada/tools").mkdir(parents=True)
+    (tmp_path / "home").symlink_to("nfs/users")
+    (tools := tmp_path / "home/ada/tools").joinpath("fit").write_text(f". {tools}/settings")
+    monkeypatch.chdir(tools.parent)
+    monkeypatch.setenv("PWD", str(tools.parent))
+    with packed_software(Path("tools")) as packed:
+        assert packed.bundle.links == (SoftwareLink(str(tools), "/software"),)
+
+
+def test_no_name_in_a_hosts_private_folder_reaches_the_sandbox(tmp_path):
+    (tmp_path / "private").mkdir(0o700)
+    (tmp_path / "private/secret").touch()
+    link = SoftwareLink("/usr/local/private/env", "/software")
+    words = link_options([link], {"/usr/local": (tmp_path, tmp_path)})
+    assert link.path in words and not any("secret" in word for word in words)

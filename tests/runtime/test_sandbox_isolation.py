@@ -1,9 +1,12 @@
+import os
 import shutil
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from tidepool import process_tree
 from tidepool.host.runtime import bubblewrap
 from tidepool.model.job import Cause, Outcome
 
@@ -94,3 +97,21 @@ async def test_a_link_among_the_inputs_leads_nowhere(start, tmp_path):
     job = await start("stat -c %a tool; ! cat link", work=work)
     assert await job.finish() == SUCCESS
     assert (job.stdout, key.stat().st_uid) == ("4755\n", owner)
+
+
+@pytest.mark.parametrize("propagation", ["shared", "private"])
+async def test_a_drive_that_is_unmounted_beside_a_job_is_let_go(start, mount, tmp_path, propagation):
+    def sh(script):
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path, check=True)
+
+    mount(tmp_path / "media", "-t", "tmpfs", f"--make-{propagation}", "none")
+    sh("truncate -s 16M image; mkfs.ext4 -q image; mkdir media/drive; mount -o loop image media/drive")
+    job = await start("while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done")
+    await job.reach_safe_point()
+    sh("umount media/drive")
+    # Other tests' namespaces may hold it too, so this asks only of the job's.
+    children = [Path(f"/proc/{pid}") for pid in process_tree.children(os.getpid())]
+    (outer,) = (
+        each for each in children if (each / "cmdline").read_bytes().split(b"\0")[0].endswith(b"bwrap")
+    )
+    assert f"{tmp_path}/media/drive" not in (outer / "mountinfo").read_text()

@@ -154,3 +154,32 @@ async def test_odd_names_and_modes_among_the_mounts_stop_no_restore(start, root)
         job.go_on()
     result = await job.finish()
     assert (result.outcome, result.stdout, job.saves) == (SUCCESS, "image\n", 1)
+
+
+async def test_scripts_that_set_only_what_is_unset_win_over_the_pools_defaults(run, root):
+    (scripts := root / ".singularity.d/env").mkdir(parents=True)
+    names = "PYTHONPATH", "JAVA_TOOL_OPTIONS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"
+    (scripts / "10.sh").write_text("".join(f'export {name}="${{{name}:-"7"}}"\n' for name in names))
+    script = "echo ${PYTHONPATH%%:*} $OMP_NUM_THREADS $MKL_NUM_THREADS"
+    script += " $PYTHONDONTWRITEBYTECODE $JAVA_TOOL_OPTIONS"
+    said = await run(script, env={"MKL_NUM_THREADS": "3"})
+    assert [*said[:5], said[-1]] == ["7", "7", "3", "1", "-XX:ActiveProcessorCount=1", "7"]
+
+
+@pytest.mark.parametrize("target", ["usr/opt", "/usr/opt", "../../usr/opt"])
+async def test_software_that_was_made_under_a_link_of_the_image_hides_nothing(run, root, tmp_path, target):
+    for file in (root / "usr/opt/tool", root / "usr/opt/lab/model", tmp_path / "own/file"):
+        file.parent.mkdir()
+        file.write_text(f"{file.name} ")
+    (root / "opt").symlink_to(target)
+    software = Bundle("1" * 64, 0, (SoftwareLink("/opt/lab/env", "/software"),))
+    said = await run(
+        "cat /opt/tool /opt/lab/model /opt/lab/env/file", {"software": tmp_path / "own"}, software=software
+    )
+    assert said == ["tool", "model", "file"]
+
+
+async def test_a_venv_whose_python_the_image_lacks_is_not_passed_over(run, tmp_path):
+    subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", tmp_path / "env"], check=True)
+    outcome = await run("true", {"software": tmp_path / "env"}, software=Bundle("1" * 64, 0))
+    assert "its venv needs /usr/bin/python3" in outcome.detail

@@ -14,6 +14,7 @@ from tidepool.checkpoint.disk.job_store import JobStore, Standing
 from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room, unless_read_only
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.restore import comparing
 from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables import spill
@@ -23,6 +24,7 @@ from tidepool.checkpoint.wire.arrival import Arrivals
 from tidepool.checkpoint.wire.serving import Relayed, Stored
 from tidepool.checkpoint.wire.source import Source
 from tidepool.durable import open_versioned_directory
+from tidepool.files import bundle
 from tidepool.model.formats import Format
 from tidepool.model.ids import JOB_ID_PATTERN, JobId
 from tidepool.model.job import Checkpoint
@@ -181,6 +183,16 @@ class CopyStore:
             restore(reader, directory, pinned.entries)
             reader.watch.check()
         return pinned
+
+    def is_packed_as(self, job: JobId, checkpoint: Checkpoint, entries: list[bundle.Entry]) -> bool:
+        """Whether a bundle with that index is the version. Raises as `materialise` does."""
+        job_store = self.existing_job_store(job)
+        with job_store.open(checkpoint) as reader, job_store.guarding(checkpoint):
+            is_same = comparing.is_same(entries, reader)
+            reader.watch.check()
+        if not is_same:
+            self._on_damage(f"an export of job {job}")
+        return is_same
 
     def manifest(self, job: JobId, checkpoint: Checkpoint) -> Manifest:
         with self.existing_job_store(job).open(checkpoint) as reader:

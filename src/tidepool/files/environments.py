@@ -76,13 +76,31 @@ def _beginning(file: Path) -> bytes:
 
 def _own_paths(folder: Path, files: Iterable[bytes]) -> dict[str, str]:
     """Each path that the files may know a folder by, and where the job has that. A venv may have moved."""
-    paths = dict.fromkeys((os.path.abspath(folder), os.path.realpath(folder)), OWN_SOFTWARE)
+    paths = dict.fromkeys(
+        (os.path.abspath(folder), os.path.realpath(folder), *_aliases(folder)), OWN_SOFTWARE
+    )
     for venv in (os.fsdecode(parent_of(file)) for file in files if os.path.basename(file) == b"pyvenv.cfg"):
         activate = folder / venv / "bin" / "activate"
         if os.path.isfile(activate) and (made_at := _MADE_AT.search(_beginning(activate))):
             path = os.path.normpath(os.fsdecode(made_at[1]))
             paths.setdefault(path, str(Path(OWN_SOFTWARE, venv)))
     return paths
+
+
+def _aliases(folder: Path) -> Iterator[str]:
+    """Its paths through links, as a shell shows them. /home is often one."""
+    real, here = Path(os.path.realpath(folder)), os.environ.get("PWD", "/")
+    starts = [
+        Path(os.path.abspath(each))
+        for each in (os.path.join(here, folder), here, folder, os.path.expanduser("~"))
+    ]
+    for way in sorted(
+        {*(each for start in starts for each in (start, *start.parents)), *Path("/").glob("*")}
+    ):
+        if real.is_relative_to(top := os.path.realpath(way)):
+            alias = str(way / real.relative_to(top))
+            if SoftwareLink(alias, OWN_SOFTWARE).is_allowed:
+                yield alias
 
 
 def _keep_inner_links(folder: Path, scratch: Path, chosen: dict[bytes, Found]) -> None:

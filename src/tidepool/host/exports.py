@@ -1,6 +1,7 @@
 """Uploads a checkpoint that this host holds to the vault, as a bundle of its files."""
 
 import asyncio
+import errno
 import logging
 from collections.abc import Callable
 from contextlib import suppress
@@ -98,7 +99,9 @@ class Exports:
         try:
             with self._adapter.noticing_damage(order.job):
                 covered = await in_thread(store.materialise, order.job, order.checkpoint, directory)
-            packed = await in_thread(pack_whole, directory)
+                packed = await in_thread(pack_whole, directory)
+                if not await in_thread(store.is_packed_as, order.job, order.checkpoint, packed.entries):
+                    raise OSError(errno.EIO, "Its holder's disk damaged it on the way out")
             job, root = order.job, order.checkpoint.root
             await with_retries(job, lambda: self._vault.upload_checkpoint(job, root, packed, pacer))
             return Origin(packed.bundle, order.checkpoint.number, platform=extra.decode(covered)[1])

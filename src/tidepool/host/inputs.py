@@ -5,13 +5,14 @@ import errno
 import time
 from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import aiohttp
 from aiohttp import web
@@ -73,14 +74,19 @@ class _Cached:
     partial: PartialBundle
     users: int = 0
     kept_until: float = 0.0
-    files: Unpacked | None = None  # software or data, once it has been unpacked whole
+    idle: list[Unpacked] = field(default_factory=list)  # software or data that no job has just now
     used_by: dict[JobId, None] = field(default_factory=dict)  # and not known to be removed; the latest last
     mounted_by: set[JobId] = field(default_factory=set)
     excess: int = 0  # as in `Mounts`
-    unpacked: int = 0  # how often; a damaged folder stays, for the jobs that are using it
+    unpacked: int = 0  # how often
+    folders: int = 0  # that are left of those, lent or idle
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
     guests: OrderedDict[HostName, None] = field(default_factory=OrderedDict)
+
+    @property
+    def folder_bytes(self) -> int:
+        return self.partial.bundle.size + self.excess
 
 
 class Inputs:
@@ -105,6 +111,7 @@ class Inputs:
         self._spawn = spawn
         self._cached: OrderedDict[Digest, _Cached] = OrderedDict()  # least recently used first
         self._permitted = asyncio.Event()
+        self._checking: WeakKeyDictionary[Unpacked, asyncio.Lock] = WeakKeyDictionary()
 
     async def unpack(self, order: Prepare, directory: Path) -> None:
         if order.spec.excerpts and not order.spec.resume:
@@ -153,12 +160,13 @@ class Inputs:
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
-        """Lends the job's software and data, each unpacked once for all the jobs that name it."""
+        """Lends the job's software and data, to it alone: jobs with the same files would share locks."""
         spec, excess, folders = order.spec, 0, {}
         async with AsyncExitStack() as lent:
             for bundle in spec.mounted:
                 cached = await lent.enter_async_context(self._using(order.job, bundle))
                 folders[bundle] = await self._unpacked(order, bundle, cached, excess)
+                lent.callback(self._take_back, cached, folders[bundle])
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
@@ -172,8 +180,8 @@ class Inputs:
         `on_disk` is for a job that may have read from a disk, and so past the page cache.
         """
         asked_at = time.monotonic()
-        for bundle, files in mounts.folders:
-            async with self._cached[bundle.digest].unpacking:
+        for _, files in mounts.folders:
+            async with self._checking.setdefault(files, asyncio.Lock()):
                 if not await self._is_intact(job, files, asked_at, is_in_use=True, on_disk=on_disk):
                     raise OSError(errno.EIO, "Its software or data was damaged on this host")
 
@@ -189,27 +197,47 @@ class Inputs:
         return not files.is_damaged
 
     async def _unpacked(self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int) -> Unpacked:
-        asked_at = time.monotonic()
         async with cached.unpacking:
-            if files := cached.files:
-                if not files.is_trusted(asked_at):
-                    await self._download(order, bundle, cached, only_index=True)
-                if not await self._is_intact(order.job, files, asked_at):
-                    cached.files = None
-            if cached.files is None:
+            if not (files := await self._idle_folder(order, bundle, cached, excess)):
                 await self._download(order, bundle, cached)
                 taken = await in_thread(disk_for, cached.partial.bundle, cached.blobs.get)
                 cached.excess = max(taken + await in_thread(_packed_bytes, cached.blobs) - 2 * bundle.size, 0)
-            _require_room(order, excess + cached.excess, "software and data")
-            if cached.files is None:
+                _require_room(order, excess + cached.excess, "software and data")
                 folder = cached.blobs.path / f"files{cached.unpacked or ''}"
-                cached.files = await in_thread(Unpacked, cached.partial.bundle, cached.blobs.get, folder)
+                files = await in_thread(Unpacked, cached.partial.bundle, cached.blobs.get, folder)
                 cached.unpacked += 1
-                cached.size = bundle.size + cached.unpacked * (bundle.size + cached.excess)
+                cached.folders += 1
+                cached.size += cached.folder_bytes
             cached.mounted_by.add(order.job)
             if self._shared:
                 self._shared.has_arrived(order, bundle.digest)
-            return cached.files
+            return files
+
+    async def _idle_folder(
+        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int
+    ) -> Unpacked | None:
+        asked_at = time.monotonic()
+        while cached.idle:
+            _require_room(order, excess + cached.excess, "software and data")
+            with ExitStack() as unless_lent:
+                unless_lent.callback(self._take_back, cached, files := cached.idle.pop())
+                if not files.is_trusted(asked_at):
+                    await self._download(order, bundle, cached, only_index=True)
+                if await self._is_intact(order.job, files, asked_at):
+                    unless_lent.pop_all()
+                    return files
+        return None
+
+    def _take_back(self, cached: _Cached, files: Unpacked) -> None:
+        if files.is_damaged:
+            self._discard(cached, files)
+        else:
+            cached.idle.append(files)
+
+    def _discard(self, cached: _Cached, files: Unpacked) -> None:
+        cached.folders -= 1
+        cached.size -= cached.folder_bytes
+        self._spawn(_remove(files.folder))
 
     async def index(self, order: Prepare) -> list[Entry]:
         """What the job was given, to tell what it has changed."""
@@ -238,13 +266,22 @@ class Inputs:
                 continue
             cached.mounted_by = set(filter(is_held, cached.mounted_by))
             is_fresh = cached.used_by and time.monotonic() <= cached.kept_until and rank < MAX_BUNDLES
-            if cached.mounted_by and cached.size <= standby_bytes:
-                standby_bytes -= cached.size
-            elif is_fresh and cached.size <= min(budget_bytes, standby_bytes):
-                budget_bytes, standby_bytes = budget_bytes - cached.size, standby_bytes - cached.size
+            size = cached.size - sum(cached.folder_bytes for _ in cached.idle[1:])
+            if cached.mounted_by and size <= standby_bytes:
+                standby_bytes -= size
+            elif is_fresh and size <= min(budget_bytes, standby_bytes):
+                budget_bytes, standby_bytes = budget_bytes - size, standby_bytes - size
             else:
                 del self._cached[digest]
                 self._spawn(_remove(cached.blobs.path))
+        spare = min(budget_bytes, standby_bytes)  # for the further folders of jobs that ran side by side
+        for cached in reversed(self._cached.values()):
+            for files in cached.idle[0 if cached.folders > len(cached.idle) else 1 :]:
+                if cached.folder_bytes <= spare:
+                    spare -= cached.folder_bytes
+                else:
+                    cached.idle.remove(files)
+                    self._discard(cached, files)
 
     def forget(self, job: JobId) -> None:
         """It was removed. What no other job has used goes at the next `trim`."""

@@ -10,18 +10,19 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tidepool.durable import read_file
 from tidepool.host.tasks import in_thread
 from tidepool.model.host_messages import Welcome
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import CommittedSave, Stamp
-from tidepool.node.checked_file import read_checked, write_checked
+from tidepool.node.checked_file import decode_checked, write_checked
 
 log = logging.getLogger(__name__)
 
 Kept = TypeVar("Kept")
 
 WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
-REREAD_SECONDS = (0.0, 0.1, 1.0)
+REREAD_SECONDS = (0.1, 1.0, 0.0)  # after each try that the disk refuses
 
 
 class Known(Struct, frozen=True):
@@ -90,9 +91,10 @@ class Memory:
 def recall(path: Path, kind: type[Kept], on_damage: Callable[[str], None]) -> Kept:
     """What an earlier run wrote, or else the defaults, as on a new disk. 0.3.0 wrote no checksum."""
     for pause in REREAD_SECONDS:
-        time.sleep(pause)
         try:
-            return read_checked(path, kind)
+            if content := read_file(path):
+                return decode_checked(content, kind)
+            time.sleep(pause)
         except FileNotFoundError:
             return kind()
         except ValueError:

@@ -9,14 +9,16 @@ from typing import TypeVar
 
 from tidepool.files import tables
 from tidepool.files.blobs import BlobFolder
+from tidepool.files.bundle import MAX_ENTRIES
 from tidepool.files.excerpts import merged
 from tidepool.files.items import Item, parts_of
+from tidepool.files.tree import too_large
 from tidepool.files.unpack import Unpacking
 from tidepool.host.partial_bundles import PartialBundle
 from tidepool.host.retry import with_retries
 from tidepool.host.tasks import in_thread
 from tidepool.host.vault import VaultClient
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Digest, task_of
 from tidepool.model.parents import summed
@@ -24,6 +26,7 @@ from tidepool.model.rows import Row
 from tidepool.model.spec import Bundle, Excerpt
 
 T = TypeVar("T")
+MOST_LISTED = 2 * MAX_ENTRIES  # before they are merged. A rerun may replace every one.
 
 
 class UnusableInputs(TidepoolError):
@@ -57,9 +60,15 @@ class OwnInputs(AsyncExitStack):
         if spec.inputs:
             source = await self._uploaded(spec.inputs)
             self._sources.append((source, shared := (await source.tree()).only(spec.only_inputs)))
+        listed = 0
         for excerpt in spec.excerpts:
             source = await (self._uploaded(excerpt.bundle) if excerpt.bundle else self._results(excerpt))
             items = await _arranged(partial((await source.tree()).excerpt, excerpt))
+            listed += len(items)
+            if listed > MOST_LISTED:
+                raise UnusableInputs(
+                    Code.TOO_LARGE, too_large(f"there are more than {MAX_ENTRIES:,} inputs").message
+                )
             self._sources.append((source, items))
             excerpts.append((excerpt, items))
         return await _arranged(partial(merged, shared, excerpts))

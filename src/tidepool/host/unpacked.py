@@ -1,4 +1,4 @@
-"""A folder of software or data that jobs share: what it takes of the disk, and whether it is still right."""
+"""Software or data that jobs use in turn: what it takes of the disk, and whether it is still right."""
 
 import os
 import stat

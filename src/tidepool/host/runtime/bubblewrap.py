@@ -40,7 +40,8 @@ OWN_FILES = "/run/tidepool-files"  # in memory, where files are far cheaper to m
 LOOKS = f"{CONTROL}/{looks.FOLDER}"
 # Debian keeps parts of these programs in /etc, and they fail without them.
 SETTINGS = (
-    *("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi"),
+    *("java-*-openjdk", "R", "matplotlibrc", "fonts", "openmpi", "texmf", "mono", "papersize"),
+    *("ghostscript", "ImageMagick-*", "octave.conf", "perl", "maven", "xml", "sgml", "magic"),
     *(
         "protocols",
         "services",
@@ -51,6 +52,7 @@ SETTINGS = (
         "mime.types",
     ),
 )
+_KEPT_IN_VAR = tuple(f"/var/lib/{name}" for name in ("texmf", "ghc", "ghostscript", "gems", "aspell"))
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 _PYTHONS = {f"python3.{minor}{kind}" for minor in range(6, 20) for kind in ("", "t" * (minor >= 13))}
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
@@ -160,7 +162,8 @@ class Command(ExitStack):
             shown["/"] = launch.container.absolute()
         if os.geteuid() == 0:
             staged = {f"shown{number}": source for number, source in enumerate(shown.values())}
-            self.callback(os.close, namespace := stage.make(scratch, staged))
+            needed = ("/proc", "/dev", bwrap, *launch.devices, *_host_paths())
+            self.callback(os.close, namespace := stage.make(scratch, staged, needed))
             scratch, shown = stage.STAGE, dict(zip(shown, map(stage.STAGE.joinpath, staged), strict=True))
             chain = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", *_as_job_user(launch.devices)]
         image = shown.pop("/", None)
@@ -220,7 +223,9 @@ def _order(launch: Launch, plan: Plan) -> bytes:
             for name, value in environment(launch).items()
             if name in launch.spec.env or name.startswith("TIDEPOOL_")
         }
-        script = container.script(kept, _path_start(launch), f"{CONTROL}/{_site_packages(launch)}")
+        early = {"HOME", "USER", "PWD", *kept, *container.variables(launch.container)}
+        defaults = {name: value for name, value in environment(launch).items() if name not in early}
+        script = container.script(kept, defaults, _path_start(launch), f"{CONTROL}/{_site_packages(launch)}")
     order = (plan.init, launch.spec.snapshots, script, *plan.order)
     return own_files.init_with(container.INIT, order, PYTHON, plan.init)
 
@@ -275,9 +280,14 @@ def _shown(launch: Launch) -> dict[str, Path]:
     return {at: source.absolute() for at, source in sources.items() if source}
 
 
+def _host_paths() -> list[str]:
+    settings = sorted(f"/etc/{name}" for name in os.listdir("/etc") if _SETTING.match(name))
+    return [*SOFTWARE, *settings, *_KEPT_IN_VAR]
+
+
 def _host_mounts() -> list[str]:
     words = []
-    for path in (*SOFTWARE, *sorted(f"/etc/{name}" for name in os.listdir("/etc") if _SETTING.match(name))):
+    for path in _host_paths():
         if os.path.islink(path) and (target := os.readlink(path)).startswith("usr/"):
             words += ["--symlink", target, path]  # far cheaper than a mount
         elif os.path.exists(path):

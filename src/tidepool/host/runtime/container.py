@@ -19,6 +19,7 @@ from tidepool.model.job_paths import WORK
 INIT = "tidepool.host.runtime.init.container"
 DEFAULT_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 MAX_ENTRIES = 1000  # in the folders that are made afresh
+_MOST_LINKS = 40  # in one path, as in Linux
 _WHOLLY_OURS = ("/run", "/sys", "/proc", "/dev")
 _OUR_FILES = ("/etc/passwd", "/etc/group", "/etc/hosts")
 _SCRIPTS = ".singularity.d/env"
@@ -55,11 +56,23 @@ def has_scripts(image: Path) -> bool:
         return False
 
 
-def script(kept: Mapping[str, str], path_start: str, python_path_end: str) -> str:
-    """Runs those, puts back what they must not change, and executes its arguments."""
+def script(
+    kept: Mapping[str, str], defaults: Mapping[str, str], path_start: str, python_path_end: str
+) -> str:
+    """Runs those, puts back what they must not change, and executes its arguments.
+
+    They often set only what is not set yet, so the pool's `defaults` wait until after them.
+    """
     lines = [
+        *(f"unset {name}" for name in defaults),
         f'tidepool_set() {{ for _f in /{_SCRIPTS}/*.sh; do if [ -f "$_f" ]; then . "$_f"; fi; done; }}',
         "tidepool_set",
+        *(
+            f'export {name}={shlex.quote(value)}"${{{name}:+ ${name}}}"'  # the later option wins
+            if name == "JAVA_TOOL_OPTIONS"
+            else f'[ "${{{name}+set}}" ] || {name}={shlex.quote(value)}; export {name}'
+            for name, value in defaults.items()
+        ),
         f'export PATH="{path_start}${{PATH#"{path_start}"}}"',
         f'case "${{PYTHONPATH-}}" in *{python_path_end}*) ;;',
         f'*) export PYTHONPATH="${{PYTHONPATH:+$PYTHONPATH:}}{python_path_end}" ;; esac',
@@ -105,6 +118,36 @@ def _entries(real: Path, source: Path, at: str, taken: set[str], above: set[str]
         elif not is_link and (real / name).is_dir():
             yield ["--dir", path]
             yield from _entries(real / name, source / name, path, taken, above)
+        elif is_link:
+            yield from _behind_link((real / name).parents[at.count("/")], path, taken, above)
+
+
+def _behind_link(root: Path, at: str, taken: set[str], above: set[str]) -> Iterator[list[str]]:
+    """A link that something of ours lies under becomes a folder, with a link to each name that it led to."""
+    if (folder := _folder_in(root, at)) is None:
+        return
+    yield ["--dir", at]
+    for name in sorted(os.listdir(root / folder)):
+        if (path := f"{at}/{name}") in above - taken:
+            yield from _behind_link(root, path, taken, above)
+        elif path not in taken:
+            yield ["--symlink", str("/" / folder / name), path]
+
+
+def _folder_in(root: Path, path: str) -> PurePosixPath | None:
+    """Follows links as the job would, so that none leads out to the host."""
+    found, names, links = PurePosixPath(), path.split("/")[::-1], 0
+    while names:
+        step = found.parent if (name := names.pop()) == ".." else found / name
+        if os.path.islink(root / step) and (links := links + 1) <= _MOST_LINKS:
+            target = os.readlink(root / step)
+            found = PurePosixPath() if target.startswith("/") else found
+            names += target.split("/")[::-1]
+        elif os.path.isdir(root / step) and links <= _MOST_LINKS:
+            found = step
+        else:
+            return None
+    return found
 
 
 def _split(words: list[str]) -> Iterator[list[str]]:

@@ -34,8 +34,10 @@ def environment(limits: Resources, own: dict[str, str]) -> dict[str, str]:
     java = f"-XX:ActiveProcessorCount={limits.cores} -XX:MaxRAM={limits.memory}"
     java += f" -XX:MaxRAMPercentage={HEAP_PERCENT} -XX:MinRAMPercentage=50"
     java += " -Djdk.lang.Process.launchMechanism=FORK"  # its usual helper refuses a JVM from before an update
+    total = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     defaults = dict.fromkeys(_COUNTS_OF_CORES, str(limits.cores)) | {
         "GOMEMLIMIT": str(limits.memory * HEAP_PERCENT // 100),
+        "GCL_MEM_MULTIPLE": f"{min(limits.memory / total, 1) * HEAP_PERCENT / 100:.6f}",  # as under Maxima
         "HWLOC_SYNTHETIC": f"package:1 core:{limits.cores} pu:1",  # which also keeps MPI from pinning ranks
         "OMPI_MCA_rmaps_base_oversubscribe": "1",
         "PRTE_MCA_rmaps_default_mapping_policy": ":oversubscribe",  # the same, for Open MPI 5

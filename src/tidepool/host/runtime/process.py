@@ -4,6 +4,7 @@ import asyncio
 import os
 import platform
 import re
+import resource
 import shutil
 import tempfile
 from collections.abc import Awaitable, Callable
@@ -102,9 +103,17 @@ def _check_machine(folder: Path) -> None:
         raise _unfit("the kernel does not list a process's children. Use one with CONFIG_PROC_CHILDREN.")
     if not freezer.can_hold():
         raise _unfit(HOLDING_FIX)
+    for name in ("FSIZE", "CPU", "AS", "DATA"):
+        if resource.getrlimit(getattr(resource, f"RLIMIT_{name}"))[1] != resource.RLIM_INFINITY:
+            raise _unfit(
+                f"its agent has a hard RLIMIT_{name}, which could cut a job's step short. "
+                "Lift that, or join with --service."
+            )
     for software in SOFTWARE:
         if folder.resolve().is_relative_to(software):
             raise _unfit(f"{folder} is under {software}, which jobs can read. Move it, say to /var/lib.")
+    if os.statvfs(folder).f_flag & os.ST_NOEXEC:  # a search of PATH would pass over the job's own programs
+        raise _unfit(f"{folder} is on a disk that is mounted noexec. Move it, or mount that with exec.")
 
 
 def is_under_apparmor() -> bool:

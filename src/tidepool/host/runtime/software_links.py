@@ -8,9 +8,10 @@ from pathlib import Path, PurePosixPath
 
 from tidepool.files.bundle import Entry, Kind
 from tidepool.files.cursor import Cursor
+from tidepool.model.job_paths import SOFTWARE
 from tidepool.model.software_links import SoftwareLink
 
-_MODE = 0o755
+_MODE, _PUBLIC = 0o755, 0o005
 
 
 def lay_links(links: Iterable[SoftwareLink], folder: Path, seen_at: str) -> None:
@@ -49,7 +50,7 @@ def _with_room(links: list[SoftwareLink], at: str, real: Path, source: Path) -> 
         return []
     needed = {link.path[len(at) + 1 :].partition("/")[0] for link in links}
     taken = {os.path.basename(link.path) for link in links if os.path.dirname(link.path) == at}
-    passable = {name for name in needed - taken if not (real / name).is_symlink() and (real / name).is_dir()}
+    passable = {name for name in needed - taken if _can_pass(real / name, at)}
     words = []
     if needed != passable:
         words += ["--tmpfs", at]
@@ -64,6 +65,14 @@ def _with_room(links: list[SoftwareLink], at: str, real: Path, source: Path) -> 
             [link for link in links if link.is_below(inner)], inner, real / name, source / name
         )
     return words
+
+
+def _can_pass(folder: Path, at: str) -> bool:
+    """An agent that is root can list more of the host than a job may learn of."""
+    is_the_hosts = any(map(PurePosixPath(at).is_relative_to, SOFTWARE))
+    if folder.is_symlink() or not folder.is_dir():
+        return False
+    return not is_the_hosts or folder.stat().st_mode & _PUBLIC == _PUBLIC
 
 
 def _sealed(words: list[str]) -> list[str]:

@@ -2,29 +2,51 @@
 
 import ctypes
 import os
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 STAGE = Path("/mnt")
 _NEW_MOUNTS = 0x20000
-_BIND, _RECURSIVE, _PRIVATE = 0x1000, 0x4000, 0x40000
+_BIND, _RECURSIVE, _SLAVE = 0x1000, 0x4000, 0x80000
+_DETACH, _NO_FOLLOW = 2, 8
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def make(scratch: Path, shown: dict[str, Path]) -> int:
-    """A mount namespace in which `STAGE` is the scratch folder, with more shown under it by those names."""
+def make(scratch: Path, shown: dict[str, Path], needed: Iterable[str | Path]) -> int:
+    """A mount namespace in which `STAGE` is the scratch folder, with more shown under it by those names.
+
+    Of the machine's own mounts it keeps only what those and the `needed` paths take.
+    """
     with ThreadPoolExecutor(1) as thread:  # which leaves the agent's own namespace, and then ends
-        return thread.submit(_enter, scratch, shown).result()
+        return thread.submit(_enter, scratch, shown, needed).result()
 
 
-def _enter(scratch: Path, shown: dict[str, Path]) -> int:
+def _enter(scratch: Path, shown: dict[str, Path], needed: Iterable[str | Path]) -> int:
     _require(_libc.unshare(_NEW_MOUNTS))
-    _mount(Path("/"), Path("/"), _RECURSIVE | _PRIVATE)
+    _mount(Path("/"), Path("/"), _RECURSIVE | _SLAVE)
+    _detach_all_but([scratch, *shown.values(), *needed])
     for name, source in shown.items():
         (scratch / name).mkdir(exist_ok=True) if source.is_dir() else (scratch / name).touch()
         _mount(source, scratch / name, _BIND)
     _mount(scratch, STAGE, _RECURSIVE | _BIND)
     return os.open("/proc/thread-self/ns/mnt", os.O_RDONLY)
+
+
+def _detach_all_but(needed: list[str | Path]) -> None:
+    """A drive that is still mounted here is not written out when its owner unmounts it."""
+    kept = {os.fsencode(each) + b"/" for path in needed for each in (path, os.path.realpath(path))}
+    for point in _mount_points():
+        if not any(each.startswith(point) or point.startswith(each) for each in kept):
+            # It may have gone with its parent. One that is locked still follows the machine's own.
+            _libc.umount2(point[:-1], _DETACH | _NO_FOLLOW)
+
+
+def _mount_points() -> list[bytes]:
+    """Each ends in a slash, and comes before those under it."""
+    with open("/proc/thread-self/mountinfo", "rb") as file:
+        points = [line.split(b" ")[4].decode("unicode_escape").encode("latin-1") for line in file]
+    return sorted(point.rstrip(b"/") + b"/" for point in points)
 
 
 def _mount(source: Path, target: Path, flags: int) -> None:

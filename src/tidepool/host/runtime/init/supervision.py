@@ -82,6 +82,9 @@ def confine_and_wait(max_processes: int, memory: int) -> bool:
     hint_at_memory(0, memory // 2)
     for limit in (resource.RLIMIT_CORE, resource.RLIMIT_NICE, resource.RLIMIT_RTPRIO):
         resource.setrlimit(limit, (0, 0))
+    for limit in (resource.RLIMIT_FSIZE, resource.RLIMIT_CPU, resource.RLIMIT_AS, resource.RLIMIT_DATA):
+        resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # a host with a hard one takes no jobs
+    os.umask(0o022)
     os.setpgid(0, 0)  # `kill 0` must not reach bubblewrap, which is outside
     signal.pthread_sigmask(signal.SIG_BLOCK, AWAITED)  # for `watch` to take
     if os.path.exists(SEGMENTS):
@@ -113,12 +116,26 @@ def become_job(
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         os.nice(nice)  # SCHED_IDLE would slow a pipeline by a sixth: journal/idle-priority.md
         os.chdir(environment["PWD"])
+        _require_venvs_python(environment)
         os.execvpe(command[0], command, environment)
     except (OSError, ValueError) as error:
         os.dup2(agent, 0)
         report(f"cannot_start cannot run {command[0]!r}: {getattr(error, 'strerror', error)}")
     finally:
         os._exit(127)
+
+
+def _require_venvs_python(environment: dict[str, str]) -> None:
+    """A search of PATH would pass over the dead link, to a Python with other packages."""
+    for folder in environment.get("PATH", "").split(":"):
+        python = f"{folder}/python3"
+        if os.path.exists(python):
+            return
+        if os.path.islink(python) and os.path.exists(f"{folder}/../pyvenv.cfg"):
+            raise ValueError(
+                f"its venv needs {os.path.realpath(python)}, which its container or host lacks. "
+                'Make the venv with a Python that is there, or set container = "none"'
+            )
 
 
 def withdraw() -> None:
