@@ -13,9 +13,11 @@ from tests.checkpoint.copy_helpers import JOB, lend, new_store, push
 from tests.files.test_bundles import contents_of, write
 from tests.host.test_host_agent import pool, saved_on  # noqa: F401
 from tidepool.checkpoint.disk import job_store
-from tidepool.host import memory_folders, store_adapter, unpacked
+from tidepool.checkpoint.tables import spill
+from tidepool.host import agent, memory_folders, server, store_adapter, unpacked
 from tidepool.host.lending.leaving import leave
-from tidepool.model.host_messages import Holding, Transfer
+from tidepool.model.host_messages import Holding, News, Transfer
+from tidepool.model.job import Stamp
 from tidepool.net.identity import Role
 
 # ruff: noqa: F811
@@ -232,3 +234,17 @@ async def test_a_copy_that_met_an_io_error_is_kept_and_served_without_a_restart(
     assert list((pool.path / "b/data/copies/jobs/7").glob("*.version"))
     await holder.says(Holding, lambda held: record.checkpoint in held.copies)
     await serves(holder, await pool.start("c", site), record)
+
+
+async def test_the_remains_of_a_broken_transfer_go_once_their_job_is_removed(pool, monkeypatch):
+    def with_remains(path, *given, real=server.CopyStore):
+        (store := real(path, *given)).job_store("7").draft(spill.Watch()).close()
+        return store
+
+    monkeypatch.setattr(server, "CopyStore", with_remains)
+    monkeypatch.setattr(agent, "ASK_IF_REMOVED_SECONDS", 0.1)
+    holder = await pool.start("b", await pool.controller())
+    await holder.says(Holding, lambda held: held.job == "7")
+    holder.channel.send(News("7", None, Stamp(1, "term", "mac")))
+    while (pool.path / "b/data/copies/jobs/7").exists():
+        await asyncio.sleep(0.02)

@@ -1,5 +1,6 @@
 """A job is charged for what it uses, however it uses it, and once."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -7,8 +8,11 @@ import tempfile
 
 import pytest
 
-from tidepool.host.runtime import autogroups
+from tidepool.host.memory_folders import MemoryFolder
+from tidepool.host.runtime import autogroups, usage
+from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import JobSpec
 
 MIB = 2**20
 LIBC = """
@@ -140,3 +144,54 @@ def test_an_ordinary_users_agent_counts_the_writes_of_orphans():
             pytest.skip("another user cannot run this installation")
         written = subprocess.check_output([sys.executable, "-c", ORDINARY_AGENT], cwd=folder, **user)
     assert int(written) >= 8 * MIB
+
+
+@pytest.fixture
+def in_memory(tmp_path):
+    """The launch of a snapshot job whose directory is there."""
+    folder, spec = MemoryFolder(), JobSpec(("true",), memory=64 * MIB, disk=128 * MIB, checkpoint="snapshot")
+    (output := tmp_path / "output").touch()
+    yield Launch(
+        "1", 0, 1, 0, spec, spec.needs, folder.directory, tmp_path, output, output, memory_room=192 * MIB
+    )
+    folder.remove()
+
+
+@pytest.mark.parametrize("is_a_file", [True, False])
+def test_a_mapped_file_that_has_just_grown_is_not_memory(in_memory, is_a_file):
+    source = "import mmap; file = open('array', 'w+b'); file.truncate(100 << 20)\n"
+    source += f"array = mmap.mmap(file.fileno() if {is_a_file} else -1, 100 << 20)\n"
+    source += "array[::4096] = bytes(25600); print(flush=True); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", source], cwd=in_memory.directory, **pipes) as job:
+        job.stdout.readline()
+        verdict = usage.check_memory([job.pid], in_memory)
+        job.kill()
+    assert (verdict is None) == is_a_file
+
+
+def test_a_mapped_temporary_file_in_memory_counts_once(in_memory, monkeypatch):
+    refusing(monkeypatch, "stat", lambda path: "/map_files/" in path)
+    with tempfile.TemporaryFile(dir=in_memory.directory, buffering=0) as file:
+        file.write(bytes(4 * MIB))
+        line = b"0-400000 rw-s 0 00:01 %d /tmp/x (deleted)" % os.fstat(file.fileno()).st_ino
+        monkeypatch.setattr(usage, "_maps", lambda _: line)
+        with subprocess.Popen(["sleep", "60"], stdin=file, stdout=file, stderr=file) as job:
+            usage.check_disk("bwrap", in_memory, [job.pid])
+            job.kill()
+    assert in_memory.disk_used.bytes == 4 * MIB
+
+
+def test_the_files_of_a_snapshots_image_are_not_the_jobs(in_memory):
+    (in_memory.directory / "image").mkdir()
+    (in_memory.directory / "image/pipes-data.img").write_bytes(bytes(MIB))
+    assert usage.disk_used(in_memory) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4312: they stay until the agent deletes them")
+async def test_killing_a_job_frees_its_files_in_memory(start, in_memory):
+    job = await start("head -c 8M /dev/zero > f; sleep 60", work=in_memory.directory)
+    while usage.disk_used(in_memory) < 8 * MIB:
+        await asyncio.sleep(0.02)
+    await job.sandbox.kill()
+    assert usage.disk_used(in_memory) == 0

@@ -14,11 +14,21 @@ from tidepool.client.vault import WAIT_SECONDS, move_parts
 from tidepool.files import wire
 from tidepool.files.blobs import PART_BYTES, BlobFolder, BlobSource
 from tidepool.files.bundle import Entry, Kind
-from tidepool.files.items import inside, links_in, matching, parts_of, read_items, renamed, span_reader
+from tidepool.files.items import (
+    inside,
+    links_in,
+    matching,
+    parts_of,
+    read_items,
+    renamed,
+    span_reader,
+    with_relative_links,
+)
 from tidepool.files.syncing import sync_unpacked
 from tidepool.files.unpack import NAMES_IN_A_REFUSAL, Unpacking, taking_turns
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
+from tidepool.model.job_paths import WORK
 from tidepool.model.spec import Bundle
 from tidepool.model.units import counted
 
@@ -88,7 +98,7 @@ def fetch_checkpoint(
 ) -> list[str]:
     """As `fetch_results`."""
     path = f"/vault/jobs/{job}/checkpoint/{bundle.digest}"
-    return _fetch(_source(transport, path, {}), bundle, directory, progress, how)
+    return _fetch(_source(transport, path, {}), bundle, directory, progress, how, WORK)
 
 
 def _source(transport: Transport, path: str, known: dict[Digest, bytes]) -> BlobSource:
@@ -98,11 +108,13 @@ def _source(transport: Transport, path: str, known: dict[Digest, bytes]) -> Blob
 
 
 def _fetch(
-    download: BlobSource, bundle: Bundle, directory: Path, progress: Progress, how: Fetching
+    download: BlobSource, bundle: Bundle, directory: Path, progress: Progress, how: Fetching, home: str = ""
 ) -> list[str]:
     items = read_items(bundle, download)
     if how.folder:
         items = renamed(items, inside(how.folder))
+    if home:
+        items = with_relative_links(items, home)
     if how.only and not (items := matching(items, [how.only] if isinstance(how.only, str) else how.only)):
         return []
     try:

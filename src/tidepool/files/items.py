@@ -68,6 +68,17 @@ def inside(folder: str) -> Rename:
     return lambda path: path.removeprefix(prefix) if path.startswith(prefix) else None
 
 
+def with_relative_links(items: list[Item], home: str) -> list[Item]:
+    """Those that lead into the tree by the name `home` then do so wherever it is put."""
+    links = links_in({item.path: item for item in items}, home.encode())
+    return [
+        replace(item, entry=replace(item.entry, target=links.relative_target(item.path)))
+        if item.entry.kind is Kind.SYMLINK
+        else item
+        for item in items
+    ]
+
+
 def span_reader(source: BlobSource) -> Callable[[Span], memoryview]:
     """It keeps the last part that it read."""
     content = lru_cache(1)(lambda part: memoryview(read_part(part, source)))
@@ -78,9 +89,9 @@ def parts_of(items: Iterable[Item]) -> list[Part]:
     return list(dict.fromkeys(span.part for item in items for span in item.spans))
 
 
-def links_in(items: Mapping[bytes, Item]) -> Links:
+def links_in(items: Mapping[bytes, Item], home: bytes | None = None) -> Links:
     return Links(
-        items, lambda path: entry.target if (entry := items[path].entry).kind is Kind.SYMLINK else None
+        items, lambda path: entry.target if (entry := items[path].entry).kind is Kind.SYMLINK else None, home
     )
 
 

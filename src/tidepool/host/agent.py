@@ -92,7 +92,7 @@ class Agent:
         throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._vault_line = vault.line
-        self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send)
+        self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send, mishaps)
         self._inputs = Inputs(
             work / "inputs", http, vault, self.spawn, throttle, on_damage, core.offer.total.disk, self._shared
         )
@@ -209,7 +209,9 @@ class Agent:
         if isinstance(event, News) and event.record:
             self.adapter.drop_outlived(event.job, event.record)
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
-            self.adapter.tidy(event.job, is_settled=event.record is None or event.record.is_settled)
+            self.adapter.tidy(
+                event.job, is_settled=event.record.is_settled if event.record else not event.may_return
+            )
         if isinstance(event, News | events.TransferEnded) and not self._memory.has_noted(self._core.saves()):
             self.spawn(self._note_saves())
         if isinstance(event, events.Damaged):  # whoever found it may go on reading for a long time
@@ -300,7 +302,8 @@ class Agent:
         """Only this host knows what its cache has, so nobody would tell it unasked."""
         while True:
             await asyncio.sleep(ASK_IF_REMOVED_SECONDS)
-            self._ask_if_removed(self._inputs.latest_users())
+            self._ask_if_removed(self._inputs.latest_users() | self._inputs.some_makers())
+            self._ask_if_removed(set(self.adapter.store.jobs()))  # for remains, and copies that are in doubt
             self._divide_disk()
 
     def _ask_if_removed(self, jobs: set[JobId]) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import random
 import time
 from collections import Counter, OrderedDict
 from collections.abc import AsyncIterator, Callable
@@ -48,6 +49,7 @@ from tidepool.net.identity import Role, tls_name
 INPUTS_PATH = f"/v{Format.WIRE.version}/inputs"
 MAX_GUESTS = 4096  # permissions remembered for one bundle
 MAX_BUNDLES = 256
+MAKERS_AT_ONCE = 4
 # An unused bundle stays ten minutes, and longer if it is dear to fetch: six hours more for each GiB.
 KEEP_SECONDS = 600.0
 KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
@@ -287,6 +289,14 @@ class Inputs:
         """It was removed. What no other job has used goes at the next `trim`."""
         for cached in self._cached.values():
             cached.used_by.pop(job, None)
+            if job in cached.partial.makers:
+                cached.used_by.clear()
+                cached.mounted_by.clear()
+
+    def some_makers(self) -> set[JobId]:
+        """Of the results that are cached. Those of a large array take turns."""
+        makers = (list(cached.partial.makers) for cached in self._cached.values() if not cached.users)
+        return {job for jobs in makers for job in random.sample(jobs, min(len(jobs), MAKERS_AT_ONCE))}
 
     def latest_users(self) -> set[JobId]:
         """A job for each bundle. For as long as that is not removed, the bundle may stay."""

@@ -17,6 +17,7 @@ from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.admission import Admission
 from tidepool.host.core.events import MemoryUnused
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.runtime import host_memory
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.tasks import Spawn, Tell, in_thread
@@ -60,9 +61,12 @@ class _Lender:
 
 
 class MemoryBudget:
-    def __init__(self, store: CopyStore, spawn: Spawn, tell: Tell, trim: Callable[[], None]) -> None:
+    def __init__(
+        self, store: CopyStore, spawn: Spawn, tell: Tell, trim: Callable[[], None], mishaps: Mishaps
+    ) -> None:
         """`trim` has the store get under its limits."""
         self._store, self._spawn, self._tell, self._trim = store, spawn, tell, trim
+        self._mishaps = mishaps
         self.admission = Admission()
         self._spare = 0  # with what may be borrowed
         self._most_overflow: float = inf
@@ -187,12 +191,18 @@ class MemoryBudget:
     async def _measure(self) -> None:
         async with self._measuring:
             lenders, in_use = self._lenders.copy(), host_memory.bytes_in_use()
-            amounts = await in_thread(lambda: [each.measure() for each in lenders.values()])
+            amounts = await asyncio.gather(*map(self._measure_one, lenders.values()))
             self._measured_at, self._machine_bytes = time.monotonic(), in_use
             for (ticket, lender), amount in zip(lenders.items(), amounts, strict=True):
                 if amount != lender.lends:
                     lender.lends = amount
                     self._tell(MemoryUnused(lender.launch.job, ticket, amount))
+
+    async def _measure_one(self, lender: _Lender) -> int:
+        with self._mishaps.containing(lender.launch.job, "measuring its memory"):
+            return await in_thread(lender.measure)
+        lender.peak = lender.promised  # it lends no more
+        return 0
 
     async def _shrink(self) -> None:
         """First what only makes saves cheaper. If that is too little, unsaved pages move to the disk."""
@@ -202,7 +212,8 @@ class MemoryBudget:
                     if (excess := self._held(granted=False) - self._spare) > 0 and _beyond_least(tracker):
                         left = max(tracker.held.memory_bytes - excess, LEAST_HELD_BYTES)
                         room = self._most_overflow - self.overflow_bytes
-                        await in_thread(tracker.shrink, left if must_move else inf, room)
+                        with self._mishaps.containing(tracker.job, "giving back its memory"):
+                            await in_thread(tracker.shrink, left if must_move else inf, room)
             if self._held(granted=False) > self._spare:  # a capture is under way, or the disk is full
                 await asyncio.sleep(LOOK_SECONDS[0])
         finally:

@@ -35,6 +35,7 @@ class PartialBundle:
     def __init__(self, name: Bundle, folder: BlobFolder, vault: VaultClient) -> None:
         self.bundle = self._name = name
         self.blobs = folder
+        self.makers: set[JobId] = set()  # the jobs whose results these are
         self._vault = vault
         self._makers: dict[Digest, JobId] | None = None  # of each part of results
         self._tree: Tree | None = None
@@ -62,6 +63,7 @@ class PartialBundle:
             jobs = await self._vault.list_results(order.job, parent) if listing is None else listing
             if summed(jobs) != self._name:
                 raise TidepoolError(Code.INVALID, f"the results of {parent} are not those that it was given")
+            self.makers |= {each.job for each in jobs}
             await _fetch_indexes(download, {each.job: each.bundle for each in jobs if each.bundle})
             self.bundle, self._makers, kept = await in_thread(_join, jobs, self.blobs)
             self._kept.update(kept)

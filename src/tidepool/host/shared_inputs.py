@@ -18,6 +18,7 @@ from tidepool.checkpoint.transfer import MIN_PIECE_BYTES, PIECE_SECONDS
 from tidepool.files.blobs import MAX_BLOB_BYTES
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.meetings import Meetings, Unreachable
+from tidepool.host.mishaps import Mishaps
 from tidepool.host.stream import Stream, open_stream
 from tidepool.host.tasks import Spawn
 from tidepool.model.fleet import Peer
@@ -30,7 +31,7 @@ from tidepool.model.host_messages import (
     TransferFailed,
     TransferFault,
 )
-from tidepool.model.ids import Digest
+from tidepool.model.ids import Digest, JobId
 from tidepool.net.pacer import Pacer
 
 IDLE_SECONDS = 600.0  # a guest may unpack one bundle for long before it asks for the next
@@ -60,8 +61,14 @@ class _Visit:
 
 class SharedInputs:
     def __init__(
-        self, meetings: Meetings, spawn: Spawn, throttle: Throttle, report: Callable[[TransferFailed], None]
+        self,
+        meetings: Meetings,
+        spawn: Spawn,
+        throttle: Throttle,
+        report: Callable[[TransferFailed], None],
+        mishaps: Mishaps,
     ) -> None:
+        self._mishaps = mishaps
         self._meetings, self._spawn, self._throttle, self._report = meetings, spawn, throttle, report
         self._shared: dict[Rendezvous, set[Digest]] = {}
         self._visits: dict[Rendezvous | None, _Visit] = {}
@@ -70,7 +77,7 @@ class SharedInputs:
         """`read` is given a bundle and one of its blobs."""
         assert order.rendezvous and order.guest
         if order.rendezvous not in self._shared:
-            self._spawn(self._serve(order.guest, order.rendezvous, read))
+            self._spawn(self._serve(order.job, order.guest, order.rendezvous, read))
         self._shared.setdefault(order.rendezvous, set()).add(order.bundle)
 
     def visit(self, order: Prepare) -> None:
@@ -113,10 +120,15 @@ class SharedInputs:
                 )
 
     async def _serve(
-        self, guest: Peer, rendezvous: Rendezvous, read: Callable[[Digest, Digest], Awaitable[bytes]]
+        self,
+        job: JobId,
+        guest: Peer,
+        rendezvous: Rendezvous,
+        read: Callable[[Digest, Digest], Awaitable[bytes]],
     ) -> None:
         try:
-            with suppress(OSError, msgspec.DecodeError):  # the first is also how a guest says that it is done
+            # An OSError is also how a guest says that it is done.
+            with self._mishaps.containing(job, "sharing its inputs"), suppress(OSError, msgspec.DecodeError):
                 line = await self._meetings.meet(guest, rendezvous, leads=False)
                 pacer = Pacer(ANY_RATE)
                 async with open_stream(line, pacer, self._throttle, _MAX_QUESTION_BYTES) as stream:
@@ -134,6 +146,10 @@ class SharedInputs:
             del self._shared[rendezvous]
 
     async def _stay(self, order: Prepare, rendezvous: Rendezvous, visit: _Visit) -> None:
+        with self._mishaps.containing(order.job, "fetching its inputs from a host"):
+            await self._keep_open(order, rendezvous, visit)
+
+    async def _keep_open(self, order: Prepare, rendezvous: Rendezvous, visit: _Visit) -> None:
         try:
             line = await self._meetings.meet(order.nearby[0], rendezvous, leads=True)
             async with open_stream(line, Pacer(ANY_RATE), self._throttle, MAX_BLOB_BYTES) as stream:

@@ -45,7 +45,7 @@ class StoreAdapter:
         self.is_crowded = False
         self.overflow_room = store.room()  # for more held pages, on the disk
         self._spawn = spawn
-        self.memory = MemoryBudget(store, spawn, tell, self.keep_to_limits)
+        self.memory = MemoryBudget(store, spawn, tell, self.keep_to_limits, mishaps)
         self._tell = tell
         self._is_held = is_held
         self._is_trimming = False

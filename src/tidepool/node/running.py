@@ -128,7 +128,10 @@ def _tend_loop(*, is_server: bool) -> None:
 
 async def _keep_spares(folder: Folder) -> None:
     for pause in chain([2 * SETTLED_SECONDS], repeat(SPARES_SECONDS)):
-        await asyncio.to_thread(Layout(folder.path).spares.keep)
+        try:
+            await asyncio.to_thread(Layout(folder.path).spares.keep)
+        except Exception:  # nothing else would notice that they are no longer kept
+            log.exception("Cannot keep the spare copies of this node's keys")
         await asyncio.sleep(pause)
 
 

@@ -162,7 +162,7 @@ class Command(ExitStack):
             shown["/"] = launch.container.absolute()
         if os.geteuid() == 0:
             staged = {f"shown{number}": source for number, source in enumerate(shown.values())}
-            needed = ("/proc", "/dev", bwrap, *launch.devices, *_host_paths())
+            needed = ("/proc", "/dev", bwrap, *map(str, launch.devices), *_host_paths())
             self.callback(os.close, namespace := stage.make(scratch, staged, needed))
             scratch, shown = stage.STAGE, dict(zip(shown, map(stage.STAGE.joinpath, staged), strict=True))
             chain = ["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", *_as_job_user(launch.devices)]

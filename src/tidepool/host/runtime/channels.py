@@ -3,6 +3,7 @@
 The job holds only pipes. It cannot truncate, seek in or rewrite the files behind them.
 """
 
+import errno
 import fcntl
 import os
 import select
@@ -85,6 +86,13 @@ class Channels:
         self.job_ends.append(theirs)
 
     def _carry(self) -> None:
+        try:
+            self._keep_carrying()
+        except Exception as error:  # or the job would wait for ever on a full pipe
+            self.error = OSError(errno.EIO, f"the agent met an unexpected {type(error).__name__}")
+            self._on_error()
+
+    def _keep_carrying(self) -> None:
         poller = select.poll()
         for descriptor in (*self._files, self._closing):
             poller.register(descriptor, select.POLLIN)

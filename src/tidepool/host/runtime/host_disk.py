@@ -149,7 +149,9 @@ class HostDisk:
                     if self._is_in_doubt(each, space.free):
                         each.alert()
                 self._sleep_while_steady(space)
-            except OSError:  # which `check` meets too, and reports
+            except Exception:  # which `check` meets too, and reports
+                for each in self._guarded:
+                    each.alert()
                 time.sleep(SAMPLE_SECONDS[1])
 
     def _sleep_while_steady(self, space: Space) -> None:
@@ -245,7 +247,7 @@ class GuardedSandbox:
             return
         try:
             verdict = await asyncio.to_thread(self._disk.check, self)
-        except OSError as error:
+        except Exception as error:
             verdict = Outcome(Cause.HOST_FAULT, detail=f"the host's disk cannot be measured: {error}")
         if verdict and not self._verdict:
             self._verdict = verdict

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import logging
 import os
 import signal
 import socket
@@ -62,6 +63,7 @@ class Run(ABC):
     async def wait(self) -> Outcome:
         """Lets the job start, and returns once the sandbox is empty."""
         report, lowering = "", asyncio.create_task(self._keep_giving_way())
+        lowering.add_done_callback(self._end_if_failed)
         try:
             with suppress(TimeoutError, ConnectionError):
                 is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
@@ -122,6 +124,12 @@ class Run(ABC):
     async def _keep_giving_way(self) -> None:
         if self._gives_way_by_sessions():
             await autogroups.keep_lowest(self._pids_from_outside, self._gives_way_now)
+
+    def _end_if_failed(self, lowering: asyncio.Task[None]) -> None:
+        """Or it would run on at the owner's own priority."""
+        if not lowering.cancelled() and (error := lowering.exception()):
+            logging.getLogger(__name__).error("Job %s: cannot lower it", self._launch.job, exc_info=error)
+            self.kill()
 
     def _gives_way_by_sessions(self) -> bool:
         return self._launch.gives_way and not self._cgroup and autogroups.are_used()

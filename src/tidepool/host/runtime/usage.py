@@ -8,6 +8,7 @@ import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import cache
 from itertools import islice
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from tidepool.checkpoint import file_systems
 from tidepool.host.runtime import inside
 from tidepool.host.runtime.folders import walk
 from tidepool.host.runtime.interface import Gauge, Launch, Use
+from tidepool.host.runtime.snapshot.layout import IMAGE
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SCRATCH_FOLDERS, SHARED_MEMORY, SOFTWARE, TMP, VAR_TMP, WORK
 from tidepool.model.limits import MAX_FILES
@@ -28,6 +30,7 @@ _AS_READER_OF_ALL = (
     *("--new-session", "--die-with-parent", "--chdir", "/"),
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
+_SHARE = re.compile(rb"^\w+-\w+ ...s \w+ (\S+) .*?^Pss: +(\d+)", re.MULTILINE | re.DOTALL)
 _WRITTEN = re.compile(rb"\nwrite_bytes: (\d+)")
 _WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
 _DELETED_MAPPING = re.compile(
@@ -47,7 +50,10 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
     # The second count is slower, and shares out the pages that forked processes have in common.
     for file, names in (("status", ("RssAnon", "RssShmem")), ("smaps_rollup", ("Pss_Anon", "Pss_Shmem"))):
         private, shared = (kilobytes << 10 for kilobytes in _totals(_address_spaces(pids), file, names))
-        used = launch.use.memory = private + max(max(shared - files, 0) + detached, segments)
+        shared = max(shared - files, 0)
+        if launch.memory_room and file != "status":  # the directory may have grown since it was measured
+            shared = sum(map(_shared_without_files, _address_spaces(pids)))
+        used = launch.use.memory = private + max(shared + detached, segments)
         if used <= limit:
             return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
@@ -116,9 +122,8 @@ def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
         return Outcome(Cause.DISK_LIMIT, detail=_UNMEASURED)
     if len(entries) - len(roots) > MAX_FILES:
         return Outcome(Cause.TOO_LARGE, detail=f"it made more than {MAX_FILES:,} files")
-    used = launch.disk_used.bytes = _bytes_of(
-        launch, [*entries, *_deleted_but_mapped(launch, pids), *_deleted_but_open(pids)]
-    )
+    deleted = [*_deleted_but_mapped(launch, pids), *_deleted_but_open(pids)]
+    used = launch.disk_used.bytes = _bytes_of(launch, [*filter(_is_left, entries), *deleted])
     return over_disk_limit(used, launch.limits.disk) if used > launch.limits.disk else None
 
 
@@ -152,6 +157,21 @@ def _address_spaces(pids: list[int]) -> Iterator[int]:
         yield thread
 
 
+def _shared_without_files(thread: int) -> int:
+    """Its share of the shared memory that is in no folder."""
+    with suppress(OSError):
+        found = _SHARE.findall(Path(f"/proc/{thread}/smaps").read_bytes())
+        return sum(int(kilobytes) << 10 for device, kilobytes in found if device == _nameless_device())
+    return 0
+
+
+@cache
+def _nameless_device() -> bytes:
+    with open(linux.memfd_create("probe"), "rb") as file:
+        device = os.fstat(file.fileno()).st_dev
+    return b"%02x:%02x" % (os.major(device), os.minor(device))
+
+
 def _maps(pid: int) -> bytes:
     return Path(f"/proc/{process_tree.living_thread(pid)}/maps").read_bytes()
 
@@ -179,13 +199,27 @@ def _list(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
         return _list_locked(bwrap, roots)
 
 
+def _is_left(entry: Entry) -> bool:
+    """A long listing may have both a large file and the one that took its room."""
+    with suppress(OSError):
+        try:
+            if entry[2] * 512 >= MIB and entry[3]:
+                os.lstat(entry[3])
+        except FileNotFoundError:
+            return False
+    return True
+
+
 def _entry(status: os.stat_result, path: str) -> Entry:
     return status.st_dev, status.st_ino, status.st_blocks, path
 
 
 def _bytes_of(launch: Launch, entries: list[Entry]) -> int:
     distinct = {entry[:2]: entry for entry in entries}.values()
-    used = launch.mounted_excess + 512 * sum(blocks for _, _, blocks, _ in distinct)
+    image = f"{launch.directory / IMAGE}/"  # the host's, in the job's state
+    used = launch.mounted_excess + 512 * sum(
+        blocks for *_, blocks, path in distinct if not (path.startswith(image) and launch.spec.snapshots)
+    )
     home = entries[0][0] if entries else None  # the directory is listed first
     launch.use.directory = 512 * sum(blocks for device, _, blocks, _ in distinct if device == home)
     on_disk = launch.scratch if launch.memory_room else launch.directory
@@ -246,7 +280,9 @@ def _deleted_but_mapped(launch: Launch, pids: list[int]) -> Iterator[Entry]:
                     name = f"{int(start, 16):x}-{int(end, 16):x}"
                     status = os.stat(f"/proc/{process_tree.living_thread(pid)}/map_files/{name}")
                 except PermissionError:
-                    home = launch.directory if top == WORK.encode() else launch.scratch
+                    home = (
+                        launch.directory if top == WORK.encode() or launch.spec.snapshots else launch.scratch
+                    )
                     file, length = (home.stat().st_dev, int(inode)), int(end, 16) - int(start, 16)
                     ends[file] = max(ends.get(file, 0), int(offset, 16) + length)
                 except OSError:

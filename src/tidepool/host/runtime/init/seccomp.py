@@ -9,6 +9,7 @@ import time
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     import signal
+    from collections.abc import Callable
     from typing import Protocol
 
     Rules = dict[int, dict[int, bytes]]  # by architecture and call
@@ -77,7 +78,19 @@ class Fixed:
 def listen(watchers: "list[Watcher]", doubter: "Doubter") -> None:
     """To all that the main thread starts. It has the filter too, so the listener never hangs up."""
     signal.signal(signal.SIGWINCH, lambda *_: None)
-    _thread.start_new_thread(_serve, (install([each.rules for each in watchers]), watchers, doubter))
+    start_vital(_serve, install([each.rules for each in watchers]), watchers, doubter)
+
+
+def start_vital(work: "Callable[..., object]", *arguments: object) -> None:
+    """If that thread dies so does the sandbox, or the job would wait for its answers for ever."""
+
+    def run() -> None:
+        try:
+            work(*arguments)
+        finally:
+            os._exit(1)
+
+    _thread.start_new_thread(run, ())
 
 
 def _serve(listener: int, watchers: "list[Watcher]", doubter: "Doubter") -> None:
