@@ -220,3 +220,16 @@ ctypes.memset(at, 0, 3); move(); libc.madvise(ctypes.c_void_p(at), 3, 4); print(
     await job.restore(await job.save())
     job.go_on()
     assert await output_of(job) == "b'aaa'"
+
+
+async def test_a_file_may_be_named_as_the_kernel_names_a_deleted_one(moved, packages):
+    (path := packages / "reads (deleted)").write_text("kept")
+    program = (
+        f"import mmap; file = open('{path}'); view = mmap.mmap(file.fileno(), 0, prot=1); move(); move()"
+    )
+    assert (
+        await moved(
+            f"{program}; print(file.read(), view[:], os.readlink(f'/proc/self/fd/{{file.fileno()}}'))"
+        )
+        == f"kept b'kept' {path}\n"
+    )

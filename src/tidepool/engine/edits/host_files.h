@@ -38,7 +38,7 @@ static bool cut_deleted(char *path)
 {
 	long kept = strlen(path) - strlen(DELETED);
 
-	if (kept <= 0 || strcmp(path + kept, DELETED))
+	if (kept <= 0 || strcmp(path + kept, DELETED) || !access(path, F_OK)) /* it may be so named */
 		return false;
 	path[kept] = 0;
 	return true;

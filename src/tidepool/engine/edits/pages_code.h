@@ -10,6 +10,7 @@
 #define PAGES_SOCKET "pages.socket"
 #define PAGES_HUGE (2UL << 20)
 #define PAGES_LOCKED_IN_REHEARSAL (1UL << 20) /* a lock brings every page into being */
+#define PAGES_FEW_MAPPINGS 1000
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
 enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8 };
@@ -453,7 +454,8 @@ int pages_fill_process(struct pstree_item *task)
 			vma->e->status |= VMA_NO_PROT_WRITE;
 			continue;
 		}
-		next += (mapping->start - (uint64_t)next) % PAGES_HUGE;
+		if (mapping->end - mapping->start >= PAGES_HUGE || reply.count < PAGES_FEW_MAPPINGS) /* each gap is a mapping too */
+			next += (mapping->start - (uint64_t)next) % PAGES_HUGE;
 		if (pages_map(vpid(task), vma, next, mapping->flags))
 			return -1;
 		reply.places[done++] = next, next += mapping->end - mapping->start;

@@ -1,4 +1,6 @@
 /* Part of tty.c. A process that leads no session gets its terminal only by fork, so the leader must have it first. */
+#include <sys/syscall.h>
+#include <sys/wait.h>
 
 static int open_any_master(void *unused, int flags)
 {

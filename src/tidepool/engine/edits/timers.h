@@ -45,15 +45,27 @@ static int name_its_thread(struct pstree_item *item, struct vm_area_list *vmas, 
 	return failed;
 }
 
+static bool has_ended(int task)
+{
+	return task && getpgid(task) < 0;
+}
+
 static int read_timers_early(struct pstree_item *item, struct vm_area_list *vmas, struct proc_posix_timers_stat *listed)
 {
 	struct early_timer *next = early_timers = xrealloc(early_timers, (listed->timer_n + 1) * sizeof(*next));
 	struct proc_posix_timer *timer;
 	int pid = item->pid->real;
 
-	list_for_each_entry(timer, &listed->timers, list)
-		if (timer->spt.clock_id == OWN_THREADS_CLOCK && item->nr_threads > 1 && name_its_thread(item, vmas, &timer->spt))
+	list_for_each_entry(timer, &listed->timers, list) {
+		struct str_posix_timer *it = &timer->spt;
+
+		if (it->clock_id < 0 && has_ended(~it->clock_id / 8)) /* so it can never fire */
+			it->clock_id = CLOCK_MONOTONIC, it->it_sigev_notify = SIGEV_NONE;
+		if (it->it_sigev_notify == SIGEV_THREAD_ID && has_ended(it->notify_thread_id)) /* or never be heard */
+			it->it_sigev_notify = SIGEV_NONE;
+		if (it->clock_id == OWN_THREADS_CLOCK && item->nr_threads > 1 && name_its_thread(item, vmas, it))
 			return -1;
+	}
 	if (!next || (next->id = ITIMER_REAL, read_timer(pid, vmas, __NR_getitimer, next)))
 		return -1;
 	list_for_each_entry(timer, &listed->timers, list)

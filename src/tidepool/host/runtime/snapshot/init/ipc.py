@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import struct
 
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
@@ -10,7 +11,8 @@ from tidepool.host.runtime.snapshot.init.privileges import checked, hide
 from tidepool.host.runtime.snapshot.layout import HIDDEN_SCRATCH
 
 _CREATE_NEW = 0o13000  # with no memory reserved, as it may be larger than this host's
-_REMOVED, _REMOVE = 0o1000, 0
+_REMOVED, _REMOVE, _SET, _GET = 0o1000, 0, 1, 2
+_MODE = 20  # its place in a segment's status
 # The kernel shows nobody what it must undo to a semaphore when a process ends.
 _DECLINED = {"sem": "System V semaphores", "msg": "System V message queues"}
 
@@ -39,13 +41,16 @@ class Ipc(Part):
         ]
 
     def prepare(self, image: str, record: "list[list[int]]") -> None:
-        for key, number, mode, size in record:
+        for key, number, _, size in record:
             write("/proc/sys/kernel/shm_next_id", int(number))
-            if checked(libc.shmget(int(key), ctypes.c_size_t(size), _CREATE_NEW | mode & 0o777)) != number:
+            if checked(libc.shmget(int(key), ctypes.c_size_t(size), _CREATE_NEW | 0o700)) != number:
                 raise OSError(f"shared segment {number} got another id")
 
     def restore(self, job: Job, record: "list[list[int]]") -> None:
         for _, number, mode, _ in record:
+            checked(libc.shmctl(int(number), _GET, status := ctypes.create_string_buffer(112)))
+            struct.pack_into("H", status, _MODE, mode & 0o777)
+            checked(libc.shmctl(int(number), _SET, status))
             if mode & _REMOVED:
                 checked(libc.shmctl(int(number), _REMOVE, None))
 

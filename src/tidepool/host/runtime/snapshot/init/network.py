@@ -23,6 +23,7 @@ _KINDS = {
 }
 _ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 6, 7, 10
 _TCP_REPAIR, _SIOCUNIXFILE, _SIOCOUTQ = 19, 0x89E0, 0x5411
+_SET_OWNER, _GET_OWNER = 15, 16
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
 _GROUPS_OF_ALL = {"010000E0", *(f"ff0{scope}{1:028x}" for scope in (1, 2))}
@@ -38,6 +39,7 @@ class Network(Part):
         self._queues: dict[str, datagrams.Queue] = {}
         self._have_empty: set[int] = set()  # the sockets in whose queues an empty message has been seen
         self._options: list[list[tuple[int, int, str]]] = []
+        self._owners: list[tuple[int, str]] = []  # those that are single threads
         self._errors: list[tuple[int, int]] = []
         self._usual_buffers: dict[str, str] = {}
 
@@ -65,6 +67,10 @@ class Network(Part):
                 if bound[0] == "/" and not path.endswith(DELETED) and os.path.realpath(bound) != path:
                     raise lasting(f"{name} has a socket that was moved from {bound}")
         self._options = [socket_options.changed(each) for _, each in sockets]
+        owners = (fcntl.fcntl(each.fileno(), _GET_OWNER, bytes(8)) for _, each in sockets)
+        self._owners = [
+            (at, owner.hex()) for at, owner in enumerate(owners) if any(owner) and not any(owner[:4])
+        ]
         self._errors = [
             (at, socket_errors.pending(each))
             for at, (_, each) in enumerate(sockets)
@@ -104,6 +110,7 @@ class Network(Part):
             "times": note_times(self._folders),
             "queues": self._queues,
             "options": self._options,
+            "owners": self._owners,
             "errors": self._errors,
         }
 
@@ -142,6 +149,8 @@ def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, An
             each.setsockopt(_TCP, _TCP_REPAIR, 1)
             each.setsockopt(_TCP, _TCP_REPAIR, 0)
             each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
+    for at, owner in record.get("owners", ()):
+        fcntl.fcntl(sockets[at][1].fileno(), _SET_OWNER, bytes.fromhex(owner))
     for at, error in record.get("errors", ()):
         socket_errors.bring_about(sockets[at][1], error)
 

@@ -1,0 +1,19 @@
+# 4114: Uncommon states were called saved, and restored nowhere
+
+State: fixed. Two states are declined.
+
+Found by independent testing of snapshots and programs, and with outside programs.
+
+| State | Cause | Fix |
+|---|---|---|
+| A sealed memfd that is mapped | The seal is refused if a mapping could be made writable. | It is mapped through a read-only descriptor. |
+| `PR_SET_KEEPCAPS` | CRIU sets all secure bits at once, which needs privilege. | That bit is set by itself. |
+| A read-only System V segment | It could not be filled. | It gets its mode last. |
+| A timer that is aimed at an ended thread, or counts an ended process's time | The kernel makes no such timer. | It comes back as one that notifies nobody. Setting the second kind then succeeds, where it had failed. |
+| A socket that a thread owns | Threads are made after files. | Process 1 sets the owner afterwards. |
+| A terminal whose foreground group has ended | No process has that number. | A child takes it for a moment. |
+| A watch on a link, and a sparse segment | | Mended with 4217 and 4104. |
+
+The rehearsal (4101) declines an open `fdinfo` of a closed descriptor, and a reservation of addresses that covers the shim's. No restore of those has been tried.
+
+Tests: tests/snapshot/test_once_unrestorable.py.

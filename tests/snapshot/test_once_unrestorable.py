@@ -1,0 +1,64 @@
+"""States that CRIU saves, and by itself cannot make again."""
+
+# ruff: noqa: E501
+import pytest
+
+from tests.snapshot.test_shared_state import PROGRAM
+from tidepool.host.runtime.interface import Declined
+
+CASES = {
+    "a sealed memfd that is mapped": """
+os.write(file := os.memfd_create("x", os.MFD_ALLOW_SEALING), b"a" * P); fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)
+at = libc.mmap(None, P, 1, 1, file, L(0)); move(); move()  # which fails before Linux 6.7
+assert fcntl.fcntl(file, fcntl.F_GET_SEALS) == fcntl.F_SEAL_WRITE and (at == -1 or (get(at, 1) == b"a" and libc.mprotect(L(at), P, 3)))
+""",
+    "40,000 mappings with content": """
+first = new(40000 * 2 * P); places = range(first, first + 40000 * 2 * P, 2 * P)
+for at in places: put(at, b"%d" % at); libc.munmap(L(at + P), P)
+move(); assert all(get(at) == b"%d" % at for at in places)
+""",
+    "PR_SET_KEEPCAPS": "libc.prctl(8, 1, 0, 0, 0); move(); move(); assert libc.prctl(7, 0, 0, 0, 0) == 1",
+    "a read-only segment": """
+segment, status = libc.shmget(0, P, 0o1600), ctypes.c_buffer(200); put(at := libc.shmat(segment, None, 0), b"a"); libc.shmctl(segment, 2, status)
+struct.pack_into("H", status, 20, 0o400); libc.shmctl(segment, 1, status); move(); move(); put(at + 1, b"b")
+assert get(at, 2) == b"ab" and libc.shmat(segment, None, 0) == -1
+""",
+    "a timer that is aimed at an ended thread": """
+timer = ctypes.c_int(); (other := threading.Thread(target=lambda: libc.syscall(222, 1, struct.pack("qiii44x", 0, 14, 4, threading.get_native_id()), ctypes.byref(timer)))).start()
+while len(os.listdir("/proc/self/task")) > 1: time.sleep(0.01)
+move(); move(); libc.syscall(223, timer, 0, struct.pack("4q", 0, 0, 0, 1), None); time.sleep(0.05); assert not libc.syscall(226, timer)
+""",
+    "a timer on an ended child's clock": """
+child, timer = subprocess.Popen("cat", stdin=-1), ctypes.c_int(); assert not libc.syscall(222, ~child.pid * 8 | 2, None, ctypes.byref(timer))
+child.communicate(); move(); move(); assert not libc.syscall(226, timer)
+""",
+    "a socket that a thread owns": """
+(other := threading.Thread(target=signal.pause, daemon=True)).start(); a, b = socket.socketpair(); fcntl.fcntl(a, 15, owner := struct.pack("ii", 0, other.native_id))
+move(); move(); assert fcntl.fcntl(a, 16, bytes(8)) == owner
+""",
+    "a terminal whose foreground group has ended": """
+import termios
+def lead(): os.setsid(); fcntl.ioctl(slave, termios.TIOCSCTTY, 0); signal.signal(signal.SIGTTOU, signal.SIG_IGN); in_child(lambda: os.setpgrp() or os.tcsetpgrp(slave, os.getpid()) or 0); return os.tcgetpgrp(slave)
+master, slave = os.openpty(); worker(lead, lambda group: os.tcgetpgrp(slave) == group != os.getpid()); move(); move(); join()
+""",
+    "a group whose leader has left it": """
+worker(); worker(); a, b = workers; os.setpgid(a, a); os.setpgid(b, a); os.setpgid(a, os.getpgrp()); move(); move()
+assert (os.getpgid(a), os.getpgid(b)) == (os.getpgrp(), a); join()
+""",
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+async def test_it_comes_back(moved, case):
+    await moved(PROGRAM + CASES[case])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Declined, reason="4113: a restore needs a passing parent for each daemon"
+)
+async def test_hundreds_of_daemons_are_saved(start):
+    job = await start(
+        "for n in $(seq 560); do setsid sh -c 'sleep 999 &'; done; touch waiting; sleep 999", memory=2 << 30
+    )
+    assert await job.at_move()
+    await job.rehearse()
