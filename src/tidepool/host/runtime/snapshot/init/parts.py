@@ -1,11 +1,13 @@
 """All that process 1 guards, saves and puts back. Each step goes through them in this order."""
 
+from tidepool.host.runtime.snapshot.init.client_names import ClientNames
 from tidepool.host.runtime.snapshot.init.confinement import Confinement
 from tidepool.host.runtime.snapshot.init.holdings import Holdings
 from tidepool.host.runtime.snapshot.init.ipc import Ipc
 from tidepool.host.runtime.snapshot.init.locks import MappedLocks
 from tidepool.host.runtime.snapshot.init.nameless import Nameless
 from tidepool.host.runtime.snapshot.init.network import Network
+from tidepool.host.runtime.snapshot.init.next_ids import NextIds
 from tidepool.host.runtime.snapshot.init.part import Part
 from tidepool.host.runtime.snapshot.init.tails import Tails
 from tidepool.host.runtime.snapshot.init.tasks import Parents, Tasks, TimerSlack
@@ -21,7 +23,9 @@ def all_parts(oom_score: int, nice: int) -> "list[Part]":
         Confinement(oom_score, nice),
         Holdings(),
         Terminals(),
+        NextIds(),
         Ipc(),
+        ClientNames(),
         Network(),
         Nameless(),
         Watches(),

@@ -17,6 +17,9 @@ _TRIES_AND_ROUND_TRIP = struct.Struct("2xH64xI")  # in TCP_INFO
 
 def pending(each: _socket.socket) -> int:
     """Of a socket that has one. 0 if it cannot be told."""
+    if each.family == _socket.AF_UNIX and each.type != _socket.SOCK_DGRAM:  # its peer left bytes unread
+        can_be_copied = each.type == _socket.SOCK_STREAM or not unread(each.fileno())
+        return errno.ECONNRESET if can_be_copied else 0
     if each.family not in _QUEUES_ERRORS or any(each.getsockopt(*at) for at in _QUEUES_ERRORS[each.family]):
         return 0
     if each.proto == _socket.IPPROTO_UDP:  # the sandbox has only its loopback
@@ -29,6 +32,9 @@ def pending(each: _socket.socket) -> int:
 
 
 def bring_about(each: _socket.socket, error: int) -> None:
+    if each.family == _socket.AF_UNIX:  # see engine/edits/resets.toml
+        _await(each, select.POLLERR)
+        return
     other = _socket.socket(each.family, each.type)
     try:
         other.bind((each.getsockname()[0], 0))

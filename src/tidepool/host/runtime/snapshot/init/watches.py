@@ -12,7 +12,7 @@ _ONE_SHOT = 1 << 31  # which a restore might use up
 
 class Watches(Part):
     def check(self, job: Job) -> None:
-        for name, each in _queues(job):
+        for name, each in queues(job):
             for watch in read(f"/proc/{each.pid}/fdinfo/{each.number}").split(" mask:")[1:]:
                 if (mask := int(watch.split()[0], 16)) & _READING_EVENTS:
                     raise lasting(f"{name} watches for files being opened or read")
@@ -24,12 +24,12 @@ class Watches(Part):
 
     def restore(self, job: Job, record: None) -> None:
         """It follows the parts that make deleted files again and put times back."""
-        for _, each in _queues(job):
+        for _, each in queues(job):
             with Borrowed(each) as number:
                 while size := unread(number):
                     os.read(number, size)
 
 
-def _queues(job: Job) -> "list[tuple[str, Descriptor]]":
+def queues(job: Job) -> "list[tuple[str, Descriptor]]":
     held = ((process.name, each) for process in job.processes for each in process.descriptors)
     return [(name, each) for name, each in held if each.target == "anon_inode:inotify"]

@@ -1,0 +1,28 @@
+"""Random states are rehearsed, restored and resumed. TIDEPOOL_TEST_STATES=100-1100 picks seeds."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from tidepool.model.job import Cause, Outcome
+
+INPUTS = {"states.py": Path(__file__).with_name("random_states.py").read_text()}
+SEEDS = range(*map(int, os.environ.get("TIDEPOOL_TEST_STATES", "0-24").split("-")))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_a_random_state_resumes_as_if_it_had_never_moved(start, seed):
+    plain, moved = [await start(("python3", "states.py", str(seed)), inputs=INPUTS) for _ in range(2)]
+    while await plain.at_move():
+        plain.go_on()
+    wanted = await plain.finish()
+    assert (wanted.outcome, wanted.stderr) == (Outcome(Cause.EXITED, 0), "")
+    while await moved.at_move():
+        await moved.rehearse()
+        await moved.restore(await moved.save())
+        moved.go_on()
+    got = await moved.finish()
+    assert (got.outcome, got.stderr, moved.saves) == (wanted.outcome, "", 2)
+    assert got.stdout.splitlines() == wanted.stdout.splitlines()
+    assert got.files == wanted.files
