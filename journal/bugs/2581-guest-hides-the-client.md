@@ -1,6 +1,6 @@
 # 2581: a job could not import a Tidepool that was among its software
 
-State: fixed in the sandbox. A VM still sees only `tidepool.guest`.
+State: fixed.
 
 **Found by** running the Snakemake example from a conda environment. Every job failed as Snakemake loaded its plugins.
 The tests had passed, because their venv only pointed at the checkout, so a job saw no plugin at all.
@@ -9,4 +9,4 @@ The tests had passed, because their venv only pointed at the checkout, so a job 
 
 **Fix.** That package also looks in the rest of the path.
 
-**Test.** `tests/cli/test_snakemake.py`, whose venv now holds a copy, as pip would make.
+**Test.** `tests/cli/test_snakemake.py`, whose venv now holds a copy, as pip would make. For VMs, `tests/vm/test_vm_files_on_the_host.py`.

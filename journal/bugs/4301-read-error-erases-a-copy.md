@@ -19,3 +19,6 @@ the start by 1.1 s.
 
 **Test.** `tests/checkpoint/test_passing_read_errors.py` fails each read in turn.
 `test_a_copy_that_met_an_io_error_is_kept_and_served_without_a_restart` runs whole agents.
+
+**Elsewhere.** `os.path.lexists` answers "no" to any error. So a read error could give a VM no results, and leave a folder unemptied. Both now
+raise it. `test_results_that_cannot_be_read_are_not_taken_for_none` shows the first.

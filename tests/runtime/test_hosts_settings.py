@@ -14,13 +14,16 @@ from tidepool.model.job import Cause, Outcome
 async def test_a_job_has_neither_the_soft_limits_nor_the_umask_of_its_agent(start):
     limits, umask = resource.getrlimit(resource.RLIMIT_FSIZE), os.umask(0o002)
     resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, limits[1]))
+    stack = resource.getrlimit(resource.RLIMIT_STACK)
+    resource.setrlimit(resource.RLIMIT_STACK, (4 << 20, stack[1]))
     try:
-        job = await start("ulimit -f; umask")
+        job = await start("ulimit -f; ulimit -s; umask")
         await job.finish()
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        resource.setrlimit(resource.RLIMIT_STACK, stack)
         os.umask(umask)
-    assert job.stdout.split() == ["unlimited", "0022"]
+    assert job.stdout.split() == ["unlimited", "8192", "0022"]
 
 
 async def test_a_host_with_a_hard_limit_takes_no_jobs(tmp_path, monkeypatch):

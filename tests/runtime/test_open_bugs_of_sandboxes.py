@@ -1,5 +1,6 @@
 """What the README's known issues say of a job's sandbox. Each test asserts the right behaviour."""
 
+import fcntl
 import os
 import secrets
 import subprocess
@@ -49,3 +50,12 @@ async def test_a_jobs_arguments_are_hidden_on_a_host_that_is_no_service(start):
     files = [f"/proc/{pid}/cmdline" for pid in process_tree.tree(job.sandbox._init())]
     seen = subprocess.run(["cat", *files], capture_output=True, cwd="/", **stranger)
     assert word.encode() not in seen.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="5302: the host's own files are shared")
+async def test_a_job_meets_no_other_lock_on_a_file_of_the_host(start):
+    with open("/usr/bin/tsort") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        job = await start("flock -n /usr/bin/tsort echo alone")
+        await job.finish()
+    assert job.stdout == "alone\n"

@@ -44,9 +44,18 @@ def walk(top: Path, max_entries: int) -> Generator[tuple[int, int, bytes, os.sta
                 cursor.leave()
 
 
+def is_there(path: Path) -> bool:
+    """`os.path.lexists` would take a read error for "no"."""
+    try:
+        path.lstat()
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
+
+
 def remove_tree(top: Path) -> None:
     """Removes a directory, if it is there, however deep or unreadable a job has made it."""
-    if not os.path.lexists(top):
+    if not is_there(top):
         return
     with Cursor(top, stat.S_IRWXU) as cursor:
         pending = [_remove_files(cursor.descriptor)]
@@ -63,7 +72,7 @@ def remove_tree(top: Path) -> None:
 
 def throw_away(top: Path, trash: Path) -> None:
     """Moves a directory, if it is there, into `trash`. That takes no time, however full it is."""
-    if os.path.lexists(top):
+    if is_there(top):
         try:
             trash.mkdir(0o700, exist_ok=True)
             top.rename(tempfile.mkdtemp(dir=trash))

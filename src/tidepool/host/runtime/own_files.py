@@ -25,6 +25,8 @@ class Ours:
 sys.meta_path.insert(0, Ours)
 __import__(name)
 sys.modules[name].main(*order)"""
+# The package around `tidepool.guest`. It must not hide a Tidepool that is among the job's software.
+OPEN_PACKAGE = b"import sys\n__path__ += [p + '/tidepool' for p in sys.path]\n"
 
 
 @cache

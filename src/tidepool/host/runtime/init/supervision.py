@@ -30,6 +30,7 @@ REQUEST = signal.SIGUSR2  # from the agent, once it has sent one
 AWAITED = {signal.SIGCHLD, FINISH, REQUEST, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
 STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS = 0.5, 2.0  # of the run, if nothing else would notice
+USUAL_STACK_BYTES = 8 << 20
 FIRST_VICTIM = 1000  # the highest oom_score_adj
 SEGMENTS = "/proc/sysvipc/shm"
 PR_SET_DUMPABLE = 4
@@ -84,6 +85,11 @@ def confine_and_wait(max_processes: int, memory: int) -> bool:
         resource.setrlimit(limit, (0, 0))
     for limit in (resource.RLIMIT_FSIZE, resource.RLIMIT_CPU, resource.RLIMIT_AS, resource.RLIMIT_DATA):
         resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)  # a host with a hard one takes no jobs
+    stack, most = resource.getrlimit(resource.RLIMIT_STACK)
+    if 0 <= stack < USUAL_STACK_BYTES:
+        resource.setrlimit(
+            resource.RLIMIT_STACK, (USUAL_STACK_BYTES if most < 0 else min(USUAL_STACK_BYTES, most), most)
+        )
     os.umask(0o022)
     os.setpgid(0, 0)  # `kill 0` must not reach bubblewrap, which is outside
     signal.pthread_sigmask(signal.SIG_BLOCK, AWAITED)  # for `watch` to take

@@ -23,7 +23,7 @@ def contents() -> dict[str, bytes]:
     """By their paths in /run/tidepool."""
     return {
         "init.py": _INIT,
-        "python/tidepool/__init__.py": b"",
+        "python/tidepool/__init__.py": own_files.OPEN_PACKAGE,
         "python/tidepool/guest.py": own_files.read("tidepool", "guest.py"),
         "own/tidepool/__init__.py": b"",
     } | {

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+from tidepool.checkpoint.tree import is_there
 from tidepool.host.runtime.interface import Launch, Sandbox
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.runtime.vm import qemu, self_test
@@ -61,7 +62,7 @@ class VmRuntime:
     async def job_files(self, launch: Launch) -> AsyncIterator[Path]:
         """A guest that was cut short left its files on its disk, which only another guest may read."""
         results = launch.directory / "results"
-        if not _is_folder(results) and os.path.lexists(launch.directory / "parcel"):
+        if not _is_folder(results) and is_there(launch.directory / "parcel"):
             await self._salvage(launch)
         if _is_folder(results):
             yield results
@@ -99,4 +100,4 @@ def _kvm_obstacle(flavour: Flavour) -> str:
 
 
 def _is_folder(path: Path) -> bool:
-    return os.path.lexists(path) and stat.S_ISDIR(path.lstat().st_mode)
+    return is_there(path) and stat.S_ISDIR(path.lstat().st_mode)
