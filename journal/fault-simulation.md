@@ -175,3 +175,7 @@ Then 1,592 ran once each on the code of cfcf2fd4, which was 176 hours of pool ti
 |---|---|---|
 | 72000043 | The duty to save | Open: [2781](bugs/2781-saves-wait-for-a-copy-coming-home.md). Saves waited over 130 s for a whole copy to come home across a full uplink. |
 | 72000316 | Rule 5 | Open: [3053](bugs/3053-a-late-order-deletes-a-named-copy.md) |
+
+## Fresh seeds after 0.5.0
+
+Seed 93003117, with `--snapshots --streams --dear-writes --upkeep`, was the check's fault. It counted a lab as able to run a job, though its one suitable host had been stopped before it ever greeted a controller.

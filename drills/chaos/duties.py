@@ -5,6 +5,7 @@ What is possible is read from the machines themselves, and not from anything tha
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from math import inf
 from typing import NamedTuple
 
 from drills.chaos import audit
@@ -85,6 +86,13 @@ class Duties:
             run = runs[record.id]
             if record in unplaced and not record.faults:
                 yield from self._unplaced(record, specs[record.id], run, idle, hosts)
+            if (
+                run
+                and run.is_executing
+                and run.lacks_disk_until == inf
+                and audit.outgrew_its_host(world, run)
+            ):
+                yield from self._outgrown(record, specs[record.id], run, idle)
             if record.saved:
                 yield from self._unrepaired(record, run, hosts)
             if (
@@ -118,6 +126,18 @@ class Duties:
     ) -> Iterator[Duty]:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
+        yield from self._could_start(record, spec, run, idle)
+
+    def _outgrown(self, record: JobRecord, spec: JobSpec, run: Run, idle: list[Machine]) -> Iterator[Duty]:
+        larger = [
+            each for each in idle if each.desktop.offer.total.disk > record.needs.disk + run.program.size
+        ]
+        if not (record.faults or run.machine.declines):
+            yield from self._could_start(record, spec, run, larger)
+
+    def _could_start(
+        self, record: JobRecord, spec: JobSpec, run: Run | None, idle: list[Machine]
+    ) -> Iterator[Duty]:
         keepers, sending = self._keepers(record), self._busy_with_first_copies()
         for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)

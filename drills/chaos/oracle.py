@@ -466,7 +466,20 @@ class Oracle:
             )
         elif self.hosts_are_sound and run.is_executing and new.reason_code != Cause.OVER_QUOTA:
             asked = submission_of(job) in self.stopped_by_owner
-            require(asked and not new.runner, "rule 13", f"{job} was healthy, and was taken from its host")
+            require(
+                (asked and not new.runner) or self._needed_more_disk(run, new),
+                "rule 13",
+                f"{job} was healthy, and was taken from its host",
+            )
+
+    def _needed_more_disk(self, run: Run, new: JobRecord) -> bool:
+        """Its snapshots really found no room, and its next host lends more."""
+        if new.runner is None or run.lacks_disk_until < self._world.clock.now - FAR_NOTICE_SECONDS:
+            return False
+        return (
+            self.runs[new.runner.ticket].machine.desktop.offer.total.disk
+            > run.machine.desktop.offer.total.disk
+        )
 
     def _is_its_fault(self, run: Run) -> bool:
         if run.fate is None or run.fate == Outcome(Cause.EXITED, 0):
@@ -495,7 +508,7 @@ class Oracle:
             """It has come to suit the job, and has not told the pool so, or only just."""
             greetings, lately = self._greetings[host.node], self._world.clock.now - FAR_NOTICE_SECONDS
             settled = sum(at < lately for at, _ in greetings)
-            return not all(suits(told) for _, told in greetings[max(settled - 1, 0) :])
+            return not greetings or not all(suits(told) for _, told in greetings[max(settled - 1, 0) :])
 
         machines = (each for each in self._world.machines.values() if not each.is_revoked)
         possible = {each.desktop.lab for each in machines if suits(each.desktop) and not is_news(each)}

@@ -22,6 +22,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.platforms import ANYWHERE
+from tidepool.model.reasons import LENT_ROOM
 from tidepool.model.spec import Bundle
 
 PAUSE_SECONDS = 0.01
@@ -198,7 +199,9 @@ class Worker:
         has_room = self._has_room_to_capture()
         if self._order.spec.snapshots:
             run.lacks_disk_until = min(run.lacks_disk_until, self._world.clock.now) if has_room else inf
-        if overtaken or not has_room:
+        if not has_room:
+            return agent.tell(events.CaptureFailed(*self._names, f"It does not fit in the disk {LENT_ROOM}"))
+        if overtaken:
             return agent.tell(events.CaptureFailed(*self._names))
         output, receipts = await self._upload(order.epoch, lines, order.committed)
         platform = (ANYWHERE if self._answers_at_once else None) if order.end else run.platform

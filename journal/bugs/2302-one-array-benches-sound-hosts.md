@@ -1,6 +1,6 @@
 # 2302: one array benched sound hosts for everyone
 
-State: fixed.
+State: fixed where most labs lack the program.
 
 **Found by** independent testing.
 
@@ -16,6 +16,9 @@ In the simulator, that took 388 host-seconds on the bench to none.
 
 **Cost.** The bench had also spared the array. On that real pool, 17 of its 300 jobs had failed after a minute, with most still queued. With this change, 270 failed within 35 s. Such an array needs a label.
 
-**Limit.** Hosts can be benched for the first moments, until the evidence is in, and for longer if a quarter of the labs or more have the program. The rest then look just like broken labs.
-
 **Test.** `tests/site/test_site_rare_needs.py`.
+
+**One lab of four** still benched the other three, as independent testing of 0.5.0 showed. The blame is now taken back once an array has failed in three labs, and in more than it has worked in.
+On that real pool no host was then benched, and 171 of its 200 jobs failed. Before, they waited for the one lab.
+
+**Limit.** Hosts can be benched for the first moments, and for longer if half of the labs have the program, or all but two. The rest then look just like broken labs.

@@ -1,13 +1,11 @@
 # 2758: a job stays on a host that has no room for its snapshot
 
-State: open. It costs time only if that host is lost, and `status` says that the work is at risk.
+State: fixed, if a larger host has a slot before an hour is at risk.
 
 **Found by** taking back the 128 MiB that simulated hosts were given for snapshots in [2600](2600-small-disks-pass-over-a-snapshot.md). Real runners have that much, but no simulated state exceeds 96 MiB, so no snapshot could lack room any more.
-Without it, 414028 failed, of seeds 414020 to 414059 with `--streams --crowd --snapshots`. The two seeds that had led to the change passed. It has not been seen on a real pool.
+Without it, 414028 failed, of seeds 414020 to 414059 with `--streams --crowd --snapshots`. The two seeds that had led to the change passed.
 
 **Cause.** A job may start on a host that lends less disk than its `disk` and `memory` together, since most jobs use little of either. If it then fills its memory, and the host lends no more, its snapshot fits nowhere. It cannot move, since a move begins with a save.
-
-**Not tried.** Refusing such hosts would idle them for the many jobs that fit. A snapshot could take the unused part of its job's `disk`, or the job could go back to its last checkpoint on a larger host.
 
 **The simulation** again holds no snapshot in memory. It excuses an unsaved job only if its `disk` and its state together are all that the host lends. So it still objects if copies or other jobs take the room.
 
@@ -16,4 +14,9 @@ It did, in 2 of 500 fresh seeds with `--networks --snapshots --streams --crowd`.
 **That part is fixed.** If a snapshot fails on a host that reports no free disk, other jobs' copies leave, as they do for a job that waits to start. So does the job's own. Each goes only once two other labs have it, so one with nowhere to go stays.
 The controller cannot tell why a snapshot failed, so it may move copies in vain. The simulation's check of surplus copies now accepts this reason, but only where a snapshot really found no room.
 
-**Tests.** That part's are in `tests/site/test_site_room.py`. The rest is an expected failure in `tests/site/test_site_open_bugs.py`, whose state would not fit with the 128 MiB either.
+**Fix of the rest.** After a minute of snapshots that do not fit, the job goes back to its checkpoint, or its start, on a host that lends more disk. On a real pool, a job of 450 MB on a host that lent 300 MB was moved and saved.
+The simulation now demands that move wherever a large enough host is idle, and accepts it only where a snapshot really found no room.
+
+**Cost.** Up to an hour of work is done again. A job with more at risk stays, unsaved, as it does if no host is larger.
+
+**Tests.** `tests/site/test_site_room.py` and `tests/site/test_site_second_choices.py`.

@@ -1,6 +1,6 @@
 # 2781: saves wait while a whole copy comes home across a thin uplink
 
-State: open. It costs time only if the runner is lost meanwhile.
+State: fixed.
 
 **Found by** `python -m drills.chaos --seeds 422083 --streams --crowd --snapshots`: a job that asked for a save every 10 s had none for 130 s.
 
@@ -12,4 +12,8 @@ And a capture that is due at once is ordered before the swap. A fix needs all th
 **Tried again,** with the swap put off until a whole capture is in hand. The near holder then got it from the runner. But a whole capture is also booked as a whole copy to the far holder that stays, so the test's save still took over 130 s.
 Not swapping would end the wait, but every later restore would then wait as long for the uplink. What is left is to fill the near host in the background, and swap only then. That transfer would have to outlast the saves that are made meanwhile.
 
-**Test.** An expected failure in `tests/site/test_site_open_bugs.py`.
+**Fix.** The second attempt, with the far holder's part booked at the size of the job's last delta. If a whole capture fails, the holder is swapped at once, as before.
+
+**Cost.** One whole capture.
+
+**Test.** `tests/site/test_site_second_choices.py`.

@@ -1,6 +1,6 @@
 # 2782: the budget for writes adds to the delay of saves that a link slows
 
-State: open. It costs time only.
+State: fixed.
 
 **Found by** a stricter test of `checkpoint_every`. A job of 500 MB asks for a save every 2 s, which its link can't carry. In 150 simulated seconds it gets 30 saves where writes are free, and 22 where they are dear. At 2,000 MB it gets 12 and 8 in 200 s. `status` says that saves are late, but names only the link. Where the link keeps up, the counts agree within 2%.
 
@@ -8,6 +8,8 @@ State: open. It costs time only.
 
 **Tried.** A price of zero for the writes of such a job changed nothing.
 
-**Not tried.** Offering no far neighbour while a link makes asked saves late. It would take drafts from jobs behind thin links, so it needs the twin.
+**Fix.** No far neighbour is taken if its plan would put saves off beyond both `checkpoint_every` and what the link allows.
 
-**Test.** An expected failure in `tests/site/test_site_planned_stops.py`. The older test of the budget there passes even without the cap on `disk_pressure` in `Pacer._planner`, so nothing guards that cap.
+**Cost.** Such a job has no drafts on a far neighbour.
+
+**Test.** `test_the_budget_for_writes_does_not_add_to_the_delay_of_saves_that_a_link_slows`.

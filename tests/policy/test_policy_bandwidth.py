@@ -154,3 +154,13 @@ def test_behind_a_queue_small_transfers_go_slower_and_more_at_once():
     flows = [lab.scheduler.request(Flow([lab.link], 5 * MB, Priority.SAVE, n, lab.count)) for n in range(20)]
     lab.scheduler.grant()
     assert rates(*flows) == [10] * 10 + [0] * 10
+
+
+def test_a_restore_gets_half_of_a_link_that_transfers_of_every_size_are_using():
+    scheduler, link = LinkScheduler(Tuning()), Link("lab", 280e6)
+    for priority in (Priority.SAVE, Priority.FIRST_SAVE, Priority.REPAIR):
+        for size in (100, 500, 3000, 8000):
+            scheduler.request(Flow([link], size << 20, priority, 0.0))
+    restore = scheduler.request(Flow([link], 100 << 20, Priority.RESTORE, 1.0))
+    scheduler.grant()
+    assert restore.rate >= link.budget / 2

@@ -9,6 +9,7 @@ from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.config.fleet_file import CampusEntry
+from tidepool.model.fleet import CampusPlan
 
 TWO_CAMPUSES = (*grid("north", 3, 1), *grid("south", 3, 1))
 RELAYED, DIRECT = "two hosts met at a relay", "two hosts met directly"
@@ -212,3 +213,18 @@ def test_drafts_stop_going_by_relay_to_the_runners_own_lab_once_it_is_known_to_b
 def test_a_job_that_has_moved_to_another_campus_has_its_old_checkpoint_cross_once():
     result = run_seed(42001211, streams=True, crowd=True, snapshots=True, networks=True)
     assert not result.promise, result.how
+
+
+def test_a_controller_that_stands_in_keeps_to_the_budgets_of_its_relay_and_uplink():
+    plans = tuple(CampusPlan(name, uplink=4 * MIB, relay_link=2 * MIB) for name in ("north", "south"))
+    pool = pool_of(TWO_CAMPUSES, plans, nat=True, closed={each.lab for each in TWO_CAMPUSES})
+    jobs = [pool.saved_job(replace(LONG, size=8 * MIB, delta_size=8 * MIB), 300) for _ in range(4)]
+    pool.controllers["south-site"].process.kill()
+    pool.run(30)
+    states = [each.state for each in pool.controllers["north-site"].core._campuses.values()]
+    for _ in range(60):
+        pool.run(1)
+        assert sum(each.reach._relays["north"].link.granted for each in states) <= 2 * MIB
+        assert sum(each.fleet.uplink_of("north").inward.granted for each in states) <= 2 * MIB
+    for job in jobs:
+        pool.until_saved(job, 200)

@@ -172,7 +172,6 @@ def test_the_budget_for_writes_does_not_put_off_saves_that_the_owner_asked_for(a
     assert saves(100 * MIB) >= 0.9 * saves(2**50) > 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2782: drafts stand in for late saves")
 def test_the_budget_for_writes_does_not_add_to_the_delay_of_saves_that_a_link_slows():
     def saves(daily_writes):
         hosts = tuple(Desktop(f"h{n}", "north", f"lab{n}", 32, spare_disk=40_000 * MIB) for n in range(4))

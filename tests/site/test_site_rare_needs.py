@@ -10,7 +10,9 @@ from tidepool.model.job import Cause, Outcome
 
 
 @pytest.mark.parametrize("code", [1, 127])
-@pytest.mark.parametrize("shape", [(3, 2), (6, 1)], ids=["part of a lab", "a whole lab"])
+@pytest.mark.parametrize(
+    "shape", [(3, 2), (6, 1), (4, 1)], ids=["part of a lab", "a whole lab", "one of four"]
+)
 def test_an_array_that_works_on_one_host_does_not_keep_the_others_benched(endings, code, shape):
     pool = Pool(grid("north", *shape))
     endings.update({name: Outcome(Cause.EXITED, code) for name in pool.machines if name != "north-a1"})

@@ -86,3 +86,6 @@ def host_reason(code: str, words: str) -> str:
     if code or not words:
         return code
     return next((each for each, its in _WORDS.items() if words.startswith(its)), "")
+
+
+LENT_ROOM = "that this host lends."  # how every release ends the trouble of a capture that did not fit

@@ -34,6 +34,7 @@ class Priority(IntEnum):
 
 
 MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
+ALL_FLOORS_SHARE = 0.5  # of a link, at most, while a job stands still for it
 OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
@@ -109,14 +110,14 @@ class Flow:
 class _Traffic:
     """The flows that have a rate on one link, with the sums that every grant needs."""
 
-    __slots__ = ("bands", "fixed", "flowing", "moving", "spare")
+    __slots__ = ("bands", "fixed", "flowing", "moving", "restoring", "spare")
 
     def __init__(self) -> None:
         self.moving: dict[Flow, None] = {}
         self.flowing: list[Flow] = []  # those that have more than a trickle, by rank
         self.bands: dict[Band, int] = {}  # their rates
         self.fixed = 0
-        self.spare = 0  # of that priority
+        self.spare = self.restoring = 0  # of those priorities
 
     def count(self, flow: Flow, before: int, after: int, trickle: int) -> None:
         """A change of its rate."""
@@ -124,6 +125,8 @@ class _Traffic:
             self.fixed += after - before
         if flow.priority is Priority.SPARE:
             self.spare += after - before
+        elif flow.priority is Priority.RESTORE:
+            self.restoring += after - before
         before, after, band = before if before > trickle else 0, after if after > trickle else 0, flow.rank[0]
         self.bands[band] = self.bands.get(band, 0) + after - before
         if after and not before:
@@ -288,11 +291,13 @@ class LinkScheduler:
             self._wait_at(flow, None)
             return
         bottleneck, preemptions = None, self._preemptions.get(flow, 0)
+        floors: dict[Link, int] = {}  # fixed now, since taking from one link changes the bands of the next
         is_spare = flow.priority is Priority.SPARE
         for link in flow.links:
             room, traffic = int(link.budget - link.granted), self._traffic.get(link, _IDLE)
             if room < gain and preemptions < MOST_PREEMPTIONS:
-                for _, rate in self._victims(link, flow, gain):
+                floors[link] = self._floor(link, flow)
+                for _, rate in self._victims(link, flow, gain, floors[link]):
                     room += rate
             if flow.is_fixed:  # what they take cannot be taken back
                 room = min(room, int(link.budget * (1 - tuning.floor_share)) - traffic.fixed)
@@ -304,7 +309,7 @@ class LinkScheduler:
                     self._wait_at(flow, link)
                     return
         for link in flow.links:
-            for victim, rate in self._victims(link, flow, gain) if link.spare < gain else ():
+            for victim, rate in self._victims(link, flow, gain, floors[link]) if link.spare < gain else ():
                 self._set_rate(victim, victim.rate - rate)
                 self._wait_at(victim, link)
                 self._preemptions[flow] = preemptions + 1
@@ -319,10 +324,17 @@ class LinkScheduler:
             return tuning.shortest_transfer_seconds
         return max(tuning.shortest_transfer_seconds, min(queue, tuning.brief_seconds))
 
-    def _victims(self, link: Link, flow: Flow, wanted: int) -> list[tuple[Flow, int]]:
+    def _floor(self, link: Link, flow: Flow) -> int:
+        share, traffic = self._tuning.floor_share, self._traffic.get(link, _IDLE)
+        if flow.priority is Priority.RESTORE or traffic.restoring:
+            bands = 1 + sum(rate > 0 and band != flow.rank[0] for band, rate in traffic.bands.items())
+            share = min(share, ALL_FLOORS_SHARE / bands)
+        return int(link.budget * share)
+
+    def _victims(self, link: Link, flow: Flow, wanted: int, floor: int) -> list[tuple[Flow, int]]:
         """Who gives up how much, last in line first, for the flow to have that much more of the link."""
         tuning, rank, traffic = self._tuning, flow.rank, self._traffic.get(link, _IDLE)
-        floor, band, used = int(link.budget * tuning.floor_share), rank[0], traffic.bands
+        band, used = rank[0], traffic.bands
         found, victims = int(link.budget - link.granted), list[tuple[Flow, int]]()
         below_floor = 0 if flow.priority is Priority.SPARE else floor - used.get(band, 0) - found
         brief = 0.0 if flow.priority is Priority.RESTORE else tuning.brief_seconds

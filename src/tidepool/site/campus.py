@@ -121,6 +121,15 @@ class CampusCore:
         host = self.state.fleet.hosts.get(name)
         return host if host and host.local else None
 
+    def is_a_runner(self, host: Host, hello: Hello) -> bool:
+        """By the ledger's tickets, unlike the agent that is now connected under its name."""
+
+        def runs(holding: Holding) -> bool:
+            runner = job.record.runner if (job := self.state.jobs.get(holding.job)) else None
+            return bool(runner and holding.instance and holding.instance.ticket == runner.ticket)
+
+        return any(map(runs, hello.holdings)) and not any(map(runs, host.holdings.values()))
+
     def begin_grace(self, now: float, *, is_busy: bool) -> None:
         self.state.clock.now = now
         self.state.detector.begin_grace(is_busy=is_busy)
@@ -143,6 +152,16 @@ class CampusCore:
             state.dirty.update(dict.fromkeys(filter(self._transfers.of, state.jobs.values())))
         if posting.campus == state.fleet.campus and posting.relay_on:
             state.detector.is_off_campus = posting.relay_on != posting.campus
+
+    def take_shares(self, relay_on: CampusName, of_relay: float, of_uplink: float) -> None:
+        """Of its controller's relay, and of the uplink of the campus on which that stands."""
+        state, fleet = self.state, self.state.fleet
+        if (state.reach.relay_share, fleet.uplink_shares.get(relay_on, 1.0)) != (of_relay, of_uplink):
+            state.reach.relay_share = of_relay
+            fleet.share_uplink(relay_on, of_uplink)
+            self._gauge.lent = fleet.plans.uplink_budget(fleet.campus) - fleet.uplink.inward.budget
+            state.reach.refit()
+            state.links.refit()
 
     def reserve_for_ledger(self, rates: tuple[int, int]) -> None:
         self._gauge.reserve(rates)
@@ -311,7 +330,9 @@ class CampusCore:
         crossing = [state.jobs[job] for each in state.fleet.other_campuses.values() for job in each.expects]
         for job in leaving:
             self._reconcile(job)
-        self._reconciler.queue.offer_slots(self._reconcile, reversed(crossing))
+        self._reconciler.queue.offer_slots(
+            self._reconcile, [*reversed(crossing), *self._reconciler.queued_restores()]
+        )
 
     def _report(self, host: Host, report: JobReport, *, greeting: bool = False) -> None:
         state = self.state

@@ -41,6 +41,7 @@ from tidepool.policy.liveness import CHECK_SECONDS, Liveness
 from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
+from tidepool.site.relay_shares import RelayShares
 from tidepool.site.session import CONNECTED_AGAIN, LOST_WRITES, REPLACED, REVOKED, Connection, Session
 from tidepool.site.waiting_room import WaitingRoom, most_needed_first
 
@@ -99,6 +100,7 @@ class ControllerCore:
         self._sessions: dict[HostName, Session] = {}
         self._open: dict[Connection, Session] = {}
         self._room = WaitingRoom()
+        self._relay_shares = RelayShares()
         self._callers: set[HostName] = set()  # since the last check
         self._astray_at: dict[CampusName, float] = {}
         self._liveness = Liveness(now)
@@ -289,6 +291,7 @@ class ControllerCore:
         if now >= self._check_at:
             self._check(now)
         self._effects += [ToConnection(connection, Summons()) for connection in self._room.summon()]
+        self._relay_shares.divide(self._campuses, now)
         for name, campus in () if behind else self._campuses.items():
             campus.awaits_hellos = self._room.is_summoning
             mail = campus.drain(now, wall, turn())
@@ -412,7 +415,13 @@ class ControllerCore:
         if hello.generation > self._generations[campus]:
             return TurnAway(f"A later controller has been given {campus}. {LOST_WRITES}")
         earlier = self._sessions.get(host.name)
-        if earlier and earlier.is_open and host.in_touch and host.run != hello.run:
+        if (
+            earlier
+            and earlier.is_open
+            and host.in_touch
+            and host.run != hello.run
+            and not self._campuses[campus].is_a_runner(host, hello)
+        ):
             host.rival_copies.update((each.job, copy) for each in hello.holdings for copy in each.copies)
             host.rival_heard_at = now
             return self._turn_rival_away(earlier, now)

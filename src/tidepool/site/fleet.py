@@ -245,6 +245,7 @@ class Fleet:
         self.other_labs: list[Lab] = []
         self.other_campuses: dict[CampusName, Campus] = {}
         self._uplinks: dict[CampusName, Duplex] = {}
+        self.uplink_shares: dict[CampusName, float] = {}  # see relay_shares.py
         self.uplink = self.uplink_of(campus)
         self.has_broker = False
         self.restarts = inf  # when all this campus's hosts next do, on the controller's clock
@@ -288,7 +289,7 @@ class Fleet:
         self.writes.daily = plans.campus(self.campus).daily_writes
         self._broker_link.budget = self.server_budget(self.campus)
         for campus, uplink in self._uplinks.items():
-            uplink.set_budget(plans.uplink_budget(campus))
+            uplink.set_budget(plans.uplink_budget(campus) * self.uplink_shares.get(campus, 1.0))
         for lab in self.labs.values():
             self._set_lab_budget(lab)
             lab.power = plans.lab(lab.name).power
@@ -298,6 +299,10 @@ class Fleet:
         for host in changed:
             host.drained = not host.drained
         return changed
+
+    def share_uplink(self, campus: CampusName, share: float) -> None:
+        self.uplink_shares[campus] = share
+        self.uplink_of(campus).set_budget(self.plans.uplink_budget(campus) * share)
 
     def recount(self, host: Host) -> bool:
         """Bring the lab's totals up to date with the host, and say whether it has a slot free."""

@@ -103,6 +103,8 @@ class Run:
         self.late_moves = 0  # that were called off, since it came to this runner
         self.outgrew: Checkpoint | None = None  # it was stopped for the disk that this copy took of its own
         self.short_of_disk_since = inf
+        self.cramped_since = inf  # its runner has had no room for a snapshot
+        self.least_disk = 0  # of the move that it waits for
         self.clearing: dict[Host, float] = {}  # hosts from which copies are to leave for it, and since when
         self.needs_all_its_disk = False  # it was stopped for a part that something else had taken
         self.too_little_disk = 0  # a host that lent so much could not hold its files beside its software
@@ -113,6 +115,7 @@ class Run:
 
     def runner_changed(self, started_at: float | None) -> None:
         self.started_at = self._started_before = started_at
+        self.cramped_since = inf
         self.platform, self.reserved, self.slow_sharers = None, (), 0
         self.heard_at, self._is_heard, self.ran_at_most = -inf, False, inf
         self._may_have_paused, self._paused_seconds, self.freshness = False, inf, Freshness()
@@ -157,6 +160,7 @@ class SaveState:
         self.wanted_since: float | None = None  # when the next save was first begun, with whichever capture
         self.rescued_since: float | None = None  # when the runner went, if it has
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
+        self.comes_home = False  # a far holder is to be swapped, once a whole capture can serve the new one
         self.replica: Host | None = None  # on another campus; no save waits for it
         self.neighbour: Host | None = None  # takes drafts and is no holder; in the runner's lab, or another
         self.no_drafts_until = -inf  # since no peer had the memory for one

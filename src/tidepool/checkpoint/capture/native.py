@@ -11,6 +11,7 @@ from functools import cache
 from tidepool.checkpoint.capture.building import library
 from tidepool.checkpoint.errors import NoRoom
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.model.reasons import LENT_ROOM
 
 IN_FILE = 2**31
 SPARE_PAGES = 256
@@ -97,7 +98,7 @@ def check(error: int) -> None:
     if error == errno.ENODATA:
         raise OSError("A file changed while it was being read")
     if error == errno.EFBIG:
-        raise NoRoom("The checkpoint does not fit in the memory and disk that this host lends.")
+        raise NoRoom(f"The checkpoint does not fit in the memory and disk {LENT_ROOM}")
     if error:
         raise OSError(error, os.strerror(error))
 

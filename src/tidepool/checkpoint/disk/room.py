@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tidepool.checkpoint.errors import NoRoom
 from tidepool.model.ids import JobId
+from tidepool.model.reasons import LENT_ROOM
 
 SPARE_BYTES = 16 * 2**20  # left free on the disk, so that the owner and our own small writes still fit
 
@@ -82,7 +83,7 @@ class Room:
             more = reservation.spent + size - reservation.granted
             if more > 0:
                 if self._used(None) + more > self.limit:
-                    raise NoRoom(f"The copy does not fit in the {self.limit:,} bytes that this host lends.")
+                    raise NoRoom(f"The copy does not fit in the {self.limit:,} bytes {LENT_ROOM}")
                 promised = sum(other.granted - other.spent for other in self._reservations)
                 if disk and promised + more + SPARE_BYTES > disk.f_bavail * disk.f_frsize:
                     raise NoRoom("The disk is full. Free some space on it.")

@@ -16,6 +16,7 @@ class UplinkGauge:
         self._changed_at = -inf
         self._reserved: list[Flow] = []
         self.granted = (0, 0)  # bytes a second, out and in
+        self.lent = 0.0  # of each direction, to other campuses whose transfers are relayed here
         self.next_wake = inf
 
     def reserve(self, rates: tuple[int, int]) -> None:
@@ -39,6 +40,6 @@ class UplinkGauge:
 
     def _read(self, link: Link) -> int:
         if not link.granted:
-            return 0
+            return int(self.lent)
         rate = sum(flow.rate for flow in self._links.moving(link) if flow.bypasses_vault)
-        return int(ceil(rate / link.budget * STEPS) * link.budget / STEPS)
+        return int(self.lent + ceil(rate / link.budget * STEPS) * link.budget / STEPS)

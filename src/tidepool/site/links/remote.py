@@ -116,8 +116,9 @@ class RemoteBookings:
         reach.note_relayed(way)
         ours = [each for end in (way.source, way.target) if end.local for each in end.links]
         links = {link for each in ours for link in (each.outward, each.inward)}
-        if way.relay and way.relay.campus == fleet.campus:
-            links.add(way.relay.link)
+        if way.relay and way.relay is reach.own_relay:
+            uplink = fleet.uplink_of(way.relay.campus)
+            links |= {way.relay.link, uplink.outward, uplink.inward}
         return [link for link in reach.links(way) if link in links]
 
     def _stop(self, key: str) -> None:

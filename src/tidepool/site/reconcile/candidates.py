@@ -1,6 +1,7 @@
 """Makes a candidate for a job: a host with a slot and a verified directory. Every start takes this path."""
 
 from collections.abc import Callable
+from itertools import islice
 from math import inf
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from tidepool.model.reasons import HostReason, Reason, host_reason
 from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted, format_size
 from tidepool.policy.bandwidth import Priority
-from tidepool.site.fleet import Host
+from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Candidate, Job, RunPhase
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.transfers import Shipping, Transfers
@@ -27,6 +28,7 @@ from tidepool.site.services.health import doubled
 from tidepool.site.state import CampusState
 
 DISCARD_SECONDS = 0.2  # for a host to clear away a stray
+MOST_REOFFERED = 20  # queued restores at a time, since a controller is then at its busiest
 
 
 class Candidates:
@@ -37,6 +39,7 @@ class Candidates:
         self._placement = placement
         self._transfers = transfers
         self._inputs = inputs
+        self._fetching: dict[Job, None] = {}  # their candidates have lacked the copy
 
     def begin(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
@@ -225,6 +228,37 @@ class Candidates:
         )
         return self._pick(job, holders, 0.0, lambda host: not host.local) if has_slot else None
 
+    def queued(self) -> list[Job]:
+        """Some of the restores whose copies would come far sooner to a lab that has a free slot."""
+        self._fetching = {job: None for job in self._fetching if job.run.candidate}
+        labs = self._state.fleet.home_labs if self._fetching else ()
+        best = min(
+            (lab for lab in labs if lab.free),
+            key=lambda lab: (lab.link.inward.backlog_seconds, -lab.link.inward.budget),
+            default=None,
+        )
+        found = list(
+            islice((job for job in self._fetching if best and self._is_sooner_in(job, best)), MOST_REOFFERED)
+        )
+        for job in found:  # they take turns
+            self._fetching[job] = self._fetching.pop(job)
+        return found
+
+    def _is_sooner_in(self, job: Job, lab: Lab) -> bool:
+        host = job.run.candidate.host if job.run.candidate and job.run.phase is RunPhase.PREPARING else None
+        shipment = self._transfers.of(job).get(host) if host else None
+        if not (
+            host and shipment and shipment.bottleneck is host.lab.link.inward
+        ) or self._transfers.has_set_out(shipment):
+            return False
+        there = (lab.link.inward.owed_bytes + job.size) / lab.link.inward.budget
+        return 2 * there + self._state.tuning.recheck_seconds < host.lab.link.inward.backlog_seconds
+
+    def _sooner_in_another_lab(self, job: Job, holders: list[Host]) -> Host | None:
+        self._fetching.setdefault(job)
+        labs = {lab for lab in self._state.fleet.home_labs if lab.free and self._is_sooner_in(job, lab)}
+        return self._pick(job, holders, 0.0, lambda host: host.lab not in labs) if labs else None
+
     def _another_may_run(self, job: Job, failed: InstanceReport) -> bool:
         placement, runner = job.record.runner, self._state.runner_of(job)
         if placement is None or runner is None or placement.ticket == failed.ticket:
@@ -237,7 +271,9 @@ class Candidates:
         state, host, now = self._state, candidate.host, self._state.clock.now
         if state.health.avoids(job, host):
             self.abandon(job)
-        elif host not in holders and (near := self._sooner_at_home(job, host, holders)):
+        elif host not in holders and (
+            near := self._sooner_at_home(job, host, holders) or self._sooner_in_another_lab(job, holders)
+        ):
             self.abandon(job)
             self._book(job, near, holders)
         elif candidate.origin and host not in holders:

@@ -248,6 +248,13 @@ class Copies:
         size = (
             proposal.delta_size if saved and job.is_followed_by(target, saved.checkpoint) else proposal.size
         )
+        if (
+            proposal.base is None
+            and job.pace.holds_delta
+            and not target.local
+            and target.has_copy(job.id, job.record.checkpoint)
+        ):
+            size = min(size, job.pace.delta_size or size)  # a whole capture does not say how much has changed
         if draft and target.can_send(job.id, draft):
             size = proposal.step_size or size
         return self._ship(

@@ -39,7 +39,7 @@ def room_wanted(job: Job, host: Host, holders: list[Host]) -> Resources | None:
     if holders and not can_fetch(job, host, holders, host.offer.total.disk):
         return None
     whole = disk_to_restore(job, host, holders)
-    if whole > host.offer.total.disk:
+    if max(whole, job.run.least_disk) > host.offer.total.disk:
         return None
     return room_beside_copy(job, host, holders) if host in holders else replace(needs, disk=whole)
 

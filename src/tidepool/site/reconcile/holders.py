@@ -4,7 +4,7 @@ from tidepool.model.fleet import HostState
 from tidepool.model.job import Proposal
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.fleet import Host
-from tidepool.site.job import Job
+from tidepool.site.job import Job, RunPhase
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.placement.disk import (
     is_short_of_disk,
@@ -45,7 +45,7 @@ class Holders:
             state.clock.again_in(state.tuning.retry_seconds)
             if kept and self._would_waste_disk(job, kept[0]):
                 kept = []
-        elif save.capture is None and not self._transfers.of(job):
+        elif (save.capture is None or _can_come_home(job)) and not self._transfers.of(job):
             self._improve(job, runner, kept)
         elif state.detector.is_regathering():
             self._bring_home(job, runner, kept)
@@ -87,6 +87,7 @@ class Holders:
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
         state, placement = self._state, self._placement
+        job.save.comes_home = False
         needs_lender = state.lacks_exporter(job) and not any(map(job.may_export, kept))
         if needs_lender and self._swap_for_exporter(job, runner, kept):
             return
@@ -101,6 +102,9 @@ class Holders:
                 state.clock.again_in(state.tuning.recheck_seconds)
             others = kept[:index] + kept[index + 1 :]
             if better := placement.holder(job, runner, others, better_than=place):
+                if not (must_leave or job.save.capture) and self._would_wait_for_uplink(job, host, better):
+                    job.save.comes_home = True
+                    return
                 kept[index] = better
                 return
         is_steady = job.record.runner is not None and not (
@@ -109,6 +113,17 @@ class Holders:
         has_time = job.size / kept[0].links[0].inward.budget < job.pace.interval / 2
         if is_steady and has_time and not writes_are_dear(state) and self._lacks_free_slot(job, kept):
             kept[-1] = placement.holder_with_slot(job, runner, kept[:-1]) or kept[-1]
+
+    def _would_wait_for_uplink(self, job: Job, far: Host, near: Host) -> bool:
+        """Whether its saves would, since the runner holds only deltas and no copy is on this campus."""
+        saved = job.record.checkpoint
+        if not (saved and near.local and job.pace.holds_delta and job.run.phase is RunPhase.RUNNING):
+            return False
+        runner = self._state.runner_of(job)
+        if not (runner and (instance := job.instance_on(runner))) or instance.trouble:
+            return False  # it may have no room for a whole capture
+        is_at_home = any(host.local for host in self._state.holders(job, saved))
+        return not is_at_home and self._transfers.is_far_off(job, far, job.size)
 
     def _swap_for_exporter(self, job: Job, runner: Host | None, kept: list[Host]) -> bool:
         self._state.clock.again_in(self._state.tuning.recheck_seconds)
@@ -198,3 +213,7 @@ class Holders:
             host.holder_of[job.id] = runner.lab.name if runner else None
             self._state.watch(job, host)
         self._pacer.route(job, runner)
+
+
+def _can_come_home(job: Job) -> bool:
+    return job.save.comes_home and job.save.capture is not None and job.save.capture.proposal.base is None

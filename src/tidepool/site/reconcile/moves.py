@@ -4,13 +4,16 @@ from collections import Counter
 from math import inf
 from typing import NamedTuple
 
+from tidepool.model.fleet import fixed_disk
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.ids import CampusName
-from tidepool.model.reasons import GAVE_ITS_SLOT
+from tidepool.model.reasons import GAVE_ITS_SLOT, LENT_ROOM
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.services.health import doubled
 from tidepool.site.state import CampusState
+
+MOST_REDONE_SECONDS = 3600.0  # more work is not given up for certain, only to protect the rest
 
 
 class Move(NamedTuple):
@@ -20,8 +23,11 @@ class Move(NamedTuple):
     open_past: float = -inf  # a lab that closes by then is no better
     campus: CampusName | None = None  # if only that one will do
     is_forced: bool = False  # it sets out from what is saved, as after a loss
+    least_disk: int = 0  # that a better host lends
 
     def no_better(self, host: Host) -> bool:
+        if host.offer and host.offer.total.disk < self.least_disk:
+            return True
         return host.lab.closes <= self.open_past or self.campus not in (None, host.lab.campus)
 
 
@@ -65,6 +71,25 @@ def move_from_cut_off(job: Job, runner: Host, has_ended: bool, state: CampusStat
     is_forced = has_ended or state.detector.has_lacked_brokers(runner, 2 * patience)
     why = "its host could not reach any broker"
     return Move(why, since, state.tuning.drain_patience_seconds, is_forced=is_forced)
+
+
+def move_from_small_host(job: Job, runner: Host, instance: InstanceReport, state: CampusState) -> Move | None:
+    """Its snapshots find no room there, so it goes back to what is saved, on a host that lends more."""
+    run, needs, clock = job.run, job.record.needs, state.clock
+    lent = runner.offer.total.disk if runner.offer else 0
+    has_no_room = job.spec.snapshots and instance.trouble.endswith(LENT_ROOM)
+    if not has_no_room or lent >= needs.disk + needs.memory + fixed_disk(job.spec):
+        run.cramped_since = inf
+        return None
+    run.cramped_since = min(run.cramped_since, clock.now)
+    if not clock.reached(run.cramped_since + state.tuning.stay_seconds):
+        return None  # copies may yet make way
+    if clock.reached(job.unprotected_since + MOST_REDONE_SECONDS) and not run.candidate:
+        return None
+    why = "its host had no room for its snapshots"
+    return Move(
+        why, run.cramped_since, state.tuning.drain_patience_seconds, is_forced=True, least_disk=lent + 1
+    )
 
 
 def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:

@@ -147,7 +147,7 @@ class SlotQueue:
     def offer_slots(self, reconcile: Callable[[Job], None], crossing: Iterable[Job]) -> None:
         """To each in turn. One that cannot start yet may keep slots from those behind it.
 
-        The jobs that are `crossing` to another campus may be better off with a slot at home.
+        The jobs that are `crossing` an uplink or a lab's busy link may be better off with another slot.
         """
         state = self._state
         freed, state.freed = state.freed, {}

@@ -68,6 +68,9 @@ class Reconciler:
             self._inputs.found_no_way(job, failure.id)
             self.prefetch.found_no_way(job, failure.id)
 
+    def queued_restores(self) -> list[Job]:
+        return self._candidates.queued()
+
     def reconsider_move(self, job: Job) -> None:
         """After an outage, through which a job that was about to leave has gone on working."""
         if job.run.phase is RunPhase.MOVING:

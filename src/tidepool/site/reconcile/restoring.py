@@ -46,6 +46,7 @@ class Restoring:
     def find_slot(self, job: Job, move: Move | None) -> Move | None:
         """Returns the move if it can go ahead. A slot is booked first, or a new job would take it."""
         state, run, saved = self._state, job.run, job.record.checkpoint
+        run.least_disk = move.least_disk if move else 0
         if run.berth and not (move and run.berth.takes_more and not move.no_better(run.berth)):
             self._candidates.give_up_berth(job)
         if move and not (run.berth or run.candidate or run.leaves_for):

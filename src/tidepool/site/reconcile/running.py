@@ -15,6 +15,7 @@ from tidepool.site.reconcile.moves import (
     give_up_at,
     last_save_due,
     move_from_cut_off,
+    move_from_small_host,
     needs_newer_save,
     stops_soon,
     wanted_move,
@@ -88,7 +89,11 @@ class Running:
         is_unsaved = instance.trouble or job.has_nowhere_to_save
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
         move = wanted_move(job, runner, state) if may_move and not is_stopping else None
+        if is_at_work and not is_stopping:
+            move = move_from_small_host(job, runner, instance, state) or move
         move = move_from_cut_off(job, runner, has_ended, state) or move
+        if move and move.is_forced:
+            job.run.platform = None  # no further snapshot is awaited, so only the saved one binds it
         if has_ended and not move:
             self._restoring.enter(job, RunPhase.FINISHING)
         else:
@@ -182,7 +187,14 @@ class Running:
     def _replace(self, job: Job, runner: Host) -> None:
         state, saved = self._state, job.record.saved
         verdict = state.detector.verdict(runner)
-        if verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
+        if (
+            verdict is Verdict.ALIVE
+            and job.run.started_at is None
+            and job.record.lost_at is None
+            and state.detector.may_have_twin(runner)
+        ):
+            self._restoring.enter(job, RunPhase.GRACE)
+        elif verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
             self._restoring.step(job, runner, is_dead=True)
             # Unless that step has had more to say.
             if job.record.state is JobState.RUNNING or job.record.reason_code == Reason.RESUMING:

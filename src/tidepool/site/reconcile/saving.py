@@ -111,7 +111,7 @@ class Saving:
             epoch,
             runner,
             at_once=at_once or lacks_base,
-            whole=whole or lacks_base,
+            whole=whole or lacks_base or save.comes_home,
             most_output=most_output(job, runner, self._state),
         )
 
@@ -193,7 +193,7 @@ class Saving:
 
     def _begin(self, job: Job, capture: Capture, runner: Host) -> None:
         can_wait = _is_staying(job, capture, runner) and job.save.wanted_since is None
-        can_wait = can_wait and not self.lacks_base(job)
+        can_wait = can_wait and not (self.lacks_base(job) or job.save.comes_home)
         if writes_are_dear(self._state):
             self._pacer.plan_from(job, capture, runner)
         is_draft = can_wait and self._pacer.may_stay_draft(job, capture)

@@ -101,6 +101,10 @@ class FailureDetector:
     def is_in_grace(self) -> bool:
         return not self._clock.reached(self._grace_until)
 
+    def may_have_twin(self, host: Host) -> bool:
+        """A clone that calls first looks like its host after a restart, until that has had time to call."""
+        return self.is_in_grace() and not self._clock.reached(host.since + 2 * self._tuning.grace_seconds)
+
     def is_cut_off(self) -> bool:
         return not self._clock.reached(self._cut_off_until)
 

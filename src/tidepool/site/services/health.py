@@ -99,6 +99,8 @@ class _ArrayHealth:
     def has_rare_needs(self) -> bool:
         """It works on few hosts, which are odd ones in their labs, or else in few labs."""
         good, bad = ({host.lab for host in hosts} for hosts in (self.good, self.bad))
+        if len(bad - good) >= LABS_TO_BLAME[Kind.START] and len(bad - good) > len(good):
+            return True  # so many labs would blame a single job, too
         is_odd = good <= bad or len(bad) > REPEATED * len(good)
         return is_odd and len(self.bad) > REPEATED * len(self.good)
 

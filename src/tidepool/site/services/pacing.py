@@ -240,6 +240,11 @@ class Pacer:
             for host in far_neighbours(self._state, job, runner):
                 pressure = self._pressure(self._state.reach.path(runner, host))
                 plan = planner.drafts_to_neighbour(self._taking(host), tuning.far_exposure, pressure)
+                if (
+                    plan.interval > (job.spec.checkpoint_every or inf)
+                    and plan.interval > planner.saves_only().interval
+                ):
+                    continue  # its owner asked for saves, and they are late already
                 if (loss := plan.loss + tuning.new_peer_loss * (host is not neighbour)) < best.loss:
                     best, peer = plan._replace(loss=loss), host
         if neighbour and not (neighbour.lab is runner.lab and job.is_followed_by(neighbour, saved)):

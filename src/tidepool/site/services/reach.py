@@ -47,6 +47,7 @@ class Reach:
     def __init__(self, clock: Clock, fleet: Fleet, random: Random) -> None:
         self.is_behind_nat: dict[CampusName, bool] = {}  # as its controller's port is forwarded
         self.walled: set[Lab] = set()  # two of its hosts that we cannot dial could not dial each other
+        self.relay_share = 1.0  # of our own controller's
         self._clock = clock
         self._fleet = fleet
         self._tokens = Tokens(random, clock.now)
@@ -72,7 +73,12 @@ class Reach:
 
     def refit(self) -> None:
         for relay in self._relays.values():
-            relay.link.budget = self._fleet.server_budget(relay.campus)
+            share = self.relay_share if relay is self.own_relay else 1.0
+            relay.link.budget = self._fleet.server_budget(relay.campus) * share
+
+    @property
+    def own_relay(self) -> Relay | None:
+        return self._relays.get(self._fleet.campus)
 
     def way(self, source: Host, target: Host, campuses: Campuses, *, may_try: bool = False) -> Way:
         """The likeliest that has not failed, or else the one that failed longest ago."""
