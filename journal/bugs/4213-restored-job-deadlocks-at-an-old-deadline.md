@@ -1,6 +1,6 @@
 # 4213: A restored job deadlocks at the deadline of a wait that has ended
 
-State: partly fixed.
+State: fixed.
 
 **Found by** independent testing of snapshots and of jobs' software. Plain Python under Debian 13's C library, and programs of musl, stood still after a restore.
 
@@ -12,4 +12,12 @@ State: partly fixed.
 
 **Test.** `tests/snapshot/test_trapped_threads.py`.
 
-**What is left** is only slowness. musl, and glibc 2.41 with threads, make `open` at a place that their cancellation knows by its address. Rewriting it could lose a cancellation, so each `open` there is still trapped.
+## The slow `open`
+
+**Cause.** musl, and glibc 2.41 with threads, make every call that can be cancelled at one place, which their handler knows by its address. The shim left it alone, so each `open` there was trapped.
+
+**Fix.** It is rewritten. Its stub sends all but `open` and `pread` straight back. The cancelling signal's handler finds a thread that is in the stub, or waiting in the shim, at the library's own address ([4210](4210-the-shim-shows.md)).
+
+**Test.** `tests/snapshot/test_whole_shim.py`.
+
+**Cost.** Two jumps for each such call. Under glibc 2.41, a cancellation that arrives in the few instructions between the stub and the shim's `open` acts only at the next call.

@@ -233,3 +233,29 @@ async def test_a_file_may_be_named_as_the_kernel_names_a_deleted_one(moved, pack
         )
         == f"kept b'kept' {path}\n"
     )
+
+
+async def test_equal_files_keep_their_own_modes(start, packages):
+    (packages / "mapped").chmod(0o755)
+    opening = f"files = [os.open('{packages}/' + name, 0) for name in ('opened', 'mapped')]"
+    job = await start(
+        python=opening + "; move(); print(*(os.access(f'/dev/fd/{n}', os.X_OK) for n in files))"
+    )
+    assert await job.at_move()
+    saved = await job.save()
+    install(packages, "b")
+    await job.restore(saved)
+    job.go_on()
+    assert await output_of(job) == "False True"
+
+
+async def test_the_path_of_a_copy_outlasts_a_move_to_a_host_that_has_the_file(start, packages):
+    program = "; move(); path = os.readlink(f'/dev/fd/{file}'); move(); print(open(path).read())"
+    job = await start(python=f"file = os.open('{packages}/opened', 0)" + program)
+    for version in "ba":
+        assert await job.at_move()
+        saved = await job.save()
+        install(packages, version)
+        await job.restore(saved)
+        job.go_on()
+    assert await output_of(job) == "aaa"

@@ -2,7 +2,10 @@
 
 import asyncio
 import errno
+import subprocess
+import sys
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -120,3 +123,24 @@ async def test_the_first_snapshot_starts_no_timeout_afresh(start, wait):
     pause = time.monotonic() - began
     job.go_on()
     assert 6 <= float((await job.finish()).stdout) < 9 + pause
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: Linux does not show which FIFO it is")
+async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
+    job = await start(
+        MOVED_FIFO.replace("mv a b;", "mv a b; mkfifo a;").replace("5 cat b", "2 cat b; kill $!")
+    )
+    assert await job.at_move()
+    with suppress(Declined):
+        await job.save()
+    job.go_on()
+    assert (await job.finish()).stdout == "1\n2\n3\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: the agent lends itself the right")
+def test_reading_a_locked_file_keeps_its_ctime(tmp_path):
+    (file := tmp_path / "file").touch(0o200)
+    before = file.stat().st_ctime_ns
+    reader = f"from tidepool.files import cursor; cursor.open_file(None, {bytes(file)}, force=True)"
+    subprocess.run(["unshare", "--user", sys.executable, "-c", reader], check=True)  # with no capability
+    assert file.stat().st_ctime_ns == before

@@ -12,5 +12,6 @@
 #include "shim/clocks.c"
 #include "shim/proc.c"
 #include "shim/signals.c"
+#include "shim/filters.c"
 #include "shim/sites.c"
 #include "shim/entry.c"

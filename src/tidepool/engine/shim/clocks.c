@@ -3,7 +3,7 @@
 #include <linux/time.h>
 #include <linux/times.h>
 
-long start_of(long id);
+long start_of(long id), clock_of_timer(long timer);
 
 struct task *find_task(long id) {
     for (long i = 0; i < TABLE->task_count; i++)
@@ -84,7 +84,7 @@ static long wait_call(const struct call *call) {
     long restores = TABLE->restores;
     for (long i = 0; i < TABLE->task_count && i < 64 * COUNT(gone); i++)
         if (ROW(task, tasks, i)->parent && !still_exists(ROW(task, tasks, i))) gone[i / 64] |= 1UL << i % 64;
-    long result = as_asked(call);
+    long result = as_asked_and_waiting(call);
     if (result < 0) return result;
     struct rusage *usage = (void *)(call->number == __NR_wait4 ? call->d : call->e);
     struct task *task = find_task(call->number == __NR_wait4 ? result : information ? information[4] : 0);
@@ -109,7 +109,45 @@ long clock_call(const struct call *call) {
     return result;
 }
 
+static int is_cpu_clock(int clock) {
+    return clock < 0 ? (clock & 7) != 3 : clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+}
+
+/* Nanoseconds until the job's clock shows that time, or -1 if the kernel is to refuse it. */
+static int64_t time_until(int clock, const struct __kernel_timespec *then) {
+    struct __kernel_timespec now;
+    if (!is_cpu_clock(clock) || !can_read(then, sizeof *then) || (uint64_t)then->tv_sec >> 32 ||
+        (uint64_t)then->tv_nsec >= BILLION || clock_call(&(struct call){__NR_clock_gettime, clock, (long)&now}))
+        return -1;
+    int64_t left = (then->tv_sec - now.tv_sec) * BILLION + then->tv_nsec - now.tv_nsec;
+    return left < 0 ? 0 : left;
+}
+
+/* In brief steps, since a snapshot starts one afresh. */
+long sleep_until(const struct call *call) {
+    for (int64_t left; (left = time_until(call->a, (void *)call->c)) >= 0;) {
+        struct __kernel_timespec step = {0, left < TICK ? left : TICK};
+        long error = SYS(clock_nanosleep, call->a, 0, &step);
+        if (error || !left) return error;
+    }
+    return as_asked(call);
+}
+
+/* The kernel is given the time that is left, which means the same on every host. */
+long set_timer(const struct call *call) {
+    struct __kernel_itimerspec *asked = (void *)call->c, wanted;
+    int64_t left = can_read(asked, sizeof *asked) ? time_until(clock_of_timer((int)call->a), &asked->it_value) : -1;
+    if (left < 0 || !(asked->it_value.tv_sec | asked->it_value.tv_nsec)) return as_asked(call);
+    wanted = (struct __kernel_itimerspec){asked->it_interval, {left / BILLION, left % BILLION + !left}};
+    return SYS(timer_settime, call->a, call->b & ~TIMER_ABSTIME, &wanted, call->d);
+}
+
 /* For process 1. */
+EXPORT int64_t earlier_thread_time(long thread) {
+    struct task *task = restored(thread);
+    return task ? task->thread.total : 0;
+}
+
 EXPORT int64_t shown_cpu_time(long process) {
     struct __kernel_timespec time = {0};
     clock_call(&(struct call){__NR_clock_gettime, ~process * 8 | 2, (long)&time});

@@ -13,11 +13,14 @@ __asm__(".text\n"
         "pop %r9\n pop %r8\n pop %r10\n pop %rdx\n pop %rsi\n pop %rdi\n pop %rax\n lea 128(%rsp), %rsp\n"
         "lea on_start(%rip), %r11\n jmp 1f\n"
         "way_in from_restore, on_restore\n"
-        "1: lea -128(%rsp), %rsp\n pushf\n cld\n push %rbx\n"
+        "1: lea -128(%rsp), %rsp\n pushf\n cld\n push %rbx\n push %rbp\n push %r12\n push %r13\n push %r14\n push %r15\n"
         "push %rcx\n push %r9\n push %r8\n push %r10\n push %rdx\n push %rsi\n push %rdi\n push %rax\n"
         "mov %rsp, %rdi\n mov %rsp, %rbx\n and $-16, %rsp\n call *%r11\n mov %rbx, %rsp\n"
         "pop %rdi\n pop %rdi\n pop %rsi\n pop %rdx\n pop %r10\n pop %r8\n pop %r9\n pop %rcx\n"
-        "pop %rbx\n popf\n lea 128(%rsp), %rsp\n jmp *%rcx\n");
+        "lea 40(%rsp), %rsp\n pop %rbx\n popf\n lea 128(%rsp), %rsp\n jmp *%rcx\n"
+        "as_asked_and_waiting: push %rbx\n mov %rdi, %rbx\n mov (%rbx), %rax\n mov 8(%rbx), %rdi\n mov 16(%rbx), %rsi\n"
+        "mov 24(%rbx), %rdx\n mov 32(%rbx), %r10\n mov 40(%rbx), %r8\n mov 48(%rbx), %r9\n"
+        "waiting_call: syscall\n pop %rbx\n ret\n");
 
 /* It must hold for all that the filter in traps.py hands over. */
 static int is_ours(const struct call *call) {
@@ -34,6 +37,10 @@ static int is_ours(const struct call *call) {
     case __NR_openat: return !(call->c & not_plain_reading);
     case __NR_lseek: return (!call->b || (uint64_t)call->b >= FAR) && !(int)call->c;
     case __NR_pread64: return !call->d;
+    case __NR_timer_settime: return call->b & TIMER_ABSTIME;
+    case __NR_clock_nanosleep: return call->b & TIMER_ABSTIME && ((int)call->a < 0 || is_cpu_clock(call->a));
+    case __NR_seccomp: return (int)call->a == SECCOMP_SET_MODE_FILTER;
+    case __NR_prctl: return (int)call->a == PR_SET_SECCOMP;
     }
     return 0;
 }
@@ -48,7 +55,10 @@ static __attribute__((noinline)) long make(struct call *call) {
     case __NR_rt_sigaction: return sigaction_call(call);
     case __NR_open: case __NR_openat: return open_call(call);
     case __NR_lseek: if (call->b) return seek_far(call); /* or else as below */
-    case __NR_pread64: return correct_if_stat_file((int)call->a), as_asked(call);
+    case __NR_pread64: return correct_if_stat_file((int)call->a) ?: as_asked(call);
+    case __NR_timer_settime: return set_timer(call);
+    case __NR_clock_nanosleep: return sleep_until(call);
+    case __NR_seccomp: case __NR_prctl: return add_filter(call);
     }
     return clock_call(call);
 }
@@ -78,7 +88,8 @@ static long with_room(struct call *call, long (*work)(struct call *)) {
 }
 
 long on_site(struct call *call) {
-    if (is_ours(call)) return with_room(call, make);
+    /* A program's own filter must judge the call first, and what that allows is trapped. */
+    if (is_ours(call) && !STATE->has_own_filter) return with_room(call, make);
     call->next -= 2; /* the program's own instruction makes it, where unwinders and cancellation expect it */
     return call->number;
 }

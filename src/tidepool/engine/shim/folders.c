@@ -14,6 +14,7 @@ struct listing {
     char *buffer;
     struct dirent *last;
     struct mount *mount;
+    struct additions *present; /* all its names, if they cannot be looked up */
 };
 
 /* A folder's later names, sorted. They are kept between the calls of one listing. */
@@ -68,11 +69,14 @@ long seek_far(const struct call *call) {
     return SYS(lseek, call->a, narrowed(call->b), 0) < 0 ? result : call->b;
 }
 
+static long look_in_listing(struct listing *to, const char *name, struct status *found);
+
 static long give(struct listing *to, const char *name, long length, int64_t inode, int type, int is_sure) {
     struct status now;
     long size = (offsetof(struct dirent, name) + length + 8) & ~7, error;
     if (!is_sure) {
-        if ((error = look(to->folder, name, &now)) == -ENOENT) return 0;
+        if ((error = look(to->folder, name, &now)) && error != -ENOENT) error = look_in_listing(to, name, &now);
+        if (error == -ENOENT) return 0;
         if (!error && now.device == to->mount->device) inode = shown_inode(to->mount, now.inode), type = now.type;
     }
     if (to->last) to->last->next = to->position;
@@ -144,6 +148,31 @@ static __attribute__((noinline)) long read_additions(long file, const struct ent
     return (long)all;
 }
 
+static long first_from(struct additions *all, int64_t position) {
+    long index = 0;
+    for (long above = all->count; index < above;) {
+        long middle = (index + above) / 2;
+        if (addition(all, middle)->next < position) index = middle + 1;
+        else above = middle;
+    }
+    return index;
+}
+
+/* For a folder that may be read, but not searched. */
+static long look_in_listing(struct listing *to, const char *name, struct status *found) {
+    static const struct entry empty;
+    long all = to->present ? (long)to->present : read_additions(to->folder, &empty);
+    if (all < 0) return all;
+    to->present = (void *)all;
+    for (long index = first_from(to->present, later_position(name)); index < to->present->count; index++) {
+        struct dirent *item = addition(to->present, index);
+        if (item->next != later_position(name)) break;
+        *found = (struct status){to->mount->device, item->inode, 0, item->type};
+        if (is_same(item->name, name, strlen(name) + 1)) return 0;
+    }
+    return -ENOENT;
+}
+
 static long give_additions(struct listing *to, const struct entry *folder, int64_t changed) {
     struct additions **kept = &STATE->additions[to->folder % COUNT(STATE->additions)];
     struct additions *all = __atomic_exchange_n(kept, NULL, __ATOMIC_ACQ_REL);
@@ -154,13 +183,7 @@ static long give_additions(struct listing *to, const struct entry *folder, int64
         all = (void *)result;
         all->folder = to->folder, all->inode = folder->inode, all->restores = to->restores, all->changed = changed;
     }
-    long index = 0;
-    for (long above = all->count; index < above;) {
-        long middle = (index + above) / 2;
-        if (addition(all, middle)->next < to->position) index = middle + 1;
-        else above = middle;
-    }
-    for (; index < all->count; index++) {
+    for (long index = first_from(all, to->position); index < all->count; index++) {
         struct dirent *item = addition(all, index);
         to->position = item->next;
         if (give(to, item->name, strlen(item->name), shown_inode(to->mount, item->inode), item->type, all->changed == changed))
@@ -184,6 +207,7 @@ static long give_all(struct listing *to, const struct entry *folder, int64_t cha
 
 static long list_known(struct listing *to, const struct entry *folder, int64_t changed) {
     long start = to->position, first = to->position = widened(start, folder), error = give_all(to, folder, changed);
+    release(to->present);
     if (error && !(error == FULL && to->used)) return SYS(lseek, to->folder, start, 0), error;
     if (!error) to->position = folder->end;
     if (to->last) to->last->next = to->position;

@@ -52,6 +52,21 @@ long start_of(long id) {
     return start;
 }
 
+/* Of one that `timer_create` made. The wall clock if it is not listed. */
+long clock_of_timer(long timer) {
+    long file = SYS(open, "/proc/self/timers", O_RDONLY | O_CLOEXEC), clock = 0, id = -1, used = 0, size;
+    char text[256], line[32];
+    while ((size = SYS(read, file, text, sizeof text)) > 0)
+        for (char *at = text; at < text + size; at++) {
+            if (used < COUNT(line) - 1) line[used++] = *at;
+            if (*at != '\n') continue;
+            line[used] = 0, used = 0;
+            if (is_same(line, "ID: ", 4)) id = number_at(line + 4);
+            if (id == timer && is_same(line, "ClockID: ", 9)) clock = line[9] == '-' ? -number_at(line + 10) : number_at(line + 9);
+        }
+    return SYS(close, file), clock;
+}
+
 /* `shown` has room for two lines. Returns whether the line is a restored task's, or an error. */
 EXPORT long shown_stat_line(const char *path, char *shown) {
     char *line = shown + LINE;
@@ -86,27 +101,35 @@ static __attribute__((noinline)) int could_be_stat_file(long file) {
 }
 
 static void swap(long file, const char *path, const char *line) {
+    struct rlimit most;
+    if (SYS(getrlimit, RLIMIT_FSIZE, &most) || most.rlim_cur < strlen(line)) return; /* or the write would kill it */
     long copy = SYS(memfd_create, path, MFD_CLOEXEC | MFD_ALLOW_SEALING);
     if (copy < 0) return;
-    if (SYS(pwrite64, copy, line, strlen(line), 0) > 0 && !SYS(fcntl, copy, F_ADD_SEALS, SEALS))
+    if (SYS(pwrite64, copy, line, strlen(line), 0) >= 0 && !SYS(fcntl, copy, F_ADD_SEALS, SEALS))
         SYS(dup3, copy, file, SYS(fcntl, file, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0);
     SYS(close, copy);
 }
 
-void correct_if_stat_file(long file) {
+/* Returns the error that a read of the real file would give, if the copy's process has ended. */
+long correct_if_stat_file(long file) {
     char *page;
-    if (!could_be_stat_file(file) || !(page = allocate(PAGE))) return;
+    if (!could_be_stat_file(file) || !(page = allocate(PAGE))) return 0;
+    long error = 0;
     char *path = page, *line = page + 128;
     put_number(put(line, "/proc/thread-self/fd/"), file);
     SYS(readlink, line, path, 127);
     if (is_same(path, "/memfd:", 7) && ends_with(path, " (deleted)")) path += 7, path[strlen(path) - 10] = 0;
-    if (is_same(path, "/proc/", 6) && number_at(path + 6) && ends_with(path, "/stat") && shown_stat_line(path, line) > 0)
-        swap(file, path, line);
+    if (is_same(path, "/proc/", 6) && number_at(path + 6) && ends_with(path, "/stat")) {
+        long found = shown_stat_line(path, line);
+        if (path != page && (!found || found == -ENOENT || found == -ESRCH)) error = -ESRCH, *line = 0;
+        if (found > 0 || error) swap(file, path, line);
+    }
     SYS(munmap, page, PAGE);
+    return error;
 }
 
 long open_call(const struct call *call) {
-    long file = as_asked(call);
+    long file = as_asked_and_waiting(call);
     if (file >= 0 && ends_with((char *)(call->number == __NR_open ? call->a : call->b), "stat")) correct_if_stat_file(file);
     return file;
 }

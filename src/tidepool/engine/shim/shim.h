@@ -47,12 +47,15 @@ struct state {
     int64_t checked[128];
     uint8_t *stubs[16], *vdso_copy;
     char *stacks[64];
-    int has_table, has_small_stacks, is_rewriting;
+    int has_table, has_small_stacks, is_rewriting, has_own_filter;
 };
 
 _Static_assert(sizeof(struct state) <= PAGE, "the table follows it");
 
 struct call { long number, a, b, c, d, e, f; uint8_t *next; };
+struct frame { struct call call; long r15, r14, r13, r12, rbp, rbx, flags; char red_zone[128]; }; /* of a way in */
+#define STUB 64
+#define BEFORE_CANCELLING "\x4c\x89\x5c\x24\x08" /* the `mov` before the one `syscall` at which musl and glibc 2.41 cancel */
 
 static inline long sys6(long number, long a, long b, long c, long d, long e, long f) {
     register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
@@ -64,6 +67,17 @@ static inline long sys6(long number, long a, long b, long c, long d, long e, lon
 #define SYS(name, ...) SYS_(__NR_##name, __VA_ARGS__, 0, 0, 0, 0, 0, 0)
 
 static inline long as_asked(const struct call *c) { return sys6(c->number, c->a, c->b, c->c, c->d, c->e, c->f); }
+/* For a call that may wait, straight from a way in. A handler finds the thread at the program's own instruction. */
+long as_asked_and_waiting(const struct call *call);
+extern char waiting_call[];
+
+/* The kernel reads the mask before it refuses the request. */
+static inline int can_read(const void *start, long size) {
+    for (long at = 0; at < size; at += PAGE)
+        if (SYS(rt_sigprocmask, -1, (char *)start + at, 0, 8) == -EFAULT) return 0;
+    return start && SYS(rt_sigprocmask, -1, (char *)start + size - 8, 0, 8) != -EFAULT;
+}
+
 static inline void *allocate(long size) {
     long at = SYS(mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
     return at < 0 ? NULL : (void *)at;

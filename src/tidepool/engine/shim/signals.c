@@ -71,7 +71,27 @@ static int waits(const struct sigcontext *at) {
     return 0;
 }
 
+/* By which glibc and musl cancel a thread. Their handlers go by its address, and unwind its stack. */
+static int cancels(long signal) { return signal == 32 || signal == 33; }
+
+/* Puts a thread that is about to make a call for the program back at the program's own instruction. */
+static void step_out(struct sigcontext *at) {
+    const struct frame *frame = (void *)at->rbx;
+    if (at->rip != (long)waiting_call || STATE->has_small_stacks) return;
+    at->rcx = at->rcx == at->rip + 2 ? (long)frame->call.next : 0;
+    at->rip = (long)frame->call.next - 2, at->rsp = (long)(frame + 1), at->eflags = frame->flags;
+    at->rbx = frame->rbx, at->rbp = frame->rbp;
+    at->r12 = frame->r12, at->r13 = frame->r13, at->r14 = frame->r14, at->r15 = frame->r15;
+}
+
+uint8_t *site_of_stub(uint8_t *at);
+
 long before_handler(long index, struct sigcontext *at) {
+    step_out(at);
+    if (cancels(index - HANDLERS + 1)) {
+        at->rip = (long)site_of_stub((uint8_t *)at->rip);
+        return STATE->handlers[index];
+    }
     /* `syscall` leaves the address after it in rcx, and to restart it the kernel steps back. */
     if (at->rcx == at->rip + 2 && waits(at)) at->rip += 2, at->rax = -EINTR;
     return STATE->handlers[index];
@@ -81,8 +101,9 @@ long before_handler(long index, struct sigcontext *at) {
  * has one more. */
 static int wrap(int signal, struct action *action) {
     if (signal == SIGURG && action->handler > 1 && action->flags & SA_ONSTACK) STATE->has_small_stacks = 1;
-    if (action->handler <= 1 || action->flags & SA_RESTART || signal < 1 || signal > SIGNALS) return 0;
-    long i = 0;
+    if (action->handler <= 1 || (action->flags & SA_RESTART && !cancels(signal)) || signal < 1 || signal > SIGNALS) return 0;
+    if (action->handler - (long)thunks < (HANDLERS + SIGNALS) * THUNK) return 0;
+    long i = action->flags & SA_RESTART ? HANDLERS : 0;
     for (unsigned long found; i < HANDLERS; i++)
         if (!(found = __sync_val_compare_and_swap(&STATE->handlers[i], 0, action->handler)) || found == action->handler) break;
     if (i == HANDLERS) STATE->handlers[i += signal - 1] = action->handler;
@@ -100,7 +121,8 @@ long sigaction_call(const struct call *call) {
     }
     long error = SYS(rt_sigaction, call->a, call->b ? &wanted : NULL, old, call->d);
     unsigned long i = error || !old ? -1 : (old->handler - (long)thunks) / THUNK;
-    if (i < HANDLERS + SIGNALS) old->handler = i < HANDLERS ? STATE->handlers[i] : its_own, old->flags &= ~SA_RESTART;
+    if (i < HANDLERS + SIGNALS) old->handler = i < HANDLERS ? STATE->handlers[i] : its_own;
+    if (i < HANDLERS + SIGNALS && !cancels(i - HANDLERS + 1)) old->flags &= ~SA_RESTART;
     return error;
 }
 

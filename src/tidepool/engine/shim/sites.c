@@ -5,7 +5,6 @@
  * address is still the start of an instruction. */
 #include <linux/futex.h>
 
-#define STUB 64
 #define HEADER 64 /* of a vDSO */
 #define MOST_MOVED 24
 #define REACH 0x70000000L
@@ -17,9 +16,9 @@ static int only_moves(const uint8_t *at, const uint8_t *end) {
     return at == end;
 }
 
-/* A `mov` with room for a jump: of the call's number, or of the last argument in the C library's `syscall`.
- * The place at which musl and glibc 2.41 cancel threads has neither, and must stay: they go by the thread's address. */
+/* A `mov` with room for a jump: of the call's number, or of the last argument in the C library's `syscall`. */
 static uint8_t *long_move(uint8_t *site, long number) {
+    if (is_same(site - 5, BEFORE_CANCELLING "\x0f\x05\xc3", 8)) return site - 5;
     if (is_same(site - 5, "\x4c\x8b\x4c\x24\x08", 5) || is_same(site - 5, "\x48\x8b\x44\x24", 4)) return site - 5;
     for (uint8_t *at = site - 5; at > site - MOST_MOVED; at--)
         if (*at == 0xb8 && at[-1] != 0x41 && is_same(at + 1, &number, 4) && only_moves(at, site)) return at;
@@ -34,6 +33,9 @@ static uint8_t *padding(uint8_t *site) {
     }
     return NULL;
 }
+
+/* The end of a jump that was put there earlier can look like such a `mov`. */
+static int has_short_move(uint8_t *site) { return site[-5] != 0xe9 && moves_register(site - 3); }
 
 static int is_near(const uint8_t *a, const uint8_t *b) { return a - b < REACH && b - a < REACH; }
 
@@ -80,10 +82,23 @@ struct pages { uint8_t *start, *end; };
 
 struct site { uint8_t *at, *next; long number; };
 
+/* Most calls that can be cancelled go straight back. `open`, `pread` and `openat` skip the jump that ends this. */
+static const char sorting[] = BEFORE_CANCELLING "\x83\xf8\x02\x74\x11\x83\xf8\x11\x74\x0c\x3d\x01\x01\0\0\x74\x05\xe9";
+#define SORTING (COUNT(sorting) - 1)
+
+/* For an address in such a stub, the jump that led there. Any other stays. */
+uint8_t *site_of_stub(uint8_t *at) {
+    uint8_t *stub = (uint8_t *)((long)at & -STUB);
+    if (!can_read(stub, STUB) || !is_same(stub, sorting, SORTING)) return at;
+    return stub + SORTING + 4 + *(int32_t *)(stub + SORTING) - 5;
+}
+
 static void divert(struct site site) {
     uint8_t *move = long_move(site.at, site.number), *by = NULL, *stub, *end;
-    if ((!move && !(moves_register(move = site.at - 3) && (by = padding(site.at)))) || !(stub = new_stub(site.at))) return;
+    if ((!move && !(move = site.at - 3, has_short_move(site.at) && (by = padding(site.at)))) || !(stub = new_stub(site.at))) return;
     end = (uint8_t *)memcpy(stub, move, site.at - move) + (site.at - move);
+    if (!by && is_same(move, sorting, 5))
+        end = emit((uint8_t *)memcpy(stub, sorting, SORTING) + SORTING, "", site.at - (stub + SORTING + 4), 4);
     end = emit(end, "\x48\xb9", (long)site.next, 8); /* mov to rcx */
     end = emit(end, "\x49\xbb", (long)from_site, 8); /* mov to r11 */
     emit(end, "\x41\xff\xe3", 0, 0);                 /* jmp to r11 */
@@ -144,7 +159,7 @@ static void rewrite_site(struct call *call) {
     uint64_t mask;
     if (call->number == __NR_clock_gettime && (pages = vdso_around(site)).start) call->next = in_copy(pages, call->next);
     if (!is_readable(site)) return;
-    if (!(move = long_move(site, call->number)) && !(moves_register(move = site - 3) && padding(site))) return;
+    if (!(move = long_move(site, call->number)) && !(move = site - 3, has_short_move(site) && padding(site))) return;
     if (!pages.start) pages = (struct pages){page_of(move), site + 1};
     if (open_pages(pages, &mask)) divert((struct site){site, call->next, call->number}), close_pages(pages, &mask);
 }

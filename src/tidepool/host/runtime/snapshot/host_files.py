@@ -37,6 +37,7 @@ class Entry(Struct, frozen=True):
     digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
     mode: int
     modified: Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)]  # in nanoseconds
+    is_copy: bool = False  # then it stays one, as the job may have learnt that path
 
 
 class Record(Struct):
@@ -60,8 +61,8 @@ class _Open:
         return _Open(descriptor, (found.st_dev, found.st_ino, found.st_size, found.st_ctime_ns))
 
     def entry(self, path: bytes) -> Entry:
-        found = os.fstat(self.descriptor)
-        return Entry(path, _digest(self), found.st_mode & 0o755, found.st_mtime_ns)
+        found, original = os.fstat(self.descriptor), _original(path)
+        return Entry(original, _digest(self), found.st_mode & 0o755, found.st_mtime_ns, original != path)
 
 
 @lru_cache(maxsize=8192)
@@ -98,7 +99,7 @@ class HostFiles:
             each: _Open.of(each) for each in (*(each for _, each in used.values()), *self._locales.values())
         }
         record = Record(
-            {number: files[each].entry(_original(path)) for number, (path, each) in used.items()},
+            {number: files[each].entry(path) for number, (path, each) in used.items()},
             [files[each].entry(path) for path, each in self._locales.items()],
             [] if self._has_container else self._other_locales,
         )
@@ -210,7 +211,7 @@ class HostFiles:
 
     def _is_here(self, entry: Entry) -> bool:
         path = _path(entry)
-        if self._has_container or (self.locales() and path.is_relative_to(LOCALES)):
+        if self._has_container or entry.is_copy or (self.locales() and path.is_relative_to(LOCALES)):
             return False
         with suppress(OSError):
             if _is_public(path) and path.is_file():
@@ -222,21 +223,24 @@ class HostFiles:
 class _Copier:
     def __init__(self, top: Path, carried: Carried) -> None:
         self._top, self._carried = top, carried
-        self._written: dict[str, Path] = {}  # each content once, so that no list can fill the disk
+        self._written: dict[str, Path] = {}  # each content and mode once, so that no list can fill the disk
 
     def copy(self, entry: Entry, folder: str) -> Path:
         if (name := f"host/{entry.digest}") not in self._carried.sizes:
             raise ValueError(f"it lacks the host's file {_path(entry)}")
         copy = self._top / folder / _path(entry).relative_to("/")
+        if copy.exists():
+            return copy
         self.make_folders(copy.parent)
-        if name not in self._written:
+        mode = entry.mode & 0o755 | 0o444
+        if (kind := f"{name} {mode}") not in self._written:
             with _closing(os.open(copy, os.O_WRONLY | os.O_CREAT | os.O_EXCL)) as descriptor:
                 self._carried.write(name, descriptor)
-            copy.chmod(entry.mode & 0o755 | 0o444)
+            copy.chmod(mode)
             os.utime(copy, ns=(entry.modified, entry.modified))
-            self._written[name] = copy
-        elif not copy.exists():
-            copy.hardlink_to(self._written[name])
+            self._written[kind] = copy
+        else:
+            copy.hardlink_to(self._written[kind])
         return copy
 
     def copy_own(self, file: Path, copy: Path) -> None:

@@ -76,6 +76,10 @@ class Shim:
     def cpu_time(self, process: int) -> int:
         return self._call("shown_cpu_time", process)
 
+    def thread_time(self, process: int, thread: int) -> int:
+        with open(f"/proc/{process}/task/{thread}/schedstat", "rb", buffering=0) as file:
+            return int(file.readall().split()[0]) + self._call("earlier_thread_time", thread)
+
     def ticks(self) -> int:
         return self._call("shown_ticks")
 

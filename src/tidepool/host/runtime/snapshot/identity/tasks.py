@@ -30,7 +30,7 @@ def measure(shim: Shim, processes: list[int], rounding: int = TICK) -> list[list
                     int(fields[_START]),
                     total,
                     *own,
-                    min(sum(spent), total),
+                    shim.thread_time(process, thread),
                     *spent,
                     0,
                     *children,

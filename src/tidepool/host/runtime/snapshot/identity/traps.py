@@ -3,7 +3,6 @@
 The filter passes such a call only from the shim, so no program can get round it, however it was linked.
 """
 
-import _thread
 import ctypes
 import errno
 import os
@@ -30,6 +29,7 @@ _SIGCHLD, _NOT_FOR_STOPS = 17, 1
 _ADDRESS = 8  # of the caller, for a filter to load
 _JUMP = 0x05
 _SIGACTION = 13
+_ABSOLUTE = 1
 _ALWAYS_RESTART = -513  # a result that the kernel acts on if the thread is about to stop
 _ANY_THREAD = 0x40000000
 _EXECUTABLE, _OF_THE_LOADER = 4, 0x800  # PROT_EXEC, and MAP_DENYWRITE
@@ -74,6 +74,10 @@ def _rules() -> dict[int, bytes]:
         **dict.fromkeys((78, 217), b""),  # getdents
         **dict.fromkeys((98, 100, _SIGACTION), b""),  # getrusage, times
         228: _argument(0) + is_cpu_clock + ALLOW,  # clock_gettime
+        230: _passes_unless_it_has(1, _ABSOLUTE) + _argument(0) + is_cpu_clock + ALLOW,  # clock_nanosleep
+        223: _passes_unless_it_has(1, _ABSOLUTE),  # timer_settime
+        317: _argument(0) + step(IF_EQUAL, 1, 1) + ALLOW,  # seccomp, if it adds a filter
+        157: _argument(0) + step(IF_EQUAL, 22, 1) + ALLOW,  # prctl, likewise
         9: _passes_unless_it_has(2, _EXECUTABLE) + _passes_unless_it_has(3, _OF_THE_LOADER),  # mmap
         61: _passes_if(3, 0),  # wait4, if it asks for the usage
         247: _passes_if(4, 0),  # waitid
@@ -101,7 +105,7 @@ def listen(
     listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
     seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6
     seccomp.libc.syscall(_SIGACTION, _SIGCHLD, struct.pack("4Q", 0, _NOT_FOR_STOPS, 0, 0), None, 8)
-    _thread.start_new_thread(Traps(listener, shim, places, exposed).serve, (rules, watchers))
+    seccomp.start_vital(Traps(listener, shim, places, exposed).serve, rules, watchers)
     return lambda start: filtered.begin(start)()
 
 

@@ -1,0 +1,20 @@
+# 4210: the shim shows
+
+State: fixed.
+
+**Found by** independent testing of snapshots. The last two rows were leads from it.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An open /proc/PID/stat showed an ended process alive. | The shim's copy stayed if it could not be renewed. | The copy is emptied, and the `pread` or the rewind fails with ESRCH. |
+| A thread that was cancelled in `open` ran no destructors. Under musl it was never cancelled. | The handler found it in the shim, which no unwinder knows. | A thread that waits in the shim is put back at the program's own instruction before the handler runs. |
+| A folder of mode 0444 listed a deleted file. | A name that could not be looked up counted as present. | It is sought in the real listing. |
+| A program's own seccomp filter killed it. | The filter judged the shim's calls. | The shim puts a start before such a filter that passes them. That process's own calls go through its filter first. |
+| Under `ulimit -f 0`, reading /proc/PID/stat killed the reader. | The shim wrote its copy. | It gets the host's own text. |
+| A place that was rewritten twice could be spoilt. | The end of a jump can look like a `mov`. | Such bytes are left alone. |
+
+**Rejected.** Unwind tables would not help, as no loader lists the shim. Leaving code unrewritten under a filter would spare `mprotect` alone.
+
+**Test.** `tests/snapshot/test_whole_shim.py`.
+
+**Cost.** A process that has added a filter is trapped at each call of the shim's. After an exec, an inherited filter still judges `open` and `wait4`, but may miss the shim's other calls, such as `stat`.

@@ -1,0 +1,152 @@
+"""What the shim changes on the way out it undoes on the way in, so that no program can tell."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import tidepool.engine
+
+LIBC = "import ctypes, signal, struct, threading; libc = ctypes.CDLL(None)\n"
+SPENT = LIBC + "while time.process_time() < 1.5: pass\nmove()\nbegan = time.process_time()\n"
+SOON = "when = struct.pack('2q', *divmod(int((began + 0.1) * 1e9), 10**9))\n"
+DEADLINES = {
+    "timer": """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+assert not libc.timer_create(2, None, ctypes.byref(timer := ctypes.c_void_p()))
+assert not libc.timer_settime(timer, 1, bytes(16) + when, None)
+while not signal.sigpending(): pass
+""",
+    "sleep": """
+(sleeper := threading.Thread(target=libc.clock_nanosleep, args=(2, 1, when, None))).start()
+while sleeper.is_alive(): pass
+""",
+}
+CANCELLED = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <unistd.h>
+void say(void *unused) { write(1, "cleaned ", 8); }
+void *work(void *reads) {
+    int ends[2];
+    pthread_cleanup_push(say, 0);
+    close(open("/dev/null", O_RDONLY)), pipe(ends);
+    reads ? read(ends[0], ends, 1) : open("fifo", O_RDONLY);
+    pthread_cleanup_pop(0);
+    return 0;
+}
+int main(void) {
+    pthread_t thread;
+    alarm(20);
+    for (long reads = 0; reads < 2; reads++)
+        pthread_create(&thread, 0, work, (void *)reads), sleep(1),
+        pthread_cancel(thread), pthread_join(thread, 0);
+}
+"""
+OPENS = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/resource.h>
+#include <unistd.h>
+#include <pthread.h>
+void *linked = pthread_cancel;
+int main(void) {
+    struct rusage usage;
+    for (int i = 0; i < 5000; i++) close(open("/dev/null", O_RDONLY));
+    getrusage(RUSAGE_SELF, &usage), printf("%ld", usage.ru_nvcsw);
+}
+"""
+TWICE = r"""
+#include "shim.c"
+int main(void) {
+    SYS(mmap, STATE, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1);
+    const char rewritten[] = "\xe9\x00\x48\x89\xff\x0f\x05\xc3\xcc\xcc\xcc\xcc\xcc\xcc\xcc";
+    uint8_t *code = memcpy((char *)allocate(PAGE) + 512, rewritten, sizeof rewritten);
+    SYS(mprotect, code - 512, PAGE, PROT_READ | PROT_EXEC);
+    rewrite_site(&(struct call){__NR_times, .next = code + 7});
+    return !is_same(code, rewritten, sizeof rewritten);
+}
+"""
+
+
+def built(folder, compiler, source, *options):
+    if not shutil.which(compiler):
+        pytest.skip(f"needs {compiler}")
+    words = [compiler, "-w", "-pthread", *options, "-o", folder / "p", "-xc", "-"]
+    subprocess.run(words, input=source.encode(), check=True)
+    return {"p": (folder / "p").read_bytes()}
+
+
+@pytest.mark.parametrize("kind", DEADLINES)
+async def test_a_deadline_on_the_cpu_clock_comes_in_time(moved, kind):
+    assert (
+        0.1 <= float(await moved(SPENT + SOON + DEADLINES[kind] + "print(time.process_time() - began)")) < 1
+    )
+
+
+async def test_a_threads_cpu_clock_carries_on_exactly(moved):
+    program = """
+def step():
+    before = time.thread_time(); go.wait(); steps.append(time.thread_time() - before)
+steps, go = [], threading.Event()
+threads = [threading.Thread(target=step) for _ in range(5)]
+for each in threads: each.start()
+time.sleep(0.2); move(); move(); go.set()
+for each in threads: each.join()
+print(min(steps))
+"""
+    assert 0 <= float(await moved(LIBC + program)) < 0.015
+
+
+async def test_an_open_stat_file_shows_that_its_process_has_ended(moved):
+    program = """
+if not (worker := os.fork()): time.sleep(600)
+file = os.open(f"/proc/{worker}/stat", os.O_RDONLY)
+move(); os.pread(file, 1000, 0); os.kill(worker, 9); os.wait()
+try: os.pread(file, 1000, 0)
+except ProcessLookupError: print("gone")
+"""
+    assert await moved(program) == "gone\n"
+
+
+async def test_a_stat_file_can_be_read_by_one_who_may_write_nothing(moved):
+    reader = "subprocess.call('ulimit -f 0; read line </proc/$PPID/stat', shell=True)"
+    assert await moved(f"import subprocess; move(); print({reader})") == "0\n"
+
+
+async def test_a_folder_that_cannot_be_searched_lists_no_deleted_file(moved):
+    program = """os.system("mkdir d; touch d/deleted d/kept"); move()
+os.system("rm d/deleted; >d/new; chmod 444 d")
+print(*sorted(os.listdir("d")))"""
+    assert await moved(program) == "kept new\n"
+
+
+async def test_a_programs_own_filter_judges_its_own_calls_alone(moved):
+    program = """move(); os.times()
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 8), (6, 0, 0, 1 << 31)]  # lseek kills
+rules += [(0x15, 0, 1, 100), (6, 0, 0, 0x50000), (6, 0, 0, 0x7FFF0000)]  # times gives 0
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert not libc.syscall(317, 1, 0, struct.pack("HP", len(rules), ctypes.addressof(code)))
+print(os.listdir("/work"), libc.times(None), flush=True); os._exit(0)
+"""
+    assert await moved(LIBC + program) == "[] 0\n"
+
+
+@pytest.mark.parametrize("compiler, option", [("gcc", "-fexceptions"), ("musl-gcc", "-static")])
+async def test_a_cancelled_thread_cleans_up(moved, tmp_path, compiler, option):
+    inputs = built(tmp_path, compiler, CANCELLED, option)
+    assert (
+        await moved("os.mkfifo('fifo'); move(); print(os.system('./p'))", inputs=inputs)
+        == "cleaned cleaned 0\n"
+    )
+
+
+async def test_an_open_that_can_be_cancelled_is_trapped_only_once(moved, tmp_path):
+    inputs = built(tmp_path, "musl-gcc", OPENS, "-static")
+    assert int(await moved("move(); os.system('./p')", inputs=inputs)) < 500
+
+
+def test_a_place_is_not_rewritten_twice(tmp_path):
+    built(tmp_path, "gcc", TWICE, "-Os", "-ffreestanding", f"-I{Path(tidepool.engine.__file__).parent}")
+    assert subprocess.run(tmp_path / "p").returncode == 0
