@@ -1,9 +1,15 @@
 """States that few jobs have are saved too, and come back as they were."""
 
 # ruff: noqa: E501
+from types import SimpleNamespace
+
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
+from tidepool.host.runtime.snapshot.init.job import Job
+from tidepool.host.runtime.snapshot.init.part import Decline
+from tidepool.host.runtime.snapshot.init.tasks import Tasks
+from tidepool.host.runtime.snapshot.layout import REAPER_PID
 from tidepool.model.job import Cause, Outcome
 
 IGNORING = "signal.signal(signal.SIGTRAP, signal.SIG_IGN); move(); os.kill(os.getpid(), signal.SIGTRAP)"
@@ -69,3 +75,11 @@ async def test_a_job_that_is_only_saved_still_ignores_sigtrap(start):
     assert await job.at_move() and await job.save()
     job.go_on()
     assert (await job.finish()).outcome == Outcome(Cause.EXITED, 0)
+
+
+def test_nothing_is_dumped_once_the_reaper_has_ended():
+    """Process 1 then answers that it is too late, if the command has ended too."""
+    job = Job("", "", 0)
+    job.everyone = [SimpleNamespace(pid=REAPER_PID, status={"State": "Z (zombie)"})]
+    with pytest.raises(Decline, match="has ended"):
+        Tasks().check(job)

@@ -17,6 +17,8 @@ class Tasks(Part):
     name = "pinned"
 
     def check(self, job: Job) -> None:
+        if not any(each.pid == REAPER_PID for each in job.living):  # CRIU would save its zombie as the job
+            raise lasting("The parent of the job's command has ended")
         for process in job.processes:
             if os.stat(f"/proc/{process.pid}/fd").st_uid != os.getuid():
                 raise lasting(f"{process.name} has forbidden reading its memory")
