@@ -324,6 +324,16 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     failed_restores: tuple[HostName, ...] = ()  # of its snapshot, since it was last saved, or held for them
     save_request: SaveRequest | None = None
     draft_proposal: Proposal | None = None  # to save `draft` by, once its runner and controller are gone
+    listed_in: int = 0  # the latest era whose recovery has heard of its save from a controller
+    lost_reads_epoch: int = 0  # up to this one, it read results that only a given-up broker had
+    has_lost_end: bool = False  # it ended in writes that the ledger has lost, as far as the pool can tell
+
+    @property
+    def may_lack_end(self) -> bool:
+        """Holders delete the copies of a job that has ended."""
+        if self.saved and self.has_no_copy_left and not self.has_lost_end:
+            return self.saved.checkpoint.epoch // EPOCHS_PER_ERA < self.last_epoch // EPOCHS_PER_ERA
+        return self.has_lost_end
 
     @property
     def pending_save(self) -> SaveRequest | None:

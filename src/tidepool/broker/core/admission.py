@@ -175,11 +175,12 @@ class Admission:
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
         Runs(self._jobs, family).require_unmended(tasks)
-        origins = self._exports.origins(job, request.key, family, tasks)
         untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
         known = (*filter(family.records.__contains__, tasks), *untouched)
-        records = filter(None, (self._jobs.record(family, task) for task in known))
-        spec = _as_asked(_as_released(old.spec, list(records)), request)
+        records = list(filter(None, (self._jobs.record(family, task) for task in known)))
+        self._dependencies.require_same_data(old, records)
+        origins = self._exports.origins(job, request.key, family, tasks)
+        spec = _as_asked(_as_released(old.spec, records), request)
         limits.check_spec(spec)
         if spec.runtime == VM and spec.memory != old.spec.memory:
             raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")

@@ -252,6 +252,7 @@ class Changes:
             epoch=epoch,
             last_epoch=max(epoch, record.last_epoch),
             runner=placement,
+            has_lost_end=False,
         )
 
     def _set_holders(self, record: JobRecord, change: SetHolders) -> JobRecord:

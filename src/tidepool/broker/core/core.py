@@ -103,10 +103,10 @@ class BrokerCore:
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         unheard = UnheardHosts(snapshot, outbox, members, self.control)
         self.merged = frozenset(snapshot.raw(Table.MERGED))
-        trust = self.trust = LedgerTrust(
-            outbox, accounts, members, self.control, witnesses, unheard, signer, clock
-        )
         lost_saves = LostSaves(outbox, jobs, histories, signer)
+        trust = self.trust = LedgerTrust(
+            outbox, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
+        )
         self.labels = Labels(jobs, lost_saves, exports)
         self.sites = Sites(
             outbox,

@@ -5,7 +5,7 @@ So no write spans jobs (rule 1), and a new leader just reviews every child.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import islice
 
 from msgspec.structs import replace
@@ -20,7 +20,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.limits import MAX_GATHERED, MAX_PAGE
-from tidepool.model.parents import JobResults
+from tidepool.model.parents import JobResults, summed
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle, JobSpec
 
@@ -106,6 +106,33 @@ class Dependencies:
                     Code.CONFLICT, f"Results of {name}, which it read, have been removed. Submit a new job."
                 )
 
+    def require_same_data(self, first: Submission, resumed: Sequence[JobRecord]) -> None:
+        """A checkpoint has a job's inputs, but not its `data`."""
+        for record in filter(first.has_read_lost_results, resumed) if first.spec.job_data else ():
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"{record.id} has read results that the pool lost when it went back to an earlier ledger. "
+                "Run it again without --resume.",
+            )
+
+    def would_read_the_same(self, child: Submission) -> bool:
+        """Of one that another ledger has let start."""
+        for name, gathered in child.gathered.items():
+            parent = Parent(self._jobs, name)
+            read = list(_read_by(child, parent))
+            if summed(read) != gathered or not all(parent.has_results_of(each.job) for each in read):
+                return False
+        return True
+
+    def would_read_only_part(self, child: Submission) -> bool:
+        """Of one that another ledger has admitted."""
+        arrays = (Parent(self._jobs, name) for name in _read_whole(child.spec))
+        return any(
+            set(each.tasks).difference(each.runs(), child.left_out.get(each.name, ()))
+            for each in arrays
+            if each.is_array
+        )
+
     def require_removable(self, family: Family, only: JobRecord | None) -> None:
         """What failed can go, unless it is all that leads from a parent's name to its reruns."""
         for name in self._index.of(family.number, [task_of(only.id)] if only else None):
@@ -130,7 +157,8 @@ class Dependencies:
     def results(self, child: Family, name: JobId, first_task: int, limit: int) -> tuple[JobResults, ...]:
         if name not in child.submission.gathered or child.number not in self._needs:
             raise TidepoolError(Code.FORBIDDEN, f"Job {child.number} does not read {name[:80]}.")
-        return tuple(islice(self._parents[name].results(first_task), min(limit, MAX_PAGE)))
+        results = _read_by(child.submission, self._parents[name], first_task)
+        return tuple(islice(results, min(limit, MAX_PAGE)))
 
     def record_read_by(self, child: Family, job: JobId) -> JobRecord:
         if found := self._jobs.find(job):
@@ -211,6 +239,11 @@ class Dependencies:
 
     def _unwatch(self, name: JobId) -> None:
         self._index.remove(self._parents.pop(name))
+
+
+def _read_by(child: Submission, parent: Parent, first_task: int = 0) -> Iterator[JobResults]:
+    left_out = child.left_out.get(parent.name, ())
+    return (each for each in parent.results(first_task) if task_of(each.job) not in left_out)
 
 
 def _read_whole(spec: JobSpec) -> set[JobId]:

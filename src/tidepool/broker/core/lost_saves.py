@@ -18,11 +18,26 @@ from tidepool.broker.signer import Signer
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId
-from tidepool.model.job import CommittedSave, Gap, JobRecord, JobState, Output, Stream
+from tidepool.model.job import (
+    EPOCHS_PER_ERA,
+    FINAL_STATES,
+    CommittedSave,
+    Gap,
+    JobRecord,
+    JobState,
+    Output,
+    Stream,
+)
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
+HAS_ENDED = (
+    "the pool went back to an earlier ledger, and no controller still had this job, so it has ended since. "
+    "To run it anew, cancel it and run `tidepool rerun`. If a copy of this older checkpoint is left, "
+    "`tidepool release` goes on from that, and replaces the later output."
+)
+LISTED_COUNTER = "listed"  # the latest era in which the controllers listed every saved job that was not over
 
 
 class LostSaves:
@@ -32,6 +47,30 @@ class LostSaves:
         self._histories = histories
         self._signer = signer
         self._made: set[Gap] = set()
+
+    @property
+    def _era(self) -> int:
+        return self._outbox.floors.epoch // EPOCHS_PER_ERA
+
+    def note_listed(self, job: JobId) -> None:
+        family, old = self._jobs.find(job) or (None, None)
+        if family and old and self._outbox.doubt.review and self._is_unlisted(old):
+            self._outbox.boundary()
+            self._jobs.put(family, old, replace(old, version=old.version + 1, listed_in=self._era))
+
+    def hold_unlisted(self) -> None:
+        """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
+        for jobs in list(self._jobs.on_campus.values()):
+            for family, old in filter(None, map(self._jobs.find, list(jobs))):
+                is_old = old.checkpoint and old.checkpoint.epoch < self._outbox.floors.epoch
+                if is_old and self._is_unlisted(old) and not old.runner:
+                    self._outbox.boundary()
+                    self._jobs.put(family, old, _as_ended(old))
+        self._outbox.boundary()
+        self._outbox.skip(LISTED_COUNTER, self._era - self._outbox.last_issued(LISTED_COUNTER))
+
+    def _is_unlisted(self, record: JobRecord) -> bool:
+        return record.state not in FINAL_STATES and record.listed_in < self._era
 
     def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
@@ -55,7 +94,9 @@ class LostSaves:
             needs, time_limit = raised(old.needs, old.time_limit, limits)
             new = replace(new, needs=needs, time_limit=time_limit)
         read = submission.spec.read_jobs
-        if read and (submission.is_waiting or _epoch(save) < submission.since_epoch):
+        if self._is_unlisted(old) and self._outbox.last_issued(LISTED_COUNTER) == self._era:
+            new = _as_ended(new)
+        elif submission.has_read_lost_results(new):
             new = transitions.held(new, transitions.read_lost_results(read), code=Reason.LEDGER_RECOVERED)
         elif old.state is JobState.HELD and not old.waits_for_a_copy:
             new = replace(new, version=old.version + 1)
@@ -86,6 +127,10 @@ class LostSaves:
         rest = JobState.QUEUED if family.submission.held_for else family.submission.rest
         family.awaited = ""
         self._jobs.amend(family, replace(family.submission, is_waiting=False, held_for=None, rest=rest))
+
+
+def _as_ended(record: JobRecord) -> JobRecord:
+    return replace(transitions.held(record, HAS_ENDED, code=Reason.LEDGER_RECOVERED), has_lost_end=True)
 
 
 def _epoch(save: CommittedSave) -> int:

@@ -4,7 +4,7 @@ This ledger skipped the numbers that the other may have issued, and vaults keep 
 they come back under their own ids. See journal/bugs/921-newest-disk-erased-on-its-return.md.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from typing import TypeAlias
 
@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from tidepool.broker.core import transitions
 from tidepool.broker.core.archive import rows_in
 from tidepool.broker.core.audit import pages_to_add
+from tidepool.broker.core.core import BrokerCore
+from tidepool.broker.core.dependencies import Dependencies
 from tidepool.broker.core.family import Volume
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, WITHDRAWAL_COUNTER
@@ -29,7 +31,8 @@ from tidepool.broker.core.schema import (
 )
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.broker.core.stored_jobs import StoredJobs
-from tidepool.model.ids import UserName, submission_of
+from tidepool.broker.signer import Signer
+from tidepool.model.ids import UserName
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle
@@ -47,7 +50,9 @@ def merge(ours: Iterable[tuple[str, bytes]], theirs: Iterable[tuple[str, bytes]]
     """Batches to commit in order. The ledger is consistent after each, and a repeat adds only the rest."""
     batches: list[Writes] = [{}]
     size = 0
-    for step in _Merger(Snapshot(ours), Snapshot(theirs)).steps():
+    pairs = list(ours)
+    ledgers = Snapshot(pairs), Snapshot(theirs)
+    for step in _Merger(*ledgers, cache(lambda: _rehearsed(pairs, _Merger(*ledgers, None)))).steps():
         if batches[-1] and (len(batches[-1]) + len(step) > CUT_AT_WRITES or size >= CUT_AT_BYTES):
             batches.append({})
             size = 0
@@ -58,11 +63,13 @@ def merge(ours: Iterable[tuple[str, bytes]], theirs: Iterable[tuple[str, bytes]]
 
 
 class _Merger:
-    def __init__(self, ours: Snapshot, theirs: Snapshot) -> None:
+    def __init__(self, ours: Snapshot, theirs: Snapshot, outcome: Callable[[], Dependencies] | None) -> None:
+        """`outcome` has every parent as the merge will leave it."""
         self._ours = ours
         self._theirs = theirs
         self._our_jobs, self._their_jobs = StoredJobs(ours), StoredJobs(theirs)
-        self._lacks_results = cache(self._compare_results)
+        self._outcome = outcome
+        self._removed_there = cache(self._their_jobs.removed_tasks)
         self._floors = ours.floors()
         self._skipped = SkippedNumbers(ours)
         self._keys = {
@@ -105,19 +112,25 @@ class _Merger:
                 task for each in set(ours.reruns) - lost for task in self._our_jobs.tasks_not_failed(each)
             }
             reruns = {each for each in reruns if taken.isdisjoint(self._their_jobs.tasks_not_failed(each))}
+            removed = self._our_jobs.removed_tasks(number)  # a reader may have gone on without them
+            reruns = {each for each in reruns if removed.isdisjoint(self._their_jobs.tasks(each))}
             if (volume := self._our_jobs.volume_of_single(number)) and volume.key not in unpacked:
                 unpacked.add(volume.key)
                 yield {volume.key: None, **dict(rows_in(volume))}
             linked = replace(ours, reruns=tuple(sorted(reruns.union(ours.reruns))))
             yield {Table.SUBMISSION.key(str(number)): _encode(linked)}
 
-    def _compare_results(self, number: int) -> bool:
-        """Whether it or a rerun had results there that it will not have here."""
-        theirs = self._their_jobs.submission(number)
-        if theirs and any(map(self._lacks_results, theirs.reruns)):
-            return True
-        comes_back = self._skipped.has(SUBMISSION_COUNTER, number)
-        return not (comes_back or self._their_jobs.results(number) <= self._our_jobs.results(number))
+    def _as_reader(self, number: int, submission: Submission) -> tuple[Submission, bool]:
+        """It waits again unless it would read what it did. Also whether part of an array has gone since."""
+        if not (self._outcome and submission.spec.read_jobs) or self._their_jobs.is_over(number):
+            return submission, False
+        removed = {name: self._removed_there(int(name)) for name in submission.gathered if "." not in name}
+        left_out = {name: tasks for name, tasks in removed.items() if tasks} | submission.left_out
+        submission = replace(submission, left_out=left_out)
+        is_partial = self._outcome().would_read_only_part(submission)
+        if not self._outcome().would_read_the_same(submission):
+            submission = replace(submission, is_waiting=True, gathered={}, left_out={})
+        return submission, is_partial
 
     def _submission(self, number: int, rows: dict[str, bytes]) -> Iterator[Writes]:
         """Its own row goes last. A leader ignores the records of a submission that is not there."""
@@ -132,11 +145,15 @@ class _Merger:
             if (upload := self._upload(owner, bundle)) is None:
                 hold = f"{CAME_BACK}, but its inputs have been removed since. Submit it again."
             yield upload or {}
-        rereads = any(self._lacks_results(int(submission_of(name))) for name in submission.gathered)
-        if rereads and not self._their_jobs.is_over(number):
-            submission = replace(submission, is_waiting=True, gathered={})
-        if hold and submission.rest is JobState.QUEUED:
-            submission = replace(submission, rest=JobState.HELD, rest_hold=Sweep(JobState.HELD, reason=hold))
+        submission, is_partial = self._as_reader(number, submission)
+        if is_partial and not hold:
+            hold = (
+                f"{CAME_BACK}, but part of an array that it reads has been removed since. Cancel it, or "
+                "release it to read only the rest."
+            )
+        if hold and (submission.rest is JobState.QUEUED or submission.held_for):
+            sweep = Sweep(JobState.HELD, reason=hold)
+            submission = replace(submission, rest=JobState.HELD, rest_hold=sweep, held_for=None)
         for key, row in rows.items():
             if key.startswith(Table.HISTORY.key("")):
                 yield {key: row}
@@ -164,8 +181,9 @@ class _Merger:
         """Hosts were told that there was no such job, so none still runs it."""
         if record.state in FINAL_STATES:
             return record
-        if not hold and submission.is_waiting and record.saved and submission.spec.job_data:
-            hold = transitions.read_lost_results(submission.spec.read_jobs)  # a checkpoint has no `data`
+        if submission.is_waiting and record.saved and submission.spec.job_data:  # a checkpoint has no `data`
+            hold = hold or transitions.read_lost_results(submission.spec.read_jobs)
+            record = replace(record, lost_reads_epoch=record.last_epoch)
         if hold:
             record = transitions.held(record, hold, code=Reason.LEDGER_RECOVERED)
         elif record.state is not JobState.HELD:
@@ -182,6 +200,14 @@ class _Merger:
         """The other side of a split may have revoked the very servers that went on here."""
         member = self._ours.row(Table.MEMBER, withdrawal.name, Member)
         return withdrawal.kind is Withdrawn.MEMBER and member is not None and member.role is not Role.HOST
+
+
+def _rehearsed(ours: list[tuple[str, bytes]], merger: _Merger) -> Dependencies:
+    ledger: Writes = dict(ours)
+    for step in merger.steps():
+        ledger |= step
+    pairs = [(key, row) for key, row in ledger.items() if row is not None]
+    return BrokerCore(pairs, "rehearsal", Signer(bytes(32)), now=0.0, wall=0.0).dependencies
 
 
 def _claim(counter: str, number: int) -> Writes:

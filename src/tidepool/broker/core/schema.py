@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address, GroupName, JobId, UserName
-from tidepool.model.job import JobState
+from tidepool.model.job import JobRecord, JobState
 from tidepool.model.problem import Problem
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import RESUME, RESUME_END, Bundle, InputSource, JobSpec, Origin
@@ -259,6 +259,13 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     since_epoch: int = (
         0  # an earlier one ran before the ledger was recovered, and may have read other results
     )
+    left_out: dict[JobId, frozenset[int]] = {}  # of `gathered`, as a given-up broker had removed those tasks
+
+    def has_read_lost_results(self, record: JobRecord) -> bool:
+        """By the time of its last save."""
+        if not (record.checkpoint and self.spec.read_jobs):
+            return False
+        return self.is_waiting or record.checkpoint.epoch < max(self.since_epoch, record.lost_reads_epoch + 1)
 
     def spec_of(self, task: int) -> JobSpec:
         """As its controller and its host get it."""

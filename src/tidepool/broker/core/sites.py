@@ -98,6 +98,7 @@ class Sites:
                 for host, (campus, lab) in known.places.items():
                     self._readmit(Member(host, Role.HOST, campus, lab))
                 holders = list(filter(None, map(self._directory.usable, known.holders)))
+                self._lost_saves.note_listed(known.job)
                 self._lost_saves.take_back(known.job, known.save, holders, member.campus)
             self._trust.hear(name, hello)
             if self._trust.is_grave or (self._members.get(name) or member).revoked:

@@ -14,7 +14,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
 from tidepool.broker.core.waits import Waits
 from tidepool.model.ids import HostName, task_of
-from tidepool.model.job import CUT_SHORT, EPOCHS_PER_ERA, FINAL_STATES, JobRecord, JobState, ResourceUse
+from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import FILES, JobSpec, Resources
 from tidepool.model.units import format_duration
@@ -86,9 +86,9 @@ class Viewer:
     def job(self, family: Family, record: JobRecord) -> JobView:
         submission, saved = family.submission, record.saved
         code, reason = self._reason(family, record)
-        may_lack_end = submission.may_lack_ends and record.state is JobState.CANCELLED
-        if saved and record.has_no_copy_left:  # as when it has ended, in writes that the ledger has lost
-            may_lack_end = saved.checkpoint.epoch // EPOCHS_PER_ERA < record.last_epoch // EPOCHS_PER_ERA
+        may_lack_end = record.may_lack_end or (
+            submission.may_lack_ends and record.state is JobState.CANCELLED
+        )
         view = JobView(
             record.id,
             record.user,

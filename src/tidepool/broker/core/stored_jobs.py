@@ -8,9 +8,8 @@ import msgspec
 from tidepool.broker.core.archive import rows_in
 from tidepool.broker.core.family import Family, Volume
 from tidepool.broker.core.schema import Snapshot, Submission, Table
-from tidepool.model.ids import JobId, submission_of, task_of
+from tidepool.model.ids import submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
-from tidepool.model.spec import Bundle
 
 _FAILED = (JobState.FAILED, JobState.CANCELLED)
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
@@ -51,21 +50,26 @@ class StoredJobs:
         row = self._loose.get(number, {}).get(key) or self.rows(number).get(key)
         return msgspec.msgpack.decode(row, type=Submission) if row else None
 
-    def results(self, number: int) -> set[tuple[JobId, Bundle | None]]:
-        records = filter(None, self._records(number).values())
-        return {(each.id, each.results) for each in records if each.state is JobState.SUCCEEDED}
+    def removed_tasks(self, number: int) -> frozenset[int]:
+        """Those that no rerun stands for either."""
+        removed = frozenset(task for task, record in self._records(number).items() if record is None)
+        return removed and removed - self.tasks(number)
+
+    def tasks(self, number: int) -> set[int]:
+        return {task for task, _ in self._runs(number)}
 
     def is_over(self, number: int) -> bool:
         return FINAL_STATES.issuperset(self._states(number).values())
 
     def tasks_not_failed(self, number: int) -> set[int]:
+        return {task for task, state in self._runs(number) if state not in _FAILED}
+
+    def _runs(self, number: int) -> list[tuple[int, JobState]]:
         """In it, or in any of its reruns."""
         numbers = [number]
         for each in numbers:
             numbers += submission.reruns if (submission := self.submission(each)) else ()
-        return {
-            task for each in numbers for task, state in self._states(each).items() if state not in _FAILED
-        }
+        return [run for each in numbers for run in self._states(each).items()]
 
     def _states(self, number: int) -> dict[int, JobState]:
         if (submission := self.submission(number)) is None:

@@ -113,6 +113,7 @@ def held(record: JobRecord, reason: str, *, code: str) -> JobRecord:
 
 def cancelled(record: JobRecord, by_admin: bool = False) -> JobRecord:
     reason = by_hand(JobState.CANCELLED, by_admin)
+    record = replace(record, has_lost_end=record.may_lack_end)
     return closed(record, JobState.CANCELLED, reason, code=Reason.CANCELLED_BY_OWNER)
 
 

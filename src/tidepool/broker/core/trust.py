@@ -20,6 +20,7 @@ from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.exports import WEEK_HOURS
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
 from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
@@ -131,6 +132,7 @@ class LedgerTrust:
         control: Control,
         witnesses: Witnesses,
         unheard: UnheardHosts,
+        lost_saves: LostSaves,
         signer: Signer,
         clock: Clock,
     ) -> None:
@@ -140,6 +142,7 @@ class LedgerTrust:
         self._control = control
         self._witnesses = witnesses
         self._unheard = unheard
+        self._lost_saves = lost_saves
         self._signer = signer
         self._clock = clock
         self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
@@ -363,6 +366,8 @@ class LedgerTrust:
     def _conclude(self, review: Review) -> None:
         if review.lacks_saves:
             self._unheard.hold_jobs()
+        else:
+            self._lost_saves.hold_unlisted()
         if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation
             self._accounts.reinstate_admin_tokens()
 

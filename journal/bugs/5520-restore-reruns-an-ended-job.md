@@ -1,0 +1,15 @@
+# 5520: after a restore, a job that had ended went on from an outlived copy
+
+State: fixed.
+
+**Found by** independent testing of restores and merges. A job had succeeded at checkpoint 10. A desktop came back with checkpoint 3, and 211 of 300 committed lines were replaced.
+
+**Cause.** Only the absence of copies told a restored ledger that a job had ended.
+
+**Fix.** Controllers list every saved job that is not over. If all of them kept running, a saved job that none lists is held as ended, and so is one whose copy turns up later (`lost_saves.py`).
+
+**Test.** `tests/broker_core/test_core_lost_ends.py`.
+
+**Cost.** One more write for each saved job after a restore.
+
+**Left.** If a controller was lost or restarted too, its list proves nothing: see [314](314-older-state-after-a-restore.md).

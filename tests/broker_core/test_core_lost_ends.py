@@ -1,0 +1,64 @@
+"""A restored ledger does not know which of its jobs have ended since."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import Pool
+from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
+from tidepool.broker.backup.restore import _recovered
+from tidepool.model import site_messages as site
+from tidepool.model.reasons import Reason
+
+
+def restore(pool, backup, *listed, was_away=False):
+    stamp, pool.ledger = pool.core.stamp(), dict(_recovered(backup, [], 0))
+    for campus in ("north", "south"):
+        pool.restart()
+        saves = listed if campus == "north" else ()
+        hello = replace(hello_of(campus, stamp, []), saves=saves, was_away=was_away)
+        pool.core.sites.connect(f"{campus}-site", hello)
+        pool.flush()
+    pool.core.trust.hear_administrator(stamp, 0)
+    pool.connect("north", "south", stamp=stamp)
+
+
+def save(pool, job):
+    assert not pool.save(job)
+    return pool.record(job).committed(pool.record(job).saved)
+
+
+@pytest.mark.parametrize("saves_at_backup", [0, 1])
+def test_a_job_that_has_ended_does_not_go_on_from_a_copy_on_a_host_that_was_off(saves_at_backup):
+    pool = Pool()
+    job = pool.running()
+    for _ in range(saves_at_backup):
+        save(pool, job)
+    backup, outlived = list(pool.ledger.items()), save(pool, job)
+    assert not pool.save(job) and not pool.end(job)
+    restore(pool, backup)
+    assert give_back(pool, job, outlived).state == "held" and pool.status(job).may_lack_end
+
+
+def test_a_job_that_its_controller_still_has_goes_on():
+    pool = Pool()
+    latest = save(pool, job := pool.running())
+    restore(pool, list(pool.ledger.items()), site.KnownSave(job, latest, pool.record(job).holders))
+    assert pool.record(job).state == "restoring" and not pool.status(job).may_lack_end
+
+
+def test_a_job_that_was_on_hold_at_the_backup_and_has_ended_since_may_lack_output():
+    pool = Pool()
+    save(pool, job := pool.running())
+    pool.core.control.hold("ada", job)
+    pool.flush()
+    restore(pool, list(pool.ledger.items()))
+    assert pool.status(job).may_lack_end
+
+
+def test_a_cancellation_does_not_hide_that_output_may_be_lost():
+    pool = Pool()
+    save(pool, job := pool.running())
+    lose_saves(pool, job, 0)
+    assert not pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
+    pool.core.control.cancel("ada", job)
+    assert pool.status(job).may_lack_end
