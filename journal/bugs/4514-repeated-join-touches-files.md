@@ -1,6 +1,6 @@
 # 4514: A repeated join changes running jobs' files
 
-State: partly fixed.
+State: fixed.
 
 Found by independent testing of 0.5.0.
 
@@ -10,4 +10,4 @@ Found by independent testing of 0.5.0.
 
 **Cost.** None.
 
-**Left.** The change has no test, and the case was not run again.
+**Test.** `tests/deploy/test_service_rights.py`, with the real `chown`.

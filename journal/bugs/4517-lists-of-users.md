@@ -1,6 +1,6 @@
 # 4517: A refused list of users is half applied, and one name makes two groups
 
-State: partly fixed.
+State: fixed.
 
 Found by independent testing of 0.5.0.
 
@@ -12,4 +12,4 @@ Found by independent testing of 0.5.0.
 
 **Cost.** None.
 
-**Left.** A list is still half applied, since `client/user_list.py` does not check the quota's range.
+**The list.** Only the broker checked a quota's range, and new and known users go in separate requests. The reader now checks it, and names the line (`tests/cli/test_administering_users.py`).

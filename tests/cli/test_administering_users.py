@@ -73,3 +73,15 @@ def test_each_way_of_submitting_can_bind_a_job(run, client, tmp_path):
     assert "`campuses` is empty" in run("submit", "job.toml", check=False).stderr
     with closing(Session(client, "an Executor or Snakemake", {"campuses": campus})) as session:
         assert client.spec(client.submit(session.spec)).campuses == (campus,)
+
+
+@pytest.mark.parametrize(
+    ("row", "words"), [("admin,1GB", "admin is an administrator"), ("carl,2000000000GB", "line 3")]
+)
+def test_a_list_that_is_refused_changes_nothing(run, tmp_path, row, words):
+    (staff := tmp_path / "staff.csv").write_text("user\ncarl\n")
+    run(*(add := ("token", "users", "staff.csv", "--into", "files")))
+    staff.write_text(f"user,quota\nrefused,1GB\n{row}\n")
+    assert words in run(*add, check=False).stderr
+    assert [each.name for each in (tmp_path / "files").iterdir()] == ["carl.toml"]
+    assert "refused" not in run("users").stdout

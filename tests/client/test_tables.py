@@ -82,6 +82,9 @@ def test_a_row_without_its_file_is_refused_before_anything_is_sent(read, tmp_pat
 
 @pytest.mark.parametrize("other", ["../x", "/etc", "", ".", "a", "a/", "a/inner"])
 def test_no_row_sends_its_results_outside_or_among_anothers(other):
-    views = [SimpleNamespace(id=f"1.{task}", row={"name": name}) for task, name in enumerate(["a", other])]
+    views = [
+        SimpleNamespace(lacks_row=False, id=f"1.{task}", row={"name": name})
+        for task, name in enumerate(["a", other])
+    ]
     with pytest.raises(TidepoolError, match=r"1\.1"):
         folders_for(views, Path("here"), "out/{name}")

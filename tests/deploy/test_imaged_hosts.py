@@ -100,3 +100,32 @@ def test_the_hosts_that_run_another_version_are_listed(lab, tmp_path, monkeypatc
     assert {name: each["version"] for name, each in hosts(lab, "--outdated").items()} == {"behind": "0.0.1"}
     table = lab.command("hosts", "--outdated").stdout
     assert "0.0.1" in table and f"The leader runs {VERSION}." in table
+
+
+def join_unattended(lab, folder, *flags):
+    arguments = ["host", "join", str(folder), lab.lab_token, "--unattended", "--name", "pc", *flags]
+    done = CliRunner().invoke(cli.main, arguments)
+    assert done.exit_code == 0, done.output
+    return Folder.load(folder).identity
+
+
+def test_a_clone_joins_though_its_masters_folder_had_a_stray_file(lab, tmp_path, monkeypatch):
+    (numbers := tmp_path / "class/dmi/id").mkdir(parents=True)
+    monkeypatch.setattr(hardware, "SYS", tmp_path)
+    (numbers / "product_uuid").write_text("master")
+    master = join_unattended(lab, folder := tmp_path / "host")
+    (folder / "node.toml~").write_text("kept")
+    (numbers / "product_uuid").write_text("clone")
+    assert join_unattended(lab, folder).name != master.name
+    assert (folder / "node.toml~").read_text() == "kept"
+
+
+def test_a_new_system_gets_the_service_of_a_folder_that_outlived_the_old(lab, tmp_path, monkeypatch):
+    started = []
+    monkeypatch.setattr("tidepool.cli.nodes.prepare_service", lambda role, path: None)
+    monkeypatch.setattr("tidepool.cli.nodes.start_service", started.append)
+    joined = join_unattended(lab, folder := tmp_path / "host")
+    for user, expected in ((folder.owner(), []), ("no-such-user", ["host"])):
+        monkeypatch.setattr("tidepool.node.service.USER", user)
+        assert join_unattended(lab, folder, "--service") == joined
+        assert started == expected

@@ -69,8 +69,15 @@ def token_users(file: Path, into: Path, expires: float | None) -> None:
     if left_out:
         note(f"These columns are not used: {', '.join(left_out)}.")
     admin = connect().admin
-    known = {each.name for each in admin.users()}
+    known = {each.name: each for each in admin.users()}
     served = {each.name for each in users if each.name in known and (into / f"{each.name}.toml").exists()}
+    for name in sorted(known.keys() & {each.name for each in users} - served):
+        if known[name].admin:
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"{name} is an administrator, and their client file would be one too. Take them off the "
+                f"list. If they need a file, run `tidepool token user {name}`.",
+            )
     try:
         make_directory(into)
         configs = admin.add_users([each for each in users if each.name not in served], expires_in=expires)

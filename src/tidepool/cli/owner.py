@@ -9,6 +9,7 @@ import click
 from tidepool.cli.nodes import (
     directory_argument,
     join_node,
+    making,
     name_option,
     node_settings,
     run_folder,
@@ -25,6 +26,7 @@ from tidepool.model.units import counted, format_rate, format_size, parse_rate
 from tidepool.model.views import Role
 from tidepool.node.folder import Folder, writing_in
 from tidepool.node.machine import host_settings
+from tidepool.node.service import is_the_services
 
 
 @click.group()
@@ -109,6 +111,10 @@ def host_join(
         raise click.UsageError("Give only one of --replace and --unattended.")
     if unattended and unattended_join.has_joined_here(directory):
         click.echo(f"It has joined already, as {Folder.load(directory).name}.")
+        if service and not is_the_services(directory):  # its disk has outlived the system's
+            with making(Role.HOST, directory, service):
+                unattended_join.begin(directory)
+            unattended_join.finish(directory)
         return
     join = unattended_join.join if unattended else partial(join_pool, replace=replace)
     try:

@@ -34,9 +34,14 @@ def has_joined_here(directory: Path) -> bool:
         if is_foreign:
             click.echo(f"{directory} was made on another machine, so this one starts afresh.")
             service.remove_service(Role.HOST, directory)
-            leave(directory)
+            leave(directory, to_join_again=True)
     service.tell_systemd_ready()
     return layout.identity.exists() and not layout.joining.exists()
+
+
+def begin(directory: Path) -> None:
+    """Until `finish`, each boot tries again."""
+    write_file(Layout(directory).joining, b"")
 
 
 def finish(directory: Path) -> None:
@@ -50,7 +55,7 @@ def join(directory: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     hardware = this_machine()
     make_keys_folder(directory)
     write_checked(Layout(directory).hardware, hardware, 0o644)
-    write_file(Layout(directory).joining, b"")
+    begin(directory)
     try:
         return join_pool(directory, token, name, settings, replace=True, hardware=hardware)
     except TidepoolError as error:

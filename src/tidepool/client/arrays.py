@@ -29,6 +29,9 @@ class Wanted(NamedTuple):
 
 
 def table_of(views: Sequence[JobView]) -> Table:
+    for view in views:
+        if view.lacks_row:
+            raise TidepoolError(Code.UNAVAILABLE, f"The pool could not read the row of {view.id}. Try again.")
     return Table([view.row or {} for view in views], [f"Job {view.id}" for view in views], "The array")
 
 
@@ -37,7 +40,8 @@ def folders_for(views: Sequence[JobView], directory: Path, template: str) -> dic
     if not views:
         return {}
     rows = [{"id": view.id, "task": str(task_of(view.id))} | (view.row or {}) for view in views]
-    if not (columns := replace(table_of(views), rows=rows).require_columns([template])):
+    columns = replace(table_of(views), rows=rows).require_columns([template]) if "{" in template else []
+    if not columns:
         template, columns, rows = f"{template}/{{id}}", ["id"], [{"id": view.id} for view in views]
     template = as_sent(template, columns)
     fixed = template[: template.rfind("/", 0, min(template.index(f"{{{name}}}") for name in columns)) + 1]

@@ -77,7 +77,7 @@ def _by_columns(
                 _read(path, line, _name, name),
                 _read(path, line, limits.group_name, group) if group else None,
                 _read(path, line, _shares, shares) if shares else None,
-                _read(path, line, parse_size, quota) if quota else None,
+                _read(path, line, _quota, quota) if quota else None,
             ),
         )
 
@@ -111,6 +111,11 @@ def _shares(text: str) -> int:
         )
     limits.check_range("shares", int(whole[1]), 1, limits.MAX_SHARES)
     return int(whole[1])
+
+
+def _quota(text: str) -> int:
+    limits.check_range("quota, in bytes,", size := parse_size(text), 0, limits.MAX_SIZE_BYTES)
+    return size
 
 
 def _read(path: Path | str, line: int, parse: Callable[[str], T], text: str) -> T:

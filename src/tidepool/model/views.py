@@ -144,6 +144,7 @@ class JobView(Struct, frozen=True):
     cpu_seconds: float | None = None
     row: dict[str, str] | None = None  # of a sweep's table, by column
     columns: tuple[str, ...] = ()  # in order, if any is a number, which JavaScript would put first
+    lacks_row: bool = False  # it has one, which the vault could not read
     campuses: tuple[CampusName, ...] = ()  # that it is bound to, by its own wish or its parents'
 
     @property

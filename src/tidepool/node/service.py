@@ -69,7 +69,7 @@ def prepare_service(role: Role, path: Path) -> None:
 def start_service(role: Role) -> None:
     """Now, and at every boot. One that runs already is restarted, to read its settings again."""
     # Even a change to the same owner gives a running job's files a new time, and clears their setuid bits.
-    only_roots = ["--from=root"] if _is_the_services(HOME / role) else []
+    only_roots = ["--from=root"] if is_the_services(HOME / role) else []
     _call("chown", "--recursive", "--no-dereference", *only_roots, f"{USER}:", str(HOME / role))
     if is_packaged():
         _remove_files(role)  # of an installation by pip, which would hide the package's
@@ -109,7 +109,7 @@ def tell_systemd_ready() -> None:
             line.sendto(b"READY=1", address)
 
 
-def _is_the_services(folder: Path) -> bool:
+def is_the_services(folder: Path) -> bool:
     with suppress(KeyError, OSError):
         return folder.owner() == USER
     return False

@@ -34,7 +34,7 @@ async def with_rows(call: Call, table: Grant | None, views: Sequence[JobView]) -
     try:
         return tuple([_with_row(view, await _row(call, table, task_of(view.id))) for view in views])
     except TidepoolError:
-        return tuple(views)
+        return tuple(replace(view, lacks_row=True) for view in views)
 
 
 def _with_row(view: JobView, row: Row) -> JobView:

@@ -244,6 +244,8 @@ class Reports:
         code = host_reason(line.reason_code, line.reason)
         if code == HostReason.FAILED_A_START and not for_admin:  # the error may name anyone's files
             line = replace(line, reason=f"{HostReason.FAILED_A_START.words}. An administrator can see why.")
+        if line.damage and not for_admin:
+            line = replace(line, damage=re.sub(r"job [0-9.]+", "a job", line.damage))
         state = self.state_as_known(line.campus, line.state)
         if state is line.state:
             return line

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.durable import make_directory
 from tidepool.host import memory_folders
 from tidepool.host.lending import wish
 from tidepool.host.lending.status import STATUS_FILE
@@ -13,7 +14,7 @@ from tidepool.node.folder import Layout
 from tidepool.node.running import locked
 
 
-def leave(directory: Path) -> list[Path]:
+def leave(directory: Path, *, to_join_again: bool = False) -> list[Path]:
     """Returns what is still in the folder because someone else put it there. No link is followed."""
     path = directory.resolve()
     layout = Layout(path)
@@ -27,6 +28,8 @@ def leave(directory: Path) -> list[Path]:
         for file in (*own_files, layout.settings, layout.lock):
             file.unlink(missing_ok=True)
     left = sorted(path.iterdir())
+    if to_join_again:  # by this, a join knows the folder for a node's, whatever else is in it
+        make_directory(layout.keys)
     with suppress(OSError):  # it is not empty, is a mount point, or is in a folder that only root may change
         path.rmdir()
     return left
