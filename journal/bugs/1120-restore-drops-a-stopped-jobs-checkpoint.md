@@ -22,3 +22,6 @@ as the backup has it, held at its older checkpoint, as the manual says.
 **Cost.** One small blob for each export, and about 170 bytes for each saved job in a withdrawal. A salvage reads each old upload's manifest.
 
 **Test.** `tests/acceptance/test_restored_checkpoints.py`, and `tests/broker_core/test_core_labels.py`.
+
+**Since [5520](5520-restore-reruns-an-ended-job.md),** such a job's status says that it has ended and that its checkpoint is an older one, and `logs` exits 1. Without `--salvage`, its last checkpoint is on no disk that the pool has.
+With it, the old ledger is read after all, where it can be ([4503](4503-salvage-omits-output.md)).

@@ -1,6 +1,6 @@
 # 115: a revoked node was still told where the servers are, and pings go without TLS
 
-State: partly fixed.
+State: fixed as far as it can be.
 
 Admitted in the journal.
 
@@ -24,3 +24,6 @@ Whoever can drop packets can still make a broker look dead, as with any protocol
 **Tests.** `tests/server/test_open_access_faults.py` and `tests/host/test_cut_off_host.py`. The expected failure, which demanded that a broker answer nothing without TLS, gave way to these.
 
 Independent testing of 0.5.0 showed that a revoked host still got leave to upload. The vault now asks the leader first (`AdmitHost`, in `test_core_rights_and_charges.py`), which costs one question for each leave. A revoked broker is still answered at `/peers`.
+
+**`/peers` cannot be closed to a revoked broker.** Its folder has the authority's key, with which it can certify itself under any current broker's name. A check of the name would stop only an honest one, which may have a ledger to hand over.
+The manual says to create a new pool if a broker's folder is stolen.

@@ -1,6 +1,6 @@
 # 314: after a restore, a job whose holders were away went on from an older state
 
-State: fixed.
+State: open, if no old ledger can be read.
 
 **Found by.** The manual, which admitted it.
 
@@ -24,3 +24,5 @@ Holders that all joined after the backup, and are off, are known to nobody then.
 **Cost.** About 500 bytes for each saved job in each hello, and in a file that is rewritten while saves go on.
 
 **Tests.** `tests/broker_core/test_core_absent_holders.py` and `tests/acceptance/test_restore_without_holders.py`.
+
+**With `--salvage`,** the old ledger now names the save and its holders ([4503](4503-salvage-omits-output.md)). Without one, and with the controller lost, every byte in reach is as if those hosts had never joined. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

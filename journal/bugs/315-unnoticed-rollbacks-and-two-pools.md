@@ -43,3 +43,5 @@ Each broker's report has the last stamp of the generation that it led, and a lea
 | Let both sides take jobs, and lose neither's | Built: [921](921-newest-disk-erased-on-its-return.md). The test above now goes on to find every job of both. |
 
 `tests/server/test_what_no_pool_can_know.py` shows that a client's stamp halts a pool that went back whole, however far it has gone since.
+
+Ids are still used again. A skip after every start of all servers would end that, but would put every id of a small pool past a million after its first power cut, and would bring no job back. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

@@ -1,6 +1,6 @@
 # 4503: `--salvage` omits the output of jobs that ended since the backup
 
-State: partly fixed.
+State: fixed.
 
 Found by independent testing of 0.5.0.
 
@@ -12,4 +12,11 @@ Found by independent testing of 0.5.0.
 
 **Cost.** None.
 
-**Left.** The salvaged bytes still cannot be read. There is no warning before the job is held, or after it is cancelled. Untried: take the final record from the old folder's ledger.
+## Reading the old ledger
+
+`--salvage` now reads a copy of each old folder's ledger, SQLite's or etcd's, and takes the furthest that went on from the backup (`backup/old_ledgers.py`).
+It gives each unfinished job its latest save and holders, gives one that has ended all its output, and repeats the withdrawals. Controllers are heard as before.
+An ended job is still held, and a release takes its output back to its checkpoint. With no ledger to read, `logs` warns from the end of the review ([5521](5521-cancel-hides-lost-output.md)).
+
+It costs a copy of each ledger during the restore. The tests are `tests/acceptance/test_salvaged_ledgers.py` and `test_core_lost_ends.py`.
+`test_restored_checkpoints.py` had expected `logs` to exit 0 for a failed job whose last line was lost, and now expects 1.

@@ -1,6 +1,6 @@
 # 701: after a power cut and a restore, holders did not give back their latest saves
 
-State: fixed.
+State: open, if no old ledger can be read.
 
 **Found by.** Independent testing of backups. Five jobs of five were held as having no copy, with both holders present and sound. In a
 larger run some silently went on from older states.
@@ -16,3 +16,6 @@ dropped at once. So after a cut it named a save that was gone.
 **Cost.** One small synced write on each holder for each save.
 
 **Test.** `tests/host/test_noted_saves.py`.
+
+**With `--salvage`,** the old ledger now gives the last commit ([4503](4503-salvage-omits-output.md)). Without one, a copy that was committed unnoted looks like one that was only proposed.
+Holding a job for any later copy was weighed, and not built: a job that runs on while the brokers are down leaves just such a copy, and its owner could only release it. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

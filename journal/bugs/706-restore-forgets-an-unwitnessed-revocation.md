@@ -1,6 +1,6 @@
 # 706: a restore undid a revocation that no controller heard of
 
-State: fixed as far as it can be. The rest is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: open, if no old ledger can be read.
 
 Found by independent testing of the operator's tools.
 
@@ -22,3 +22,5 @@ But the harm can be bounded without knowing. A restore gives no older token an a
 That is not the default, as it locks out every user and every lab's disk image. It does not cover a revoked machine's certificate.
 
 **Tests.** `tests/broker_core/test_core_access.py`, `tests/acceptance/test_after_a_restore.py`, and the third of `tests/server/test_two_histories.py`.
+
+**With `--salvage`,** the old ledger's withdrawals are now repeated, those of machines too ([4503](4503-salvage-omits-output.md)). With no ledger to read, the argument above stands. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

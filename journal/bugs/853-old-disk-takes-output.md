@@ -1,6 +1,6 @@
 # 853: putting the newest disk back lost committed output
 
-State: fixed.
+State: fixed, but for the limit below.
 
 **Found by** `drills.procedures halt-and-put-back --seed 2`.
 
@@ -19,3 +19,5 @@ State: fixed.
 **Cost.** After a start from disk, a host's output waits until its controller has reported it, as its save already did.
 
 **Test.** `test_a_disk_that_may_be_old_takes_no_output_that_the_newest_would_lack` in `tests/broker_core/test_core_trust.py`.
+
+**The limit, run on the core.** It holds: the old disk commits the save. To every node, that disk is one that lost power before the writes which none of them saw, as in [315](315-unnoticed-rollbacks-and-two-pools.md). The expected failure is in `tests/broker_core/test_core_open_faults.py`.

@@ -63,7 +63,8 @@ def test_the_last_checkpoint_of_a_job_that_stopped_since_the_backup_is_salvaged(
     restore(world, job)
     assert world.status(job).saved_checkpoint == last
     assert fetch(world, job, "after") == files
-    assert world.run("logs", job).stdout == files
+    logs = world.run("logs", job, check=False)
+    assert (logs.stdout, logs.returncode) == (files, how == "failed")  # nothing tells where that one's ended
     resumed = world.run("rerun", "--resume", job).stdout.strip()
     world.saved(resumed)
     assert fetch(world, resumed, "resumed").startswith(files + "x")

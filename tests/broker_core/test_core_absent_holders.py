@@ -1,6 +1,7 @@
 """After a restore, a job's latest save may be only on holders that are away."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.broker_core.harness import SIGNER, Pool
 from tests.broker_core.test_core_trust import Witnessed, give_back, lose_saves
@@ -8,6 +9,7 @@ from tidepool.broker.backup.restore import _recovered
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 from tidepool.model.job import CommittedSave
+from tidepool.model.platforms import Cpu, Platform
 from tidepool.model.reasons import Reason
 
 
@@ -101,3 +103,16 @@ def test_a_copy_with_no_signed_record_is_not_resumed_from_as_its_output_is_unkno
     pool.say("north", site.Heard("north-b1", Holding(job, "run", 1, copies=(save.saved.checkpoint,))))
     assert pool.record(job).saved is None
     assert give_back(pool, job, save).saved == save.saved
+
+
+def test_a_holder_of_0_4_gives_back_a_snapshot_though_it_did_not_note_the_platform():
+    pool, platform = Pool(), Platform("debian-12", Cpu(b"\xff\x01", "2@576+2688"))
+    job = pool.running()
+    backup = list(pool.ledger.items())
+    assert not pool.save(job, platform=platform)
+    record = pool.record(job)
+    pool.ledger = {key: value for key, value in _recovered(backup, [], 0) if key != "doubt/pool"}
+    pool.restart()
+    pool.connect("north", "south")
+    noted = CommittedSave(replace(record.saved, platform=None), record.output)
+    assert give_back(pool, job, noted).saved == record.saved

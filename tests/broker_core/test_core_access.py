@@ -12,8 +12,8 @@ from tidepool.broker.enrolment import _servers, hand_over_rescue_token
 from tidepool.client import ClientConfig
 from tidepool.config.node_file import NodeFile
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import CampusPlan, LabPlan
-from tidepool.model.site_messages import SiteHello
+from tidepool.model.fleet import CampusPlan, HostInfo, HostState, LabPlan
+from tidepool.model.site_messages import Directory, SiteHello
 from tidepool.model.views import JoinGrant, Role, UserRequest
 from tidepool.node.create import found_pool
 
@@ -253,3 +253,20 @@ def test_a_revoked_node_is_not_told_where_the_servers_are():
     core.members.revoke("north-a1")
     refused(Code.FORBIDDEN, _servers, core, "north-a1", "north")
     assert _servers(core, "forgotten", "north").controllers
+
+
+def test_a_demoted_token_cannot_stop_the_pool_again_with_a_higher_count():
+    pool, (stamp, _) = revoke_unheard_and_restore(was_away=False)
+    for count, reopens in ((10**12, True), (2**64 - 1, False)):
+        pool.core.trust.hear_client("bob-token", stamp, count)
+        assert bool(pool.core.trust.explain()) == reopens
+        pool.core.trust.accept()
+    assert pool.core.trust.last_withdrawal < 10**12
+
+
+def test_only_an_administrator_sees_whose_job_a_host_has_damaged():
+    pool, damage = Pool(), "the stdout of job 4711"
+    line = HostInfo("north-a1", "north", "north-a", HostState.READY, damaged=1, damage=damage)
+    pool.say("north", Directory((line,)))
+    assert "4711" not in str(pool.core.reports.hosts())
+    assert pool.core.reports.hosts(for_admin=True).hosts[0].damage == damage

@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
+from tidepool.broker.backup.old_ledgers import learn_from
 from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.core.schema import Snapshot
 from tidepool.model import site_messages as site
 from tidepool.model.reasons import Reason
 
@@ -27,15 +29,15 @@ def save(pool, job):
     return pool.record(job).committed(pool.record(job).saved)
 
 
-@pytest.mark.parametrize("saves_at_backup", [0, 1])
-def test_a_job_that_has_ended_does_not_go_on_from_a_copy_on_a_host_that_was_off(saves_at_backup):
+@pytest.mark.parametrize(("saves_at_backup", "was_away"), [(0, False), (1, False), (1, True)])
+def test_a_job_that_has_ended_does_not_go_on_from_a_copy_on_a_host_that_was_off(saves_at_backup, was_away):
     pool = Pool()
     job = pool.running()
     for _ in range(saves_at_backup):
         save(pool, job)
     backup, outlived = list(pool.ledger.items()), save(pool, job)
     assert not pool.save(job) and not pool.end(job)
-    restore(pool, backup)
+    restore(pool, backup, was_away=was_away)
     assert give_back(pool, job, outlived).state == "held" and pool.status(job).may_lack_end
 
 
@@ -62,3 +64,34 @@ def test_a_cancellation_does_not_hide_that_output_may_be_lost():
     assert not pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
     pool.core.control.cancel("ada", job)
     assert pool.status(job).may_lack_end
+
+
+def salvage(pool, backup):
+    """No controller says anything."""
+    later = Snapshot(pool.ledger.items())
+    pool.ledger = {key: value for key, value in _recovered(backup, [], 0) if key != "doubt/pool"}
+    pool.restart()
+    learn_from(later, pool.core)
+    pool.connect("north", "south")
+
+
+def test_the_old_ledger_names_the_latest_save_and_its_holders_that_joined_since():
+    pool = Pool()
+    job = pool.running()
+    backup = [row for row in pool.ledger.items() if not row[0].endswith(("/north-b1", "/north-c1"))]
+    latest = save(pool, job)
+    salvage(pool, backup)
+    assert (pool.record(job).saved, pool.record(job).holders) == (latest.saved, ("north-b1", "north-c1"))
+
+
+def test_the_old_ledger_gives_an_ended_job_all_its_output_until_it_is_released():
+    pool = Pool()
+    last = save(pool, job := pool.running())
+    backup = list(pool.ledger.items())
+    assert not pool.end(job)
+    output = pool.record(job).output
+    salvage(pool, backup)
+    view = pool.status(job)
+    assert (view.state, view.output, view.may_lack_end) == ("held", output, False)
+    pool.core.control.release("ada", job)
+    assert (pool.record(job).output, pool.record(job).gaps) == (last.output, ())

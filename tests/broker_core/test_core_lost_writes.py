@@ -207,3 +207,26 @@ def test_a_restore_lets_in_only_a_hosts_latest_key(acts):
     if act == "replace":
         pool.core.members.refuse_if_replaced(name, number)
         refused(Code.FORBIDDEN, pool.core.members.refuse_if_replaced, name, number - 1)
+
+
+def test_a_revocation_that_was_made_in_doubt_comes_back():
+    pool = Witnessed()
+    old = pool.ledger.copy()
+    for _ in range(2):  # so that its number has jumped further than the surviving ledger's will
+        pool.restart()
+        pool.core.trust.begin(copied=False)
+        pool.core.members.revoke("north-a1" if pool.core.members.get("north-a2").revoked else "north-a2")
+        pool.flush()
+    merge(pool, give_up(pool, old))
+    assert pool.core.members.get("north-a1").revoked
+
+
+def test_a_rerun_with_too_many_inputs_is_refused_without_comparing_each_pair(monkeypatch):
+    pool, compared = Pool(), []
+    parent = pool.running()
+    first = pool.submit(excerpts=tuple(Excerpt(job=parent, path=f"old{n}") for n in range(100)))
+    pool.core.control.cancel("ada", first)
+    request = RerunRequest(excerpts=tuple(Excerpt(job=parent, path=f"new{n}") for n in range(2000)))
+    monkeypatch.setattr(Excerpt, "__eq__", lambda *pair: bool(compared.append(pair)), raising=False)
+    assert "number of inputs" in refused(Code.INVALID, pool.core.admission.rerun, "ada", first, request)
+    assert len(compared) < 2000

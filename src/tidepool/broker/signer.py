@@ -1,9 +1,11 @@
 """MACs (`seal` on the wire) that only brokers can make. The core can trust what hosts bring back."""
 
 import hmac
+from contextlib import suppress
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from tidepool.model.ids import JobId
 from tidepool.model.job import (
@@ -46,11 +48,15 @@ class Signer:
         platform: Platform | None,
     ) -> str:
         facts = ("save", job, checkpoint, end and (end.cause, end.exit_code), output)
-        return self._mac(*facts, platform) if platform else self._mac(*facts)
+        if not platform:
+            return self._mac(*facts)
+        # A holder of 0.4.0 keeps the MAC, and no field for the platform.
+        return f"{self._mac(*facts, platform)}/{msgspec.json.encode(platform).decode()}"
 
     def made_save(self, job: JobId, save: CommittedSave) -> bool:
         saved = save.saved
-        return _same(saved.mac, self.save(job, saved.checkpoint, saved.end, save.output, saved.platform))
+        expected = self.save(job, saved.checkpoint, saved.end, save.output, saved.platform)
+        return _same(saved.mac.partition("/")[0], expected.partition("/")[0])
 
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))
@@ -95,6 +101,14 @@ class Signer:
 
     def _mac(self, *facts: object) -> str:
         return blake3(msgspec.msgpack.encode(facts), key=self._secret).hexdigest(16)
+
+
+def with_its_platform(save: CommittedSave) -> CommittedSave:
+    """As far as its MAC says."""
+    with suppress(msgspec.DecodeError):
+        platform = msgspec.json.decode(save.saved.mac.partition("/")[2], type=Platform)
+        return replace(save, saved=replace(save.saved, platform=save.saved.platform or platform))
+    return save
 
 
 def is_of_series(receipt: SegmentReceipt | ResultsReceipt, series: int) -> bool:

@@ -333,7 +333,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         """Holders delete the copies of a job that has ended."""
         if self.saved and self.has_no_copy_left and not self.has_lost_end:
             return self.saved.checkpoint.epoch // EPOCHS_PER_ERA < self.last_epoch // EPOCHS_PER_ERA
-        return self.has_lost_end
+        return self.has_lost_end and not (self.saved and self.saved.output)
 
     @property
     def pending_save(self) -> SaveRequest | None:

@@ -237,6 +237,7 @@ class SiteHello(Message, frozen=True):
     has_relay: bool = False
     inside: Address | None = None  # see `Member`
     is_forwarded: bool = False  # its address is a NAT's
+    lacks_list: bool = False  # `saves` is from a file that was missing or damaged
 
 
 class FromCampus(Message, frozen=True):

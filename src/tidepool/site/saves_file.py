@@ -35,6 +35,7 @@ class _Line(Struct, frozen=True):
 class SavesFile:
     def __init__(self, data: Path) -> None:
         self._path = data / "saves.json"
+        self.was_whole = self._path.exists()
         self.stored = self._read()  # by an earlier run
         self._records: dict[JobId, JobRecord] = {}
         self._encoded: dict[JobId, Raw] = {}
@@ -96,6 +97,7 @@ class SavesFile:
                 line = decode_checked(text, _Line)
             except ValueError:
                 log.warning("%s is damaged, and will be written afresh.", self._path)
+                self.was_whole = False
                 continue
             saves.update((each.job, each) for each in line.latest)
             for job in line.gone:

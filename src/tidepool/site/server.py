@@ -335,7 +335,9 @@ class Controller:
             is_forwarded=self._place[1],
             own_sequence=own.sequence if own else 0,
         )
-        channel.send(hello if self._core.stamp else replace(hello, saves=self._saves_file.stored))
+        if not self._core.stamp:
+            hello = replace(hello, saves=self._saves_file.stored, lacks_list=not self._saves_file.was_whole)
+        channel.send(hello)
         log.info("Connected to broker %s", channel.peer.name)
         try:
             while batch := await channel.receive_batch():

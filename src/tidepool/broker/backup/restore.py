@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from tidepool.broker.backup.checkpoints import SalvagedCheckpoints
 from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
-from tidepool.broker.backup.folder import Backup, BackupFolder, given_back
+from tidepool.broker.backup.folder import Backup, BackupFolder
+from tidepool.broker.backup.old_ledgers import furthest_after, learn_from, opened_vault
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
@@ -123,18 +124,16 @@ async def _restore(
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
     checkpoints = SalvagedCheckpoints(records, Signer(backup.pool_keys.secret), vault)
     for old in salvage:
-        old_vault = Layout(old).data / "vault"
-        with given_back(old_vault.resolve().parent, [old_vault.resolve().name], old_vault / "users"):
-            missed = await asyncio.to_thread(
-                _salvage, disk := Disk(old_vault), vault, inventory, summary.lost
-            )
+        with opened_vault(Layout(old).data) as disk:
+            missed = await asyncio.to_thread(_salvage, disk, vault, inventory, summary.lost)
             await asyncio.to_thread(checkpoints.copy_from, disk)
         summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
     records, missed = await asyncio.to_thread(checkpoints.finish)
     summary.unsalvaged.extend(map(str, missed))
     if salvage and summary.lost:
         summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
-    records, token = _with_new_token(records, Signer(backup.pool_keys.secret), revokes_tokens)
+    later = await furthest_after(backup.records, salvage, layout.data)
+    records, token = _with_new_token(records, Signer(backup.pool_keys.secret), revokes_tokens, later)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
@@ -242,9 +241,13 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
     return [(key, value) for key, value in ledger.items() if value is not None]
 
 
-def _with_new_token(records: list[Record], signer: Signer, revokes_others: bool) -> tuple[list[Record], str]:
+def _with_new_token(
+    records: list[Record], signer: Signer, revokes_others: bool, later: Snapshot | None = None
+) -> tuple[list[Record], str]:
     core = (editor := LedgerEditor(records, signer)).core
     core.trust.issue_admin_token()
+    if later and not later.is_empty:  # only now, as it may have revoked every other administrator
+        learn_from(later, core)
     if revokes_others:
         core.trust.revoke_all_tokens()
     assert core.accounts.rescue_token

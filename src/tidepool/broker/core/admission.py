@@ -347,7 +347,8 @@ def _as_released(spec: JobSpec, records: list[JobRecord]) -> JobSpec:
 def _as_asked(spec: JobSpec, request: RerunRequest) -> JobSpec:
     added = [replace(each, replaces=True) for each in request.excerpts]
     names = {each.lands_as for each in added} - {CONTENTS}
-    kept = (each for each in spec.excerpts if each.lands_as not in names and each not in added)
+    again = set(added)
+    kept = (each for each in spec.excerpts if each.lands_as not in names and each not in again)
     spec = replace(spec, excerpts=(*kept, *added))
     given = {"time_limit": request.time_limit, "memory": request.memory, "disk": request.disk}
     return replace(spec, **{name: value for name, value in given.items() if value is not None})

@@ -14,7 +14,7 @@ from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import is_oversized
-from tidepool.broker.signer import Signer
+from tidepool.broker.signer import Signer, with_its_platform
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId
@@ -33,7 +33,7 @@ from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
 HAS_ENDED = (
-    "the pool went back to an earlier ledger, and no controller still had this job, so it has ended since. "
+    "the pool went back to an earlier ledger, and this job has ended since. "
     "To run it anew, cancel it and run `tidepool rerun`. If a copy of this older checkpoint is left, "
     "`tidepool release` goes on from that, and replaces the later output."
 )
@@ -58,7 +58,7 @@ class LostSaves:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(old, version=old.version + 1, listed_in=self._era))
 
-    def hold_unlisted(self) -> None:
+    def hold_unlisted(self, *, are_current: bool) -> None:
         """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
         for jobs in list(self._jobs.on_campus.values()):
             for family, old in filter(None, map(self._jobs.find, list(jobs))):
@@ -66,11 +66,32 @@ class LostSaves:
                 if is_old and self._is_unlisted(old) and not old.runner:
                     self._outbox.boundary()
                     self._jobs.put(family, old, _as_ended(old))
-        self._outbox.boundary()
-        self._outbox.skip(LISTED_COUNTER, self._era - self._outbox.last_issued(LISTED_COUNTER))
+        if are_current:  # a list from a disk may lack a job that had only just been saved
+            self._outbox.boundary()
+            self._outbox.skip(LISTED_COUNTER, self._era - self._outbox.last_issued(LISTED_COUNTER))
 
     def _is_unlisted(self, record: JobRecord) -> bool:
         return record.state not in FINAL_STATES and record.listed_in < self._era
+
+    def unfinished(self) -> list[int]:
+        numbers = (number for portfolio in self._jobs.portfolios.values() for number in portfolio.numbers)
+        return [number for number in numbers if not self._jobs.is_over(str(number))]
+
+    def take_record(self, later: JobRecord, holders: list[HostInfo]) -> None:
+        """Its save, and all its output if it has ended. A cancellation comes back as a withdrawal."""
+        has_ended = later.state in (JobState.SUCCEEDED, JobState.FAILED)
+        if not ((found := self._jobs.find(later.id)) and later.saved and later.campus):
+            return
+        if found[1].state in FINAL_STATES or (has_ended and not found[1].saved):  # that runs again
+            return
+        self.take_back(later.id, save := later.committed(later.saved), holders, later.campus)
+        family, old = self._jobs.find(later.id) or found
+        if has_ended and old.checkpoint == later.checkpoint:
+            saved, gaps = replace(save.saved, output=save.output), gaps_up_to(old, later.output)
+            new = _as_ended(replace(old, saved=saved, output=later.output, gaps=gaps))
+            if not is_oversized(new):
+                self._outbox.boundary()
+                self._jobs.put(family, old, new)
 
     def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
@@ -85,6 +106,7 @@ class LostSaves:
             return
         if not old.may_have_lost(save.saved.checkpoint):
             return
+        save = with_its_platform(save)
         gaps = gaps_up_to(old, save.output, self._made)
         if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
             return

@@ -97,6 +97,7 @@ class Review(Struct, frozen=True):
     is_after_halt: bool = False  # and not after a restore
     has_new_token: bool = False  # the user admin has been given one
     lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
+    lacks_lists: bool = False  # nor even those that it had written to its disk
 
 
 class Attendance(Struct, frozen=True):

@@ -21,7 +21,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import AskTail, Holding, News, Prepare, Tail, Transfer
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
-from tidepool.model.job import Stamp, Stream
+from tidepool.model.job import JobRecord, Stamp, Stream
 from tidepool.model.site_messages import (
     CampusRequest,
     Change,
@@ -96,7 +96,7 @@ class Sites:
         if not self._outbox.halt:
             for known in hello.saves if self._outbox.has_recovered else ():
                 for host, (campus, lab) in known.places.items():
-                    self._readmit(Member(host, Role.HOST, campus, lab))
+                    self.readmit(Member(host, Role.HOST, campus, lab))
                 holders = list(filter(None, map(self._directory.usable, known.holders)))
                 self._lost_saves.note_listed(known.job)
                 self._lost_saves.take_back(known.job, known.save, holders, member.campus)
@@ -193,22 +193,26 @@ class Sites:
                 self.witness(item.stamp)
             case Stranger():
                 self.witness(item.stamp)
-                self._readmit(Member(item.host, Role.HOST, campus, item.lab))
+                self.readmit(Member(item.host, Role.HOST, campus, item.lab))
             case _:
                 assert_never(item)
 
     def renewer(self, holder: Member) -> Member:
         """A host whose certificate has expired cannot reach a controller to be taken back."""
         if holder.role is Role.HOST and not self._trust.is_grave:
-            self._readmit(holder)
+            self.readmit(holder)
             self._members.learn_replacement(holder.name, holder.enrolment)
         return self._members.require(holder.name)
 
-    def _readmit(self, host: Member) -> None:
+    def readmit(self, host: Member) -> None:
         """A recovery takes back the hosts whose enrolment was lost, so that nobody need visit them."""
         if self._outbox.has_recovered and not self._outbox.halt and not self._members.get(host.name):
             with suppress(TidepoolError):  # its name, or its lab's, has since been given to something else
                 self._members.add(host)
+
+    def hear_of(self, later: JobRecord) -> None:
+        """A job's record, read from the ledger that was lost."""
+        self._lost_saves.take_record(later, list(filter(None, map(self._directory.usable, later.holders))))
 
     def _pass_report(self, campus: CampusName, heard: Heard) -> None:
         host, job = self._directory.usable(heard.host), heard.report.job

@@ -52,7 +52,7 @@ class StoredJobs:
 
     def removed_tasks(self, number: int) -> frozenset[int]:
         """Those that no rerun stands for either."""
-        removed = frozenset(task for task, record in self._records(number).items() if record is None)
+        removed = frozenset(task for task, record in self.records(number).items() if record is None)
         return removed and removed - self.tasks(number)
 
     def tasks(self, number: int) -> set[int]:
@@ -75,10 +75,10 @@ class StoredJobs:
         if (submission := self.submission(number)) is None:
             return {}
         family = Family.of(number, submission)
-        family.records.update(self._records(number))
+        family.records.update(self.records(number))
         return {task: state for task in family.tasks if (state := family.state_of(task))}
 
-    def _records(self, number: int) -> dict[int, JobRecord | None]:
+    def records(self, number: int) -> dict[int, JobRecord | None]:
         rows = ((key.partition("/"), row) for key, row in self.rows(number).items())
         return {task_of(job): _decode_record(row) for (table, _, job), row in rows if table == Table.JOB}
 

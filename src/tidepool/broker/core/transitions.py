@@ -120,6 +120,9 @@ def cancelled(record: JobRecord, by_admin: bool = False) -> JobRecord:
 def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:
     if record.save_request and record.pending_hold:  # it has not stopped yet, and need not
         return replace(record, version=record.version + 1, save_request=replace(record.save_request, hold=""))
+    if record.has_lost_end and record.saved and (output := record.saved.output):  # it goes on from there
+        gaps = tuple(gap for gap in record.gaps if gap.after.length <= output.head(gap.stream).length)
+        record = replace(record, saved=replace(record.saved, output=None), output=output, gaps=gaps)
     needs, time_limit = raised(record.needs, record.time_limit, limits)
     state = JobState.FINISHING if record.saved and record.saved.end else JobState.QUEUED  # that takes no slot
     return replace(closed(record, state, ""), needs=needs, time_limit=time_limit, faults=())

@@ -23,7 +23,7 @@ from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
-from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
+from tidepool.broker.core.recovery import NUMBERS_PER_ERA, SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import HOUR_COUNTER, SERIES_COUNTER, SKIPPED_UNTIL_COUNTER, UPLOAD_COUNTER
@@ -194,7 +194,7 @@ class LedgerTrust:
 
     def repeat_owed(self, snapshot: Snapshot) -> None:
         owed = sorted((each for _, each in snapshot.rows(Table.OWED, Withdrawal)), key=lambda w: w.number)
-        self._repeat_lost(owed)
+        self.repeat_lost(owed)
         for each in owed:
             self._outbox.delete(Table.OWED.key(str(each.number)))
 
@@ -228,13 +228,15 @@ class LedgerTrust:
         if hello.withdrawals is not None and self._outbox.has_recovered:
             genuine = sorted(filter(self._signer.made_withdrawal, hello.withdrawals), key=lambda w: w.number)
             has_all = len(genuine) == len(hello.withdrawals) and self._has_no_gap(genuine)
-            self._repeat_lost(genuine)
+            self.repeat_lost(genuine)
         doubt = self._outbox.doubt
         if doubt.unwitnessed and hello.is_new:
             doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
         if doubt.review:
             review = _reviewed(doubt.review, name, stamp, has_all, hello)
-            if name not in doubt.review.heard and (hello.was_away or not self._saw_the_end(review, stamp)):
+            if name not in doubt.review.heard and (hello.lacks_list or not self._saw_the_end(review, stamp)):
+                review = replace(review, lacks_saves=True, lacks_lists=True)
+            elif name not in doubt.review.heard and hello.was_away:
                 review = replace(review, lacks_saves=True)
             doubt = replace(doubt, review=review)
         self._settle(doubt)
@@ -265,7 +267,13 @@ class LedgerTrust:
         if self._accounts.may_report_withdrawals(token):
             self.hear_administrator(stamp, last_withdrawal, may_end=self._accounts.may_end_review(token))
         elif self._accounts.belongs_to_an_administrator(token) and self._is_from_before_recovery(stamp):
-            self._shown_early[token] = max(last_withdrawal, self._shown_early.get(token, 0))
+            self._shown_early[token] = max(
+                self._within_lost_eras(last_withdrawal), self._shown_early.get(token, 0)
+            )
+
+    def _within_lost_eras(self, number: int) -> int:
+        """A client's count is not signed. One `accept` must answer any that it could name."""
+        return min(number, self._outbox.floors.sequence // SEQUENCES_PER_ERA * NUMBERS_PER_ERA)
 
     def _is_from_before_recovery(self, stamp: Stamp | None) -> bool:
         return bool(
@@ -283,6 +291,7 @@ class LedgerTrust:
         """A client is the one witness of what it withdrew while no controller listened."""
         doubt = self._outbox.doubt
         number, review = last_withdrawal if self._is_from_before_recovery(stamp) else 0, doubt.review
+        number = self._within_lost_eras(number)
         if not review and self._outbox.lacks_withdrawal(number):
             heard = tuple(sorted(self._enrolled(Role.SITE)))
             is_restored = self._outbox.floors.skip > 0  # and so has not reinstated any older token
@@ -349,7 +358,7 @@ class LedgerTrust:
             if not awaited and self._outbox.lacks_withdrawal(review.shown_by_admin or 0):
                 review = replace(review, is_covered=False)
             if set(review.awaited).difference(controllers, review.heard):  # revoked before it was heard
-                review = replace(review, lacks_saves=True)
+                review = replace(review, lacks_saves=True, lacks_lists=True)
             is_heard = review.shown_by_admin is not None or not review.wants_admin
             is_over = review.is_covered and is_heard and not awaited
             if is_over and not self._outbox.halt:
@@ -364,10 +373,10 @@ class LedgerTrust:
                 self._outbox.put(_KEY, doubt)
 
     def _conclude(self, review: Review) -> None:
+        if not review.lacks_lists:
+            self._lost_saves.hold_unlisted(are_current=not review.lacks_saves)
         if review.lacks_saves:
             self._unheard.hold_jobs()
-        else:
-            self._lost_saves.hold_unlisted()
         if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation
             self._accounts.reinstate_admin_tokens()
 
@@ -394,7 +403,7 @@ class LedgerTrust:
             each > review.last_withdrawal or self._outbox.lacks_withdrawal(each) for each in before
         )
 
-    def _repeat_lost(self, genuine: list[Withdrawal]) -> None:
+    def repeat_lost(self, genuine: list[Withdrawal]) -> None:
         """However late a controller shows them."""
         logged = self._outbox.withdrawals
         forgotten_below = min(logged) if len(logged) >= KEPT_WITHDRAWALS else 0

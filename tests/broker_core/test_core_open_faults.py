@@ -1,0 +1,87 @@
+"""What a pool still gets wrong when neither an old ledger nor a running controller can tell it."""
+
+import pytest
+
+from tests.broker_core.harness import Pool
+from tests.broker_core.test_core_absent_holders import HOSTS
+from tests.broker_core.test_core_access import revoke_unheard_and_restore
+from tests.broker_core.test_core_lost_ends import restore, save
+from tests.broker_core.test_core_trust import give_back, restart_a_running_pool
+from tidepool.model import site_messages as site
+from tidepool.model.host_messages import Holding
+
+
+def is_open(reason):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+def hear_hosts(pool, but=()):
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *(each for each in hosts if each not in but))
+    pool.wait(5)
+
+
+@is_open(reason="314: nobody knows of holders that joined after the backup and are off")
+def test_a_job_waits_for_holders_that_only_a_lost_controller_knew():
+    pool, holders = Pool(), ("north-b1", "north-c1")
+    job = pool.running()
+    backup = [row for row in pool.ledger.items() if not row[0].endswith(holders)]
+    save(pool, job)
+    restore(pool, backup, was_away=True)
+    hear_hosts(pool, but=holders)
+    assert pool.record(job).state == "held"
+
+
+@is_open(reason="701, 854: a copy whose commit nobody noted looks like one that was only proposed")
+def test_a_job_does_not_go_on_from_before_a_copy_that_has_no_signed_record():
+    pool = Pool()
+    noted = save(pool, job := pool.running())
+    backup, latest = list(pool.ledger.items()), save(pool, job).saved.checkpoint
+    restore(pool, backup, site.KnownSave(job, noted, pool.record(job).holders), was_away=True)
+    for host in pool.record(job).holders:
+        pool.say("north", site.Heard(host, Holding(job, "run", 1, copies=(noted.saved.checkpoint, latest))))
+    hear_hosts(pool)
+    assert pool.record(job).state == "held" or pool.record(job).checkpoint == latest
+
+
+@is_open(reason="5520: a restarted controller's list may lack a job that was first saved after the backup")
+def test_a_job_that_has_ended_stays_held_though_its_controller_was_restarted():
+    pool = Pool()
+    job = pool.running()
+    backup, outlived = list(pool.ledger.items()), save(pool, job)
+    pool.end(job)
+    restore(pool, backup, was_away=True)
+    give_back(pool, job, outlived)
+    hear_hosts(pool)
+    assert pool.record(job).state == "held"
+
+
+@is_open(reason="706: nothing that is left knows of the revocation")
+def test_a_revocation_that_no_controller_heard_of_outlasts_a_restore():
+    pool, _ = revoke_unheard_and_restore(was_away=False)
+    assert pool.core.accounts.count_tokens("bob") == 0
+
+
+def roll_back_every_node(pool, earlier):
+    pool.ledger = earlier
+    pool.restart()
+    restart_a_running_pool(pool, new=["north", "south"])
+    hear_hosts(pool)
+
+
+@is_open(reason="315: a rollback of every disk looks like a power cut")
+def test_an_id_is_not_used_again_after_every_disk_was_rolled_back():
+    pool = Pool()
+    earlier, lost = pool.ledger.copy(), pool.submit()
+    roll_back_every_node(pool, earlier)
+    assert pool.submit() != lost
+
+
+@is_open(reason="853: an old disk is believed if no node has seen a later write")
+def test_an_old_disk_commits_no_save():
+    pool = Pool()
+    job, earlier = pool.running(), pool.ledger.copy()
+    pool.submit()
+    roll_back_every_node(pool, earlier)
+    pool.save(job)
+    assert pool.record(job).saved is None
