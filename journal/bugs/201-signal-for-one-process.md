@@ -1,6 +1,6 @@
 # 201: a killed worker, or a slow shutdown, passed for the job's own end
 
-State: fixed.
+State: open for an agent without rights, as in a local pool that is not root's.
 
 **Found by** independent testing of the runtime. `worker | tee log` succeeded after 3 of 40 steps when the worker was killed, and so did a program that
 exits with 0 on SIGTERM when a shutdown reached it 0.3 s before the rest. The drill had been changed to send only what the design caught.
@@ -36,3 +36,5 @@ with EINTR, against none without the filter. That would be a new wrong answer in
 ## In 0.5.0
 
 An agent that cannot see such signals [takes no jobs](../safe-hosts.md) unless the administrator allows it. The expected failure gave way to `tests/host/test_safeguards.py` and `tests/site/test_site_unsafe_hosts.py`.
+
+Independent testing of jobs' ends then showed it in a local pool, which lets such hosts in. The tracer is still untried. The expected failure is back, in `tests/runtime/test_strangers_signals.py`.

@@ -1,6 +1,6 @@
 # 204: exit 0 in answer to a request to save is believed
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open in part. The last section is the latest.
 
 **Found by** [the journal](../checkpoint-signal.md) and independent testing of the runtime. A program that saved, offered, looked at
 `TIDEPOOL_DUE` once more and exited with 0 succeeded half done. So did one that took half an hour to leave, after a look or a signal. A job
@@ -29,3 +29,15 @@ It was not built. An `lstat` of `/run/tidepool/due` itself is not seen either. O
 
 **Tests.** In `tests/runtime/test_due_file.py`, the nested loops and the hours to leave. In `test_checkpoint_signal.py`, the time spent
 offering and the wrapper's `exec`. Three expected failures in `test_known_gaps.py`.
+
+## After 0.5.0
+
+**Found by** independent testing of jobs' ends, once [the guards had been deleted](../deleting-the-guesses.md). A job of files that answered with exit 0 succeeded half done, and one behind `| sed` lost lines at a restore.
+
+**Fix.** A job fails that saw the request and ended without ever having offered. An offer waits up to 2 s for the pipes behind its process to empty, and is declined if they do not, or if a filter other than `cat` or `tee` reads them.
+
+**Cost.** A job of files behind such a filter is never saved, and `status` says why. A job that looks, but never offers, fails.
+
+**Open.** A job that has offered, and then leaves with 0, makes the same calls as one that is saved in its last step. `check` [now catches it](4309-check-passes-wrong-jobs.md). Sending both back was weighed, but a sound job whose save cannot complete would then never end.
+
+**Tests.** `tests/runtime/test_unsound_safe_points.py`.

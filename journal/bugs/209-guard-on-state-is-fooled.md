@@ -1,6 +1,6 @@
 # 209: the guard against a safe point without state was fooled
 
-State: closed when [the guesses were deleted](../deleting-the-guesses.md). A restore no longer does this, and a job's own exit 85 does what it does anywhere. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open. The last section is the latest.
 
 **Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
 
@@ -19,3 +19,11 @@ No rule can part the two: `train; exit 85` makes the same calls whether `train` 
 **Cost.** A job that wrote only some of the files is now declined.
 
 **Tests.** `test_another_kind_of_safe_point_needs_each_file_of_the_background_save`, the link's test and the failure "writes nothing", in `tests/runtime/test_background_saves.py`.
+
+## After 0.5.0
+
+**Found by** independent testing of jobs' ends, once [the guards had been deleted](../deleting-the-guesses.md). A job that exits with 85 without having written its state starts over, and prints its lines twice, as it would anywhere.
+
+The host has no fact here: that program writes a marker file, and a sound one writes its state by a path of its own. Calling the last `write` at the exit was weighed, but the program's data may then be half changed.
+
+**Tests.** `tests/runtime/test_unsound_safe_points.py`.

@@ -1,6 +1,6 @@
 # 211: a background save missed a thread's work, and read later data
 
-State: fixed.
+State: fixed. The last section is the latest.
 
 **Found by** independent testing with programs from the field. A table lost the rows of a thread that was waiting for a tool, and a restore skipped steps that the child had read through a read-only mapping.
 
@@ -16,3 +16,11 @@ A thread of the program's own that waits on an `Event` still counts as idle, as 
 **Cost.** A `write` that reads a mapped input in `/work` now crashes, as the manual always said.
 
 **Tests.** The new failures, the lock's test and the last test of `tests/runtime/test_background_saves.py`.
+
+## After 0.5.0
+
+**Found by** independent testing of jobs' ends, once [the guards had been deleted](../deleting-the-guesses.md). `save_in_background` saved while an executor's thread was in a task, and a restore lost its row.
+
+**Fix.** It waits up to 10 s for such tasks, and otherwise saves nothing and says so on stderr. Other threads are still the program's to bring to rest.
+
+**Tests.** `tests/runtime/test_unsound_safe_points.py`.

@@ -1,6 +1,6 @@
 # 213: exit 85 emptied a log
 
-State: closed when [the guesses were deleted](../deleting-the-guesses.md). A restore no longer does this, and a job's own exit 85 does what it does anywhere. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: fixed. The last section is the latest.
 
 **Found by** independent testing of the runtime: behind the manual's wrapper for SIGTERM, behind `| tee log >/dev/null`, and whenever the exit was not asked for.
 
@@ -21,3 +21,16 @@ The host's own reads first passed for the job's, so they now leave no access tim
 **Cost.** A job for HTCondor that lost lines so now fails, and must use `>>`. A trial delays a save by one more exit. Each start copies up to 256 MB of logs.
 
 **Tests.** `tests/runtime/test_logs.py`, with an expected failure for the open part.
+
+## After 0.5.0
+
+**Found by** independent testing of jobs' ends, once [the guards had been deleted](../deleting-the-guesses.md). After exit 85 or a restore, `>log` and `tee log` emptied a log, and the job succeeded.
+
+**Fix.** At an exit with 85 and at each capture of files, the host notes the last lines of the results that hold that program's output and were not opened for appending. The list travels in the checkpoint.
+If at the end the file lacks those lines, and no other has them, the job fails. Nothing is repaired.
+
+**Failed attempt.** The list first lay at the top of a snapshot's state, where a restore allows only folders, and the job was held.
+
+**Cost.** Such a job fails only at its end, with its results. Guests are not watched, nor are a finished stage's log or one that a program opens itself.
+
+**Tests.** `tests/acceptance/test_emptied_logs.py` and `tests/runtime/test_due_file.py`.

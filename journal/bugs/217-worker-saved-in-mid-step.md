@@ -1,6 +1,6 @@
 # 217: a worker was saved in mid-step
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open in part. The last section is the latest.
 
 **Found by** independent testing of the runtime. Lines appeared twice after a restore.
 
@@ -24,3 +24,13 @@ The manual lets rank 0 offer for all, and its fellows then run the same program,
 A Node program's first five or so saves each waited 1 s for its other threads.
 
 **Tests.** `tests/runtime/test_workers.py`, with an expected failure for the open part.
+
+## After 0.5.0
+
+**Found by** independent testing of jobs' ends, once [the guards had been deleted](../deleting-the-guesses.md). Of two workers that both offered, one was saved in mid-step.
+
+**Fix.** A capture waits up to 2 s for every living process that has offered, other than the offerer's ancestors, and is otherwise declined.
+
+**Open.** A worker that has not yet offered, or does so only through the path, is unknown, as is a thread. Declining whenever another process runs would never save an MPI job, whose ranks spin at a barrier.
+
+**Tests.** `tests/runtime/test_unsound_safe_points.py`.

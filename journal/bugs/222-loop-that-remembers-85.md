@@ -1,6 +1,6 @@
 # 222: a sound script that deals with exit 85 in its own way fails
 
-State: closed as the contract, when [the guesses were deleted](../deleting-the-guesses.md). A script that swallows an exit with 85 fails unless it sets `TIDEPOOL_OWN_85=1`, and so does one whose new start is too brief to be seen. Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open. The last section is the latest.
 
 **Found by** [the journal](../hidden-exits.md), and shown by independent testing of the runtime. A loop over cases that passes 85 on at its
 end fails, and so does a script that answers 85 with other arguments. So does one whose new start of the program is very brief.
@@ -25,3 +25,9 @@ Unasked, the job does just what it does under HTCondor. Asked, it goes back to i
 | Hand every `exec` to process 1, to see brief starts | A signal could then fail an `exec` with EINTR, in every job. |
 
 **Tests.** The last three of `tests/runtime/test_hidden_exits.py`, and two expected failures in `tests/runtime/test_known_gaps.py`.
+
+## After 0.5.0
+
+Independent testing of jobs' ends met it again. No new way was found: `solve --restart` reads what `solve` wrote, just as a second stage reads half-done work. So the host keeps to the safe side, and its message names `TIDEPOOL_OWN_85`.
+
+**Tests.** `tests/runtime/test_unsound_safe_points.py`.

@@ -1,13 +1,13 @@
 # 2555: a log that 0.4.0 saved is read before it is refilled
 
-State: closed, as the program does the same outside the pool. It touches only a job that goes on from a checkpoint of 0.4.0.
+State: open in part. It touches only a job that goes on from a checkpoint of 0.4.0.
 
 **Found by** independent testing, on a real pool that was upgraded under nine scripts. Eight were right. The other ran `first >one.log; n=$(wc -l <one.log); second`, and had been saved during `second`.
 It succeeded with `n` as 0, not 5. After restores by 0.4.0 itself, it did the same.
 
 **Cause.** The command starts again, and the finished stage prints nothing. The host [refills](../deleting-the-guesses.md#checkpoints-of-040) the log at its next look, which is after the script has read it.
 
-**Guard.** A log whose access time shows that it was read while empty is not refilled. The job then fails, with the lines in `.tidepool-earlier-lines`. A `stat` leaves no such trace, nor does a read under `noatime`, or of a log that the job then writes or removes.
+**Guard.** A log whose access time shows that it was read while empty is not refilled. The job then fails, with the lines in `.tidepool-earlier-lines`. A `stat` leaves no such trace, nor does a read under `noatime`. Since 0.5.0 the host remembers such a read, so it counts too if the job later writes or removes the log. A restore forgets it.
 A log that was removed and made again looked as if it had been read, and failed its job needlessly. Its time of birth now tells the two apart, unless it is read within that same tick.
 
 **Weighed.** Holding every reader of the file until it is refilled would bring back the watching of opens that was deleted, for jobs that end within days of an upgrade.
@@ -19,7 +19,7 @@ A log that was removed and made again looked as if it had been read, and failed 
 | Catch `stat` in the shim | The shim is not in use before a job's first restore. |
 | Fail every job whose log needs refilling | It would fail scripts that follow the manual of 0.4.0. |
 
-**Why it is no bug.** The script empties its own log and then looks at it. Started again in its folder outside any pool, it finds the same 0. The manual of 0.4.0 gave the lines back only if the next start "neither writes nor reads it",
+**Why 0.5.0 closed it.** The script empties its own log and then looks at it. Started again in its folder outside any pool, it finds the same 0. The manual of 0.4.0 gave the lines back only if the next start "neither writes nor reads it",
 and that release gave the same answer. No line is destroyed. Snapshots cannot help, since the memory of such a job was never saved. The changelog tells users to let these jobs end first.
 
-**Test.** `tests/snapshot/test_checkpoints_of_0_4.py` runs the stage outside too, and compares.
+**Test.** `tests/snapshot/test_checkpoints_of_0_4.py` has an expected failure for `stat`.

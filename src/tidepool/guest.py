@@ -24,6 +24,7 @@ _CONTROL = "/run/tidepool"
 _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second exists while none is wanted
 _SEARCH_SHARE = 0.01  # of the time
 _FORTRAN_UNITS, _LONGEST_FLUSH_SECONDS = {1: 6, 2: 0}, 2.0  # by descriptor
+_LONGEST_TASK_SECONDS = 10.0
 _WORK = "/work"
 _LOOK = f"{_CONTROL}/looks/at"
 _told: "list[str]" = []
@@ -60,6 +61,9 @@ def save_in_background(write: "Callable[[Path], object]", *, despite_threads: bo
     """
     if not due():
         return False
+    if not (despite_threads or _have_tasks_ended()):
+        _pass_up("a thread is in the middle of a task")
+        return False
     import tempfile
     import traceback
 
@@ -72,6 +76,25 @@ def save_in_background(write: "Callable[[Path], object]", *, despite_threads: bo
             return False
         _move_into(Path(folder), Path(_WORK), folder)
     safe_point()
+    return True
+
+
+def _have_tasks_ended() -> bool:
+    """Waits a while for the threads of executors, whose tasks a restore would lose."""
+    import threading
+    import traceback
+
+    until, quiet_looks = time.monotonic() + _LONGEST_TASK_SECONDS / (100 if _told else 1), 0
+    while "concurrent.futures.thread" in sys.modules and quiet_looks < 2:  # one may fall between two tasks
+        frames = [frame for thread, frame in sys._current_frames().items() if thread != threading.get_ident()]
+        codes = [each.f_code for frame in frames for each, _ in traceback.walk_stack(frame)]
+        is_busy = any(
+            each.co_name == "run" and each.co_filename.endswith("futures/thread.py") for each in codes
+        )
+        if is_busy and time.monotonic() > until:
+            return False
+        quiet_looks = 0 if is_busy else quiet_looks + 1
+        time.sleep(0.01)
     return True
 
 

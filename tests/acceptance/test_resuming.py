@@ -3,6 +3,7 @@
 import os
 import shutil
 import stat
+import time
 
 import pytest
 
@@ -143,3 +144,19 @@ def test_a_checkpoint_that_passes_the_quota_stays_on_its_holders_until_there_is_
     world.client.admin.set_user(user, quota=5 << 19)
     world.run("fetch", "--checkpoint", job, tmp_path / "out")
     assert (tmp_path / "out" / "big").stat().st_size == 2 << 20 < world.client.me().used
+
+
+def test_an_end_without_its_result_does_not_replace_the_checkpoint(up):
+    world = up()
+    script = "sleep 10"
+    job = world.submit("--results=answer", "--checkpoint-every=1h", "--", "sh", "-c", script)
+    world.status(job, lambda view: view.state == "running")
+    world.run("save", job)
+    host = world.status(job).host
+    captures = world.log(host).count("captured checkpoint")
+    world.local("kill", "broker1")
+    world.until(lambda: ": stopped (" in world.log(host))
+    time.sleep(23)
+    world.local("start", "broker1")
+    assert world.status(job, lambda view: view.is_over).state == "failed"
+    assert world.log(host).count("captured checkpoint") == captures

@@ -47,7 +47,7 @@ JOBS = {
     ),
     "repeats itself": (counting("echo $n", start="n=0"), 1, "resumes wrongly"),
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
-    "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "no pipe holds output"),
+    "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "goes through sed"),
     "a log that it appends to": (counting("echo $n | tee -a log"), 0, "resumes properly"),
     "a log that tee empties": (f"({counting('echo $n')}) | tee log", 1, "resumes wrongly"),
     "a lock": (counting("echo $n", start=f"mkdir run.lock || exit 3; {LOAD}"), 1, "brings back 'run.lock'"),

@@ -1,4 +1,4 @@
-"""TIDEPOOL_DUE exists while a checkpoint is wanted. An exit is the job's own, whether or not it looked."""
+"""TIDEPOOL_DUE exists while a checkpoint is wanted."""
 
 import asyncio
 import os
@@ -14,8 +14,7 @@ UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
 OFFER = "cat $TIDEPOOL_SAFE_POINT"
 
 
-@pytest.mark.parametrize("code", [0, 3])
-@pytest.mark.parametrize("answer", [":", OFFER])
+@pytest.mark.parametrize(("answer", "code"), [(":", 3), (OFFER, 0), (OFFER, 3)])
 async def test_any_exit_but_85_is_final(start, answer, code):
     job = await start(f"{UNTIL_DUE}; {answer}; exit {code}")
     job.sandbox.set_due(True)
@@ -73,8 +72,8 @@ async def test_a_job_cannot_keep_files_beside_the_links(start):
 @pytest.mark.parametrize(
     ("writing", "log"), [("| tee", ""), (">", ""), ("| tee -a", "1\n2\n"), (">>", "1\n2\n")]
 )
-async def test_a_new_start_does_to_a_log_what_it_does_anywhere(start, writing, log):
+async def test_a_new_start_that_empties_a_log_fails_the_job(start, writing, log):
     step = "echo >>n; n=$(wc -l <n); [ $n = 3 ] || { echo $n; exit 85; }"
     job = await start(["bash", "-c", f"set -o pipefail; ({step}) {writing} log"])
-    assert (await job.finish(), (job.work / "log").read_text()) == (SUCCESS, log)
+    assert ((await job.finish()).is_success, (job.work / "log").read_text()) == (bool(log), log)
     assert sorted(os.listdir(job.work)) == ["log", "n"]

@@ -236,7 +236,7 @@ async def test_exit_85_empties_the_sandbox_and_starts_again_in_place(start):
     assert before and have_ended(before)
     assert await job.sandbox.freeze() == OutputPositions(4, 0)
     assert await job.sandbox.stayed_frozen()
-    assert await job.finish() == SUCCESS
+    assert (outcome := await job.finish()).is_success and outcome.detail.startswith("killed sleep")
     assert job.stdout == "run\nrun\n"
 
 

@@ -115,3 +115,10 @@ async def test_without_that_witness_they_are_not_either(start, unprivileged):
         "setitimer(ITIMER_REAL, 0)"
     )
     assert await (await start(python(source))).finish() == SUCCESS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="201: only the kernel's witness sees it")
+async def test_an_agent_without_rights_sees_an_inner_process_killed_too(start, monkeypatch):
+    monkeypatch.setattr("tidepool.host.runtime.signal_watch.SignalWatch.begin", lambda *_: False)
+    job = await start(["sh", "-c", 'true | python3 -c "$0"; true', WORKER.replace("200", "1")])
+    assert not (await end_by(job, to_the_youngest(9))).is_success

@@ -46,7 +46,7 @@ SLEEPERS = {
     "a handler of SIGCONT": "seen = []; signal.signal(signal.SIGCONT, lambda *_: seen.append(1))\n"
     "finish = lambda: print(not seen)",
     "a parent of a busy child": "seen = []; signal.signal(signal.SIGCHLD, lambda *_: seen.append(1))\n"
-    "os.fork() or spin(); finish = lambda: print(not seen)",
+    "child = os.fork() or spin(); finish = lambda: (print(not seen), os.kill(child, 9))",
 }
 on_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="calls are mended only there")
 

@@ -1,7 +1,6 @@
 """A job that 0.4.0 saved starts again under snapshots, and no line of its listed logs is destroyed."""
 
 import os
-import subprocess
 from dataclasses import replace
 
 import pytest
@@ -95,12 +94,17 @@ async def test_no_path_on_the_list_leads_out_of_the_jobs_directory(resumed, tmp_
     assert (result.outcome, outside.read_text(), EARLIER in result.files) == (SUCCESS, "", False)
 
 
-async def test_a_script_that_sizes_the_log_it_has_just_emptied_sees_what_it_would_outside(resumed, tmp_path):
-    stage = "{ true; stat -c%s log >&2; } >log"
-    (tmp_path / "log").write_text("old\n")
-    outside = subprocess.run(["sh", "-c", stage], cwd=tmp_path, capture_output=True, text=True)
-    result = await resumed("seen 50 /work/log", f"{MOVE}; {stage}")
-    assert (result.outcome, result.stderr, result.files) == (SUCCESS, outside.stderr, {"log": b"old\n"})
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2555: a `stat` leaves no trace")
+async def test_a_script_does_not_succeed_with_the_size_of_a_log_that_it_has_just_emptied(resumed):
+    result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; stat -c%s log >&2; }} >log")
+    assert result.outcome != SUCCESS or result.stderr == "4\n"
+
+
+async def test_nor_with_what_it_read_of_one_that_it_later_removes(resumed, tmp_path):
+    if os.statvfs(tmp_path).f_flag & os.ST_NOATIME:
+        pytest.skip("this disk keeps no record of reads")
+    result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; cat log >&2; }} >log; sleep 6; rm log")
+    assert result.outcome != SUCCESS or result.stderr == "old\n"
 
 
 async def test_a_finished_stages_log_that_is_removed_and_made_again_gets_its_lines_back(resumed):

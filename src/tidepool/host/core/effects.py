@@ -28,7 +28,6 @@ class Start(InstanceEffect, frozen=True):
     """Run the command: a `SafePoint` for each that it offers, and at last `Stopped`."""
 
     epoch: int
-    is_trial: bool = False  # whose success takes the job over, so `Stopped` must say if a result is missing
 
 
 class SetDue(InstanceEffect, frozen=True):

@@ -382,7 +382,7 @@ class Instance:
             self._finish(self._saved_end, now)
         else:
             self.phase = Phase.RUNNING
-            self._effects.append(Start(self.job, self.ticket, self.epoch, not self.is_runner))
+            self._effects.append(Start(self.job, self.ticket, self.epoch))
 
     def _run(self, record: JobRecord, now: float) -> None:
         assert self._started_at is not None

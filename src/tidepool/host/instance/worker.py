@@ -83,7 +83,7 @@ class Worker:
             case effects.MakeCandidate():
                 self._begin(lambda: self._prepare(effect.memory_room))
             case effects.Start():
-                self._begin(lambda: self._run(effect.epoch, effect.is_trial))
+                self._begin(lambda: self._run(effect.epoch))
             case effects.SetDue():
                 self._due = True
                 if self._sandbox:
@@ -184,7 +184,7 @@ class Worker:
             raise OSError("The directory's checkpoints cannot be tracked")
         return SaveAttempt(self.place, self._tracker, order)
 
-    async def _run(self, epoch: int, is_trial: bool) -> None:
+    async def _run(self, epoch: int) -> None:
         if self._refusal:
             self._stop(self._refusal)
             return
@@ -210,7 +210,7 @@ class Worker:
             if isinstance(event, Outcome):
                 self.place.require_intact()
                 event = event.judged_by(self.place.order.spec.success_codes)
-                if is_trial and event.is_success and self.place.order.spec.results:
+                if event.is_success and self.place.order.spec.results:
                     event = await unless_a_result_is_missing(self.place, epoch, event)
                 self._stop(unless_outgrown(self.place, event))
                 break

@@ -2,6 +2,7 @@
 
 import asyncio
 from abc import ABC, abstractmethod
+from pathlib import Path
 from typing import Generic, TypeVar
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import bubblewrap, cgroups, usage
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.container import BadImage
+from tidepool.host.runtime.emptied_logs import Logs
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.watch import Watch
@@ -23,7 +25,7 @@ R = TypeVar("R", bound=Run)
 class Life(ABC, Generic[R]):
     """Implements a part of `Sandbox`. Its one task ends with the job, and `kill` collects it."""
 
-    def __init__(self, bwrap: str, launch: Launch) -> None:
+    def __init__(self, bwrap: str, launch: Launch, work: Path) -> None:
         self._bwrap = bwrap
         self._launch = launch
         self._run: R | None = None
@@ -34,6 +36,8 @@ class Life(ABC, Generic[R]):
         self._limits: Watch | None = None
         self._cgroup: cgroups.JobCgroup | None = None
         self._killed_note = ""  # of the latest run that left a process behind
+        self._logs = Logs(launch.directory, work, launch.spec.results)
+        self._interrupted_logs: set[str] = set()
         self._news = asyncio.Event()
         self._go_on = asyncio.Event()
         self._life = asyncio.create_task(self._live())
@@ -75,6 +79,7 @@ class Life(ABC, Generic[R]):
         use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
 
     def _clear_away(self) -> None:
+        self._logs.hide()
         if self._cgroup:
             self._cgroup.remove()
         remove_tree(self._launch.scratch)
@@ -97,13 +102,19 @@ class Life(ABC, Generic[R]):
     async def _live(self) -> Outcome:
         try:
             await asyncio.to_thread(self._set_up)
+            await asyncio.to_thread(self._logs.load)
             while not self._verdict:
                 outcome = await self._run_once()
+                self._logs.hide()
                 if self._verdict:
                     break
                 if (outcome.cause, outcome.exit_code) != (Cause.EXITED, CHECKPOINT_EXIT_CODE):
+                    if outcome.judged_by(self._launch.spec.success_codes).is_success:
+                        outcome = await asyncio.to_thread(self._logs.judge, outcome)
                     return self._naming_the_killed(outcome)
+                await asyncio.to_thread(self._logs.note, self._interrupted_logs)
                 await self._rest_between_runs()
+                self._logs.hide()
         except BadImage as error:
             self._end(Outcome(Cause.CANNOT_START, 127, str(error)))
         except OSError as error:
@@ -152,6 +163,7 @@ class Life(ABC, Generic[R]):
             self._thaw()
             await asyncio.wait([ending])
         self._killed_note = run.leftovers.note or self._killed_note
+        self._interrupted_logs = run.logs
         return ending.result()
 
     def _look_over(self, run: R, limits: Watch) -> Outcome | None:

@@ -15,6 +15,7 @@ from contextlib import ExitStack, suppress
 from tidepool import linux, process_tree
 from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
 from tidepool.host.runtime.cgroups import JobCgroup
+from tidepool.host.runtime.emptied_logs import MOST_LOGS
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.leftovers import Leftovers
@@ -39,6 +40,7 @@ class Run(ABC):
         self._init_handle: int | None = None
         self.is_lingering = False  # the command has ended, but not all that it started
         self.objection = ""  # to a checkpoint or a success, while an exit with 85 has not been answered
+        self.logs: set[str] = set()  # of programs that exited with 85
         self._killed = threading.Event()
         self._is_dying = self._is_held = False
         self._holds = 0  # rises whenever the host has had its hands on the job's processes
@@ -164,7 +166,9 @@ class Run(ABC):
         """False for a report of the run's start or end."""
         if kind == "left_off":
             self.objection = text
-        return kind == "left_off"
+        elif kind == "log" and len(self.logs) < MOST_LOGS:
+            self.logs.add(text)
+        return kind in ("left_off", "log")
 
     async def _let_leftovers_finish(self) -> str:
         self.is_lingering = True

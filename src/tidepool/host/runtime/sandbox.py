@@ -1,18 +1,27 @@
 """One instance of a job whose checkpoints are files, taken at the safe points that it offers."""
 
 import asyncio
+import time
 from contextlib import suppress
 
 from tidepool.host.runtime import bubblewrap, machine
 from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import Freezer
+from tidepool.host.runtime.init.leavings import unappended_log
 from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, SafePoint
 from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.run import Run
+from tidepool.host.runtime.safe_points import company
 from tidepool.host.runtime.safe_points.offers import Offers
 from tidepool.model.job import Cause, Outcome
 
 DRAINS = 5  # each may wake a thread that was writing output
+REST_SECONDS = 2.0  # for pipes to empty, and other workers to offer too
+_LEFT_WHEN_DUE = Outcome(
+    Cause.EXITED,
+    1,
+    "it saw TIDEPOOL_DUE and then ended, without ever offering a safe point. Leave early only with 85",
+)
 _UNAWAITED = "It did not wait for the answer to its offer. If a signal interrupts that read, offer again."
 _OVERDRAWN = "It has read answers from TIDEPOOL_FD that it had not asked for. Read one byte for each offer."
 _RESTLESS = (
@@ -32,7 +41,8 @@ class ProcessSandbox(Life[FilesRun]):
     """Implements `Sandbox`."""
 
     def __init__(self, bwrap: str, launch: Launch) -> None:
-        super().__init__(bwrap, launch)
+        super().__init__(bwrap, launch, launch.directory)
+        self._has_answered = bool(launch.checkpoint or launch.spec.resume)
         self._offers: Offers | None = None
         self._due = self._wanted = False
         self._freezer: Freezer | None = None
@@ -40,6 +50,8 @@ class ProcessSandbox(Life[FilesRun]):
     def set_due(self, due: bool) -> None:
         if due != self._due:
             self._due = due
+            if due:
+                self._launch.looks.clear()
             self._show_due()
 
     def set_wanted(self, wanted: bool) -> None:
@@ -53,6 +65,9 @@ class ProcessSandbox(Life[FilesRun]):
         run, channels, offers = self._run, self._channels, self._offers
         if not (self._safe_point and run and channels and offers and (init := self._init())):
             return None
+        until = time.monotonic() + REST_SECONDS
+        while await asyncio.to_thread(_unrest, run, offers, channels) and time.monotonic() < until:
+            await asyncio.sleep(0.01)
         if not (positions := await self._freeze_and_drain(init, channels)):
             return None
         self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
@@ -65,7 +80,18 @@ class ProcessSandbox(Life[FilesRun]):
             raise Declined(_OVERDRAWN, positions)
         if not offers.is_awaited():
             raise Declined(_UNAWAITED, positions)
+        if unrest := await asyncio.to_thread(_unrest, run, offers, channels):
+            raise Declined(unrest, positions)
+        await asyncio.to_thread(self._note_logs, run, offers)
         return positions
+
+    def _note_logs(self, run: Run, offers: Offers) -> None:
+        pids = run.pids()[1:]
+        self._logs.note(filter(None, map(unappended_log, company.outputs_of(offers.offerers(pids)[0], pids))))
+
+    def _announce(self, point: SafePoint) -> None:
+        self._has_answered = True
+        super()._announce(point)
 
     async def stayed_frozen(self) -> bool:
         if self._safe_point and self._safe_point.exited:
@@ -79,6 +105,7 @@ class ProcessSandbox(Life[FilesRun]):
         if point and point.exited:
             self._go_on.set()
         elif point and self._offers and self._init():
+            self._logs.hide()
             self._offers.answer()
         self._thaw()
 
@@ -130,7 +157,9 @@ class ProcessSandbox(Life[FilesRun]):
             self._run = self._channels = self._offers = None
             await asyncio.to_thread(lambda: [close() for close in closing])
         await self._check_after_run(channels)
-        return outcome
+        has_seen_it = self._due and not self._has_answered and self._launch.looks.stamp()
+        is_success = outcome.judged_by(self._launch.spec.success_codes).is_success
+        return _LEFT_WHEN_DUE if has_seen_it and is_success else outcome
 
     def _show_due(self) -> None:
         self._hold_offers_if_wanted()
@@ -142,6 +171,18 @@ class ProcessSandbox(Life[FilesRun]):
     def _hold_offers_if_wanted(self) -> None:
         if self._offers:
             self._offers.set_wanted(self._due or self._wanted)
+
+
+def _unrest(run: Run, offers: Offers, channels: Channels) -> str:
+    """Why a restore from here would lose or repeat something, as far as the host can see."""
+    if len(pids := run.pids()[1:]) < 2:
+        return ""
+    offerers, workers = offers.offerers(pids)
+    with suppress(OSError):  # the run is over, and its pipes are closed
+        return company.busy_worker(offerers, workers, pids) or company.held_output(
+            offerers, pids, channels.job_ends
+        )
+    return ""
 
 
 def _cannot_listen(error: OSError) -> Outcome:

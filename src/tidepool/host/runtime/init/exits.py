@@ -8,7 +8,7 @@ import os
 import time
 
 from tidepool.host.runtime.init.call_offs import CallOffs
-from tidepool.host.runtime.init.leavings import Leavings, State, program_of
+from tidepool.host.runtime.init.leavings import Leavings, State, logs_of, program_of
 from tidepool.host.runtime.init.procfs import ancestors_of, live_pids, read_proc, status_of
 from tidepool.host.runtime.init.seccomp import (
     ALLOW,
@@ -65,6 +65,7 @@ class Exits:
         self._tell = tell
         self._may_be_asked = may_be_asked  # by TIDEPOOL_DUE, so an exit may be one that it makes nowhere else
         self.command = ""  # its pid, if known. Nothing follows its exit.
+        self.tell_log: Callable[[str], object] = len  # which an exit with 85 has interrupted
         self._lock = _thread.allocate_lock()
         self._left_off: list[_LeftOff] = []
         self._leavings = Leavings()
@@ -86,6 +87,8 @@ class Exits:
         pid = str(thread)
         if OWN_MEANING not in read_proc(pid, "environ").split(b"\0"):
             self._add(pid)
+            for path in logs_of(pid):
+                self.tell_log(path)
 
     def called_off(self, is_excusable: bool = True) -> None:
         self._judge_call_offs(lambda: self.call_offs.add(is_excusable))

@@ -4,6 +4,7 @@ import os
 import time
 
 from tidepool.host.runtime.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
+from tidepool.host.runtime.init.procfs import live_pids, read_proc
 
 PLACES = ("/work", "/tmp", "/var/tmp", "/dev/shm")
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
@@ -111,3 +112,28 @@ def _changed_since(moment: float) -> "list[str]":
             elif entry.stat(follow_symlinks=False).st_ctime >= moment:
                 changed.append(entry.path)
     return changed
+
+
+def logs_of(pid: str) -> "list[str]":
+    """Those of its stdout and stderr, or of a `tee` behind them, that a new start may empty."""
+    links = [f"/proc/{pid}/fd/{number}" for number in (1, 2)]
+    pipes = [each for each in map(_target, links) if each.startswith("pipe:")]
+    for other in live_pids():
+        if read_proc(other, "comm") == b"tee\n" and _target(f"/proc/{other}/fd/0") in pipes:
+            links += [f"/proc/{other}/fd/{number}" for number in range(1, 16)]
+    return list(filter(None, map(unappended_log, links)))
+
+
+def unappended_log(link: str) -> str:
+    """The path of that descriptor's file, if it is in /work and was opened as by `>`."""
+    _, _, pid, _, number = link.split("/")
+    flags = int(b"".join(read_proc(pid, f"fdinfo/{number}").split()[3:4]) or b"0", 8)
+    is_log = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY
+    return path if is_log and (path := _target(link)).startswith("/work/") else ""
+
+
+def _target(link: str) -> str:
+    try:
+        return os.readlink(link)
+    except OSError:
+        return ""

@@ -20,6 +20,7 @@ def main(
     is_watched = init.confine_and_wait(max_processes, memory)
     descriptors = [int(number) for number in sys.argv[2:]]
     exits = Exits(lambda text: init.report(f"left_off {text}"), may_be_asked=True)
+    exits.tell_log = lambda path: init.report(f"log {path}")
     allocations = Allocations(disk, init.end)
     try:
         sleeper.start()

@@ -93,13 +93,15 @@ class Copies:
             with suppress(FileNotFoundError), open_under(self._folder, EARLIER) as file:
                 shutil.copyfileobj(file, earlier)
             for log in self.listed():
-                if _has_file(self._folder, self._name_of(log)) and self._lacks_lines(log):
+                if _has_file(self._folder, self._name_of(log)) and (
+                    self._lacks_lines(log) or log in self._missed
+                ):
                     earlier.write(os.fsencode(f"==> {_relative(log)}, as 0.4.0 saved it <==\n"))
                     with self._open_copy(log) as copy:
                         shutil.copyfileobj(copy, earlier)
                     is_needed = log.kind in _IN_PROGRESS or self._name_of(log) != log.copy
-                    is_needed |= log in self._missed
-                    spoilt = spoilt or log.path * (is_needed and _has_file(self._work, _relative(log)))
+                    is_needed &= _has_file(self._work, _relative(log))
+                    spoilt = spoilt or log.path * (is_needed or log in self._missed)
         if (gathered / EARLIER).stat().st_size:
             with unnoticed(self._work):
                 (gathered / EARLIER).rename(self._work / EARLIER)
@@ -149,7 +151,11 @@ class Copies:
                     self._done_again.add(log)
                 return
             self._busy_since.pop(log, None)
-            if not os.fstat(file.fileno()).st_size and not _was_read_empty(file):
+            if os.fstat(file.fileno()).st_size:
+                return
+            if _was_read_empty(file):
+                self._missed.add(log)
+            else:
                 shutil.copyfileobj(copy, file)
 
     def _name_of(self, log: Log) -> str:

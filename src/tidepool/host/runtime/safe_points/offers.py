@@ -17,6 +17,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from tidepool.host.runtime.safe_points.company import readers_of_the_path
 from tidepool.host.runtime.safe_points.credit import Credit
 from tidepool.host.runtime.safe_points.offer_path import OfferPath
 from tidepool.model.job_paths import OFFER_PATH, OFFER_SOCKET, PASSING_FLAG
@@ -45,6 +46,8 @@ class Offers:
         self._lock = threading.Lock()
         self._unanswered: dict[socket.socket, int] = {}
         self._sender = 0  # of the latest offer on the inherited descriptor
+        self._waiting: set[int] = set()  # the processes whose offers are held, if known
+        self._workers: set[int] = set()  # and those that have made any
         self._writers: list[int] = []  # of the FIFOs whose readers wait
         self._connections: dict[int, socket.socket] = {}
         self._rested_at = threading.local()
@@ -78,6 +81,13 @@ class Offers:
             self._answer()
             self._review()
 
+    def offerers(self, pids: list[int]) -> tuple[set[int], set[int]]:
+        """Those of the job's processes that wait for an answer, and those that have offered. It blocks."""
+        readers = readers_of_the_path(pids) if self._writers else set()
+        with self._lock:
+            self._workers.intersection_update(pids)
+            return self._waiting | readers, set(self._workers)
+
     def is_awaited(self) -> bool:
         """False if the job has closed whatever it made each held offer on, and so has gone on."""
         with self._lock:
@@ -105,7 +115,7 @@ class Offers:
             _send_answers(connection, count)
         for writer in self._writers:
             self._path.release(writer)
-        self._unanswered, self._writers = {}, []
+        self._unanswered, self._writers, self._waiting = {}, [], set()
 
     def _review(self) -> None:
         is_passing = not (self._is_wanted or self._is_holding or self._is_closing)
@@ -195,6 +205,9 @@ class Offers:
             (sender, data), was_holding = offers, self._is_holding
             count = len(data) if connection is self._inherited else 1
             self._sender = sender if connection is self._inherited else self._sender
+            self._waiting.add(sender)
+            if len(self._workers) < MAX_COUNTED:
+                self._workers.add(sender)
             self._unanswered[connection] = min(self._unanswered.get(connection, 0) + count, READ_BYTES)
             self._hold_or_answer(was_holding)
 

@@ -42,7 +42,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
     """Implements `Sandbox`."""
 
     def __init__(self, bwrap: str, launch: Launch, platform: Platform) -> None:
-        super().__init__(bwrap, launch)
+        super().__init__(bwrap, launch, launch.directory / "work")
         self._platform = launch.spec.platform_on(platform)
         self._host_name = ""
         self._due = False

@@ -101,6 +101,7 @@ def main(
     failure = "cannot_watch" if first_pid else "cannot_restore"
     is_watched = init.confine_and_wait(max_processes + confinement.ENGINES_TASKS, memory)
     exits = Exits(lambda text: init.report(f"left_off {text}"))
+    exits.tell_log = lambda path: init.report(f"log {path}")
     try:
         for part in parts:
             part.begin(environment)

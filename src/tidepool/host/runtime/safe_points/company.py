@@ -1,0 +1,85 @@
+"""What the host can see of whether the rest of a job is at rest, when one process offers. It blocks."""
+
+import fcntl
+import os
+import termios
+from contextlib import suppress
+
+from tidepool import process_tree
+from tidepool.model.job_paths import OFFER_PATH
+
+_PASS_ON_AT_ONCE = ("cat", "tee")
+
+
+def readers_of_the_path(pids: list[int]) -> set[int]:
+    """Which leave no pid with their offers."""
+    return {pid for pid in pids if any(f"/{OFFER_PATH}" in each for each in _descriptors(pid).values())}
+
+
+def outputs_of(offerers: set[int], pids: list[int]) -> list[str]:
+    """The descriptors, as paths in /proc, through which their output passes."""
+    held = {pid: _descriptors(pid) for pid in pids}
+    found = [(pid, number) for pid in _with_ancestors(offerers, pids) for number in ("1", "2")]
+    for pid, number in found:
+        for reader in _filters(held[pid].get(number, ""), held):
+            numbers = held[reader].keys() - {"0"} if _name(reader) == "tee" else {"1"}
+            found += [(reader, each) for each in numbers if (reader, each) not in found]
+    return [f"/proc/{pid}/fd/{number}" for pid, number in found if number in held[pid]]
+
+
+def held_output(offerers: set[int], pids: list[int], own_pipes: list[int]) -> str:
+    """Why some of what they have printed may have reached no file yet."""
+    held = {pid: _descriptors(pid) for pid in pids}
+    ours = [f"pipe:[{os.fstat(each).st_ino}]" for each in own_pipes]
+    for link in outputs_of(offerers, pids):
+        with suppress(OSError):
+            if not (pipe := os.readlink(link)).startswith("pipe:") or pipe in ours:
+                continue
+            for reader in set(_filters(pipe, held)) - offerers:
+                if _name(reader) not in _PASS_ON_AT_ONCE:
+                    return (
+                        f"Its output goes through {_name(reader)}, which may hold some. Send it straight on."
+                    )
+            with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as end:
+                if any(fcntl.ioctl(end, termios.FIONREAD, bytes(4))) or any(map(_runs, _filters(pipe, held))):
+                    return "Some of its output waits in a pipe. Send it straight to stdout or a file."
+    return ""
+
+
+def busy_worker(offerers: set[int], workers: set[int], pids: list[int]) -> str:
+    """A process that has offered before is consistent only at an offer, unless it waits for one that is."""
+    for pid in workers.intersection(pids) - _with_ancestors(offerers, pids):
+        if _descriptors(pid):  # it is no zombie
+            return (
+                f"Another {_name(pid)} offers safe points too, and was between two. Offer from one process."
+            )
+    return ""
+
+
+def _with_ancestors(some: set[int], pids: list[int]) -> set[int]:
+    found = [pid for pid in some if pid in pids]
+    for pid in found:
+        parent = int(process_tree.read_fields(f"/proc/{pid}/status").get("PPid", 0))
+        found += [parent] * (parent in pids and parent not in found)
+    return set(found)
+
+
+def _filters(pipe: str, held: dict[int, dict[str, str]]) -> list[int]:
+    return [pid for pid, each in held.items() if pipe.startswith("pipe:") and each.get("0") == pipe]
+
+
+def _descriptors(pid: int) -> dict[str, str]:
+    found = {}
+    with suppress(OSError):
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with suppress(OSError):
+                found[number] = os.readlink(f"/proc/{pid}/fd/{number}")
+    return found
+
+
+def _name(pid: int) -> str:
+    return process_tree.read(f"/proc/{pid}/comm").strip()
+
+
+def _runs(pid: int) -> bool:
+    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "").startswith(("R", "D"))

@@ -1,0 +1,85 @@
+"""Where the host can see that a job of files would lose or repeat work, it takes no safe point or success."""
+
+import pytest
+
+from tidepool.host.runtime import sandbox
+from tidepool.host.runtime.interface import Declined
+
+OFFER = "cat $TIDEPOOL_SAFE_POINT"
+UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
+PRELUDE = "import os, sys, time\nfrom tidepool import guest\n"
+
+
+def still_open(why):
+    return pytest.mark.xfail(strict=True, raises=(AssertionError, pytest.fail.Exception), reason=why)
+
+
+@pytest.mark.parametrize(
+    "answer", [":", pytest.param(OFFER, marks=still_open("204: a sound job may end after its offer too"))]
+)
+async def test_it_does_not_succeed_by_leaving_with_0_when_it_is_asked(start, answer):
+    job = await start(f"{UNTIL_DUE}; {answer}; exit 0; echo the rest")
+    job.sandbox.set_due(True)
+    assert not (await job.finish()).is_success
+
+
+@pytest.mark.parametrize("offer", [OFFER, "python3 -c 'from tidepool import guest; guest.safe_point()'"])
+@pytest.mark.parametrize("after", ["sed s/a/b/", "tee -a log | gzip >>log.gz"])
+async def test_output_that_a_filter_may_hold_declines_the_offer(start, monkeypatch, offer, after):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 0.1)
+    job = await start(f"(echo line; sleep 0.3; {offer}) | {after}")
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="output"):
+        await job.sandbox.freeze()
+
+
+async def test_a_tee_is_waited_for(start, monkeypatch):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 60.0)
+    job = await start(f"(echo line; {OFFER}) | (sleep 0.5; exec tee -a log)")
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("line\n")
+
+
+async def test_so_is_another_process_that_offers(start, monkeypatch):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 60.0)
+    slow = "guest.safe_point(); open('began', 'w'); time.sleep(1); print('step'); guest.safe_point()"
+    script = f'python3 -c "$0" & until [ -e began ]; do sleep 0.01; done; {OFFER}; wait'
+    job = await start(["sh", "-c", script, PRELUDE + slow])
+    await job.reach_safe_point()
+    await job.sandbox.resume()
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("step\n")
+
+
+@still_open("217: it looks like an MPI rank that spins at a barrier")
+async def test_a_worker_that_has_never_offered_is_not_saved_in_mid_step(start):
+    job = await start(f"(: >began; while :; do :; done) & until [ -e began ]; do :; done; {OFFER}")
+    await job.reach_safe_point()
+    with pytest.raises(Declined):
+        await job.sandbox.freeze()
+
+
+async def test_a_save_in_the_background_waits_for_an_executors_task(start):
+    source = """from concurrent.futures import ThreadPoolExecutor
+while not guest.due(): time.sleep(0.01)
+ThreadPoolExecutor(1).submit(lambda: (open("began", "w"), time.sleep(1), print("row")))
+while not os.path.exists("began"): time.sleep(0.01)
+guest.save_in_background(str)"""
+    job = await start(["python3", "-c", PRELUDE + source])
+    job.sandbox.set_due(True)
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("row\n")
+
+
+@still_open("209: nothing shows whether a program wrote its state before it left")
+async def test_an_exit_with_85_without_its_state_does_not_double_the_output(start):
+    source = "print(1); guest.save_in_background(str)\n"
+    source += "os.path.exists('left') or sys.exit(open('left', 'w') and 85)"
+    job = await start(["python3", "-c", PRELUDE + source])
+    assert not (await job.finish()).is_success or job.stdout == "1\n"
+
+
+@still_open("222: it makes the same calls as a stage that builds on half-done work")
+async def test_a_script_may_answer_85_with_other_arguments(start):
+    solve = "sh -c '[ $0 = --restart ] || exit 85'"
+    assert (await (await start(f"{solve} first || {solve} --restart")).finish()).is_success
