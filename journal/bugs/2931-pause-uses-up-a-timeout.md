@@ -1,12 +1,14 @@
 # 2931: a snapshot's pause can use up a program's own timeout
 
-State: open. It can fail a sound job.
+State: partly fixed. It can still fail a sound job, or change its answer.
 
-**Found by** [a test of Open MPI](../tests-that-failed-by-chance.md) under constant dumps, twice. `mpirun` said that a rank had not finalized, and exited with 1. No run on a real pool has met it.
+**Found by** [a test of Open MPI](../tests-that-failed-by-chance.md) under constant dumps, twice. `mpirun` said that a rank had not finalized, and exited with 1. On a real pool, independent testing saw a job succeed with 2 tasks of 200 timed out.
 
 **Cause.** A job's monotonic clock runs on while it is frozen. So one process can time out on another, though neither has run. A segment on loopback that is dropped in the pause also seems to come later than the pause's end.
 
-**Not tried.** Linux fixes a time namespace's offsets once it has a process, so only a restore can set the clock back. The shim could subtract the pauses from what a program reads, but would also have to shift each absolute deadline that it gives the kernel.
+**Tried.** Linux refuses new offsets for a time namespace that has had a process (EACCES), and a new namespace for a process with threads (EUSERS). So only a restore can set the clock back.
+
+**Not tried.** A job could be restored in place after a long pause. The shim could subtract the pauses from what a program reads, but would also have to shift each absolute deadline that it gives the kernel, and a job has no shim before its first restore.
 
 **Test.** An expected failure in `tests/snapshot/test_letting_go.py`.
 
