@@ -26,3 +26,15 @@ async def test_a_random_state_resumes_as_if_it_had_never_moved(start, seed):
     assert (got.outcome, got.stderr, moved.saves) == (wanted.outcome, "", 2)
     assert got.stdout.splitlines() == wanted.stdout.splitlines()
     assert got.files == wanted.files
+
+
+async def test_many_processes_may_map_the_same_unnamed_files(moved):
+    """They all open them at once, thousands of times."""
+    program = """import ctypes
+files, (reader, writer) = [os.open("/tmp", os.O_RDWR | os.O_TMPFILE) for _ in range(2)], os.pipe()
+for file in files: os.write(file, b"x")
+for file in files * 500: assert ctypes.CDLL(None).mmap(None, 1, 3, 1, file, None) != -1
+for _ in range(12):
+    if not os.fork(): os.close(writer), os.read(reader, 1), os._exit(0)
+move(), print("restored")"""
+    assert await moved(program) == "restored\n"

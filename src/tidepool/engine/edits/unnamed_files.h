@@ -25,15 +25,15 @@ static int make_unnamed(char *path, struct file_remap *remap, GhostFileEntry *sa
 
 static int open_unnamed(struct reg_file_info *it, int (*open_as_saved)(int, struct reg_file_info *, void *), void *flags)
 {
-	char way[32], *path = it->path;
+	struct reg_file_info own = *it; /* which all the processes share */
+	char way[32];
 	int stored = fdstore_get(it->remap->stored - 1), file;
 
 	if (stored < 0)
 		return -1;
 	it->rfe->flags &= ~O_NOFOLLOW;
-	sprintf(it->path = way, "fd/%d", stored);
-	file = open_as_saved(open_pid_proc(getpid()), it, flags);
-	it->path = path;
+	sprintf(own.path = way, "fd/%d", stored);
+	file = open_as_saved(open_pid_proc(getpid()), &own, flags);
 	close(stored);
 	return file;
 }
