@@ -239,7 +239,7 @@ def setting():
             lambda: os.umask(randrange(64)),
             lambda: (os.mkdir(name := new_name()), os.chdir(name)),
             lambda: libc.prctl(15, choice([b"a b", b") (", b"line\n"])),
-            lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1000, choice([1000, 2000]))),
+            lambda: resource.setrlimit(resource.RLIMIT_MSGQUEUE, (1000, choice([1000, 2000]))),
             lambda: signal.setitimer(randrange(3), 9999, randrange(99)),
             lambda: files.append(os.open("/usr/bin/env", os.O_PATH)),
         ]
@@ -269,7 +269,11 @@ def descriptor(number):
 def process():
     kinds = ("Name", "Umask", "SigPnd", "ShdPnd", "SigBlk", "SigIgn", "SigCgt", "Threads")
     yield [line for line in Path("/proc/self/status").read_text().splitlines() if line.startswith(kinds)]
-    yield os.getcwd(), resource.getrlimit(resource.RLIMIT_NOFILE), [signal.getitimer(n)[1] for n in range(3)]
+    yield (
+        os.getcwd(),
+        resource.getrlimit(resource.RLIMIT_MSGQUEUE),
+        [signal.getitimer(n)[1] for n in range(3)],
+    )
 
 
 def fork(depth):
