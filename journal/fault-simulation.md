@@ -179,3 +179,5 @@ Then 1,592 ran once each on the code of cfcf2fd4, which was 176 hours of pool ti
 ## Fresh seeds after 0.5.0
 
 Seed 93003117, with `--snapshots --streams --dear-writes --upkeep`, was the check's fault. It counted a lab as able to run a job, though its one suitable host had been stopped before it ever greeted a controller.
+Seed 93004036, with `--networks --workflows --restricted --damage`, was too: a second rerun of a job now stands for its first rerun, which the check did not know.
+Seed 93004149, with the same options, **still fails**. Its user reruns a job that can never start 12 times, each takes 370 s to fail, and the run allows 4,000 s in all. That limit was not raised.

@@ -29,6 +29,7 @@ class Lineage:
         self._seen: dict[tuple[JobId, JobId], Sequence[JobResults]] = {}
 
     def written(self, batch: Batch) -> None:
+        reruns = []
         for key, value in batch.writes.items():
             table, _, number = key.partition("/")
             if table != Table.SUBMISSION or not value:
@@ -40,8 +41,13 @@ class Lineage:
                 self._parents[number] = new.spec.parents
                 self._jobs[number] = list(map(family.job_id, family.tasks))
                 for job in self._jobs[number] if new.rerun_of else ():
-                    earlier = submission_of(new.rerun_of or "") + job.removeprefix(number)
-                    self._reruns.setdefault(earlier, []).append(job)
+                    reruns.append((submission_of(new.rerun_of or "") + job.removeprefix(number), job))
+        for asked, job in reruns:  # a second rerun of a job may be a rerun of its first rerun, too
+            added = int(submission_of(job))
+            listing = (
+                run for run in self.runs_of(asked) if added in self._submissions[submission_of(run)].reruns
+            )
+            self._reruns.setdefault(next(listing, asked), []).append(job)
 
     def spec_of(self, job: JobId) -> JobSpec:
         return self._submissions[submission_of(job)].spec_of(task_of(job))

@@ -35,3 +35,18 @@ def test_saves_resume_within_five_seconds_of_the_leaders_death_on_busy_machines(
         before = {(job, pool.oracle.records[job].checkpoint) for job in jobs}
         pool.until(lambda old=before: all(pool.oracle.records[job].checkpoint != was for job, was in old), 5)
         leader.start()
+
+
+@open_bug("bug 2758: over an hour of work is not given up for a move")
+def test_a_job_that_outgrew_its_host_long_ago_is_saved_too():
+    small = Desktop("small", "north", "north-d", spare_disk=40 * MIB)
+    pool = Pool((*grid("north", 3, 1), small), imitates_snapshots=True)
+    *roomy, _ = pool.machines.values()
+    for machine in roomy:
+        machine.lend(False)
+    pool.run(5)
+    job = pool.submit(replace(LONG, size=240 * MIB, step_seconds=10), memory=256 * MIB)
+    pool.run(3700)
+    for machine in roomy:
+        machine.lend(True)
+    pool.until_saved(job, 600)

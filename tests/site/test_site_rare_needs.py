@@ -22,3 +22,14 @@ def test_an_array_that_works_on_one_host_does_not_keep_the_others_benched(ending
         pool.run(1)
         samples.append(len(benched(pool)))
     assert sum(samples[30:]) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2302: half of the labs look like broken ones"
+)
+def test_an_array_that_works_in_half_of_the_labs_benches_no_host(endings):
+    pool = Pool(grid("north", 4, 1))
+    endings.update(dict.fromkeys(("north-a1", "north-b1"), Outcome(Cause.EXITED, 127)))
+    pool.submit(SHORT, array=200)
+    pool.run(30)
+    assert not pool.run_until(lambda: benched(pool), 90)
