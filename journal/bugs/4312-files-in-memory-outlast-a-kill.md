@@ -1,6 +1,6 @@
 # 4312: a killed job's directory in memory gets the owner's program killed
 
-State: open.
+State: open, and narrowed.
 
 **Found by.** Independent testing of desktops.
 
@@ -8,9 +8,13 @@ State: open.
 
 **Cause.** The files are in `/dev/shm`, and stay until the agent deletes them. The kernel picks its next victim sooner.
 
-**Fix.** None yet. Each directory would need a tmpfs of its own, which only process 1 keeps alive. But the agent fills it before the
+**Fix.** A job with over 32 MB of files in memory now leaves once only 256 MB and 2% of memory are left, as it does before `earlyoom` acts.
+The owner's program then survived on that desktop, under emulation. One that takes the rest faster than the agent deletes can still be killed.
+
+**What is left.** Each directory would need a tmpfs of its own, which only process 1 keeps alive. But the agent fills it before the
 sandbox starts and reads it after its end, and an ordinary user cannot mount outside a sandbox.
 
-**Cost.** None.
+**Cost.** Such a job cannot use a host's last memory, and its host looks more often as memory gets short.
 
-**Test.** `test_killing_a_job_frees_its_files_in_memory` is expected to fail.
+**Test.** `test_a_job_with_files_in_memory_leaves_before_the_kernel_acts` passes.
+`test_killing_a_job_frees_its_files_in_memory` is expected to fail.

@@ -95,3 +95,18 @@ def test_an_old_job_is_looked_at_seldom_but_before_it_could_fill_the_host(set_fr
         assert watch.check([1 << 22]) is None
         gaps.append(watch.gap)
     assert gaps == [0.25, 4.5, 1.0]
+
+
+@pytest.mark.parametrize(("files", "verdict"), [(0, None), (700 << 20, OUT_OF_MEMORY)])
+def test_a_job_with_files_in_memory_leaves_before_the_kernel_acts(
+    set_free, tmp_path, monkeypatch, files, verdict
+):
+    monkeypatch.setattr(host_memory, "find_killer", lambda: None)
+    spec = JobSpec(("true",))
+    launch = Launch("1", 0, 1, 0, spec, spec.needs, *[tmp_path] * 4, memory_room=1 << 30)
+    launch.use.directory = files
+    watch = Watch("bwrap", launch, None)
+    set_free(6, 0)
+    assert watch._set_gap() is None
+    set_free(4, 0)
+    assert watch._set_gap() == verdict

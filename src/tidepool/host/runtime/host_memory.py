@@ -20,6 +20,7 @@ KILLERS = (b"earlyoom\n", b"nohang\n")  # systemd-oomd kills whole cgroups, and 
 MARGIN_PERCENT = 2.0
 CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND = 2 << 20, 6 << 20  # of fresh pages
 SHORTEST_GAP_SECONDS = 0.05
+LAST_KILOBYTES = 256 << 10
 MEMINFO = "/proc/meminfo"
 _SIZES = re.compile(rb"(MemTotal|MemAvailable|SwapTotal|SwapFree|AnonPages|Shmem): +(\d+)")
 
@@ -79,6 +80,12 @@ def find_killer() -> Killer | None:
             if name.read() in KILLERS and _is_outside_sandboxes(pid):
                 return killer_with(Path(f"/proc/{pid}/cmdline").read_text("latin-1").split("\0")[1:])
     return None
+
+
+def kernel_as_killer() -> Killer:
+    """For a job with files in memory. Its death would not free them, so the owner's work would be next."""
+    percent = min(100 * LAST_KILOBYTES / _kilobytes()["MemTotal"], 10.0)
+    return Killer(percent, percent)
 
 
 def killer_with(arguments: list[str]) -> Killer:

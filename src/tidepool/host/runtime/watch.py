@@ -79,6 +79,8 @@ class Watch:
             gap = min(gap, host_memory.seconds_to_fill(self._available, self._launch.limits.cores))
         if self._age() >= self._next_search:
             self._killer, self._next_search = host_memory.find_killer(), self._age() + SEARCH_SECONDS
+        if self._launch.memory_room and self._launch.use.directory > NOTICEABLE_BYTES:
+            self._killer = self._killer or host_memory.kernel_as_killer()
         self.gap = min(max(gap, SHORTEST_GAP_SECONDS), self._killer.seconds_away() if self._killer else inf)
         return None if self.gap else host_memory.OUT_OF_MEMORY
 
