@@ -10,6 +10,6 @@ State: fixed. Found by independent testing of sweeps.
 
 **Weighed.** Dropping all shared inputs when any folder is given would lose a script that was given by name. Sending every folder as an excerpt would change how all `-i .` jobs are cached. Recording the names to drop grows with the folder; the names to keep are few.
 
-**Cost.** A job cannot be rerun twice at once, which 0.4.0 allowed. Brokers keep the paths of such folders. A rerun that keeps part of its shared inputs needs a host of this release. A job that 0.5.0 submitted has no record of its folders, and nor does a folder that has moved: new contents are then laid over the old. After a mending rerun is removed, `-i` is asked for even for tasks that it did not have.
+**Cost.** A job cannot be rerun twice at once, which 0.4.0 allowed. Brokers keep the paths of such folders. A rerun that keeps part of its shared inputs needs a host of this release. A job that 0.5.0 submitted has no record of its folders, so new contents are laid over the old. After a mending rerun is removed, `-i` is asked for even for tasks that it did not have.
 
 **Test.** `tests/cli/test_sweeps.py`, from `test_a_rerun_has_no_file_that_was_taken_out_of_its_folder` on.

@@ -8,4 +8,4 @@ State: fixed. Found by independent testing of sweeps.
 
 **A second `rerun` repeated what had succeeded.** See [4605](4605-rerun-uses-the-wrong-inputs.md), also for the cost.
 
-**Tests.** The last two of `tests/cli/test_sweeps.py`.
+**Tests.** Those on a column called `id` and on a second rerun, in `tests/cli/test_sweeps.py`.

@@ -283,3 +283,32 @@ def test_a_job_that_is_removed_fails_only_its_own_call(executor, client, new_job
     monkeypatch.setattr(client, "statuses", after_a_removal)
     assert "was removed" in str(executor.submit(time.sleep, 600).exception())
     assert executor.submit(abs, -1).result() == 1
+
+
+COMMON = b"""
+import functools, random, threading
+class Settings:
+    def __init__(self): self.lock, self.rate = threading.Lock(), 1
+rng, settings, cached = random.Random(), Settings(), functools.cache(Settings)
+def draw(): return rng.random() * settings.rate * cached().rate
+"""
+SHARING = """
+from tidepool.client import Executor
+from common import rng, draw, settings, cached
+import other
+def trial(also):
+    rng.seed(1)
+    return draw(), also()
+%s.rate = 5
+with Executor() as pool:
+    assert pool.submit(trial, other.draw).result() == trial(other.draw)
+"""
+IN_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="5610: caches arrive empty")
+
+
+@pytest.mark.parametrize("changed", ["settings", pytest.param("cached()", marks=IN_A_CACHE)])
+def test_what_modules_share_at_home_they_share_in_the_job(python, tmp_path, changed):
+    write(tmp_path, {"common.py": COMMON, "other.py": b"from common import rng\ndraw = lambda: rng.random()"})
+    (tmp_path / "main.py").write_text(SHARING % changed)
+    (script := python("main.py")).communicate()
+    assert script.returncode == 0

@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -223,3 +224,30 @@ def test_a_job_file_may_have_a_column_called_id_and_one_of_absolute_paths(run, t
     run("wait", array := run("submit", "p/job.toml").stdout.strip())
     run("fetch", array, "got")
     assert (tmp_path / f"got/{array}.0/out").read_text() == "far"
+
+
+def test_a_rerun_knows_its_folder_after_a_resume_a_mend_by_name_and_a_move(client, tmp_path, monkeypatch):
+    write(tmp_path, {"old/in/bad": b""})
+    monkeypatch.chdir(tmp_path / "old")
+    script = "ls; [ -e good ] || while cat $TIDEPOOL_SAFE_POINT; do sleep 1; done"
+    spec = JobSpec(("sh", "-c", f"{script}; false"), checkpoint="files")
+    job = client.submit(spec, inputs=["in/"])
+    next(view for view in client.watch(job, timeout=120) if view.saved_checkpoint)
+    for how in ({"resume": True}, {"inputs": ["in/bad"]}):
+        client.cancel(job)
+        job = client.rerun(job, **how)
+    client.cancel(job)
+    os.rename("in/bad", "in/good")
+    os.rename(tmp_path / "old", tmp_path / "new")
+    client.wait(last := client.rerun(job, inputs=["in/"]), timeout=120)
+    assert b"".join(client.logs(last)) == b"good\n"
+    client.remove(last)
+    with pytest.raises(TidepoolError, match="has been removed"):
+        client.rerun(job, inputs={"unrelated": b""})
+
+
+def test_a_table_that_is_still_being_written_is_refused(client, tmp_path):
+    with write(tmp_path, {"t.csv": b"n\n1\n"}).joinpath("t.csv").open("a") as file:
+        writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+    with writer, pytest.raises(TidepoolError, match="still writing"):
+        client.submit(JobSpec(("echo", "{n}")), each=tmp_path / "t.csv")

@@ -33,9 +33,9 @@ class InputPlan:
 
     def __init__(self, inputs: Inputs, table: Table | None, scratch: Path, *, is_rerun: bool = False) -> None:
         self.shared: list[tuple[str, Path]] = []
-        self._table, self._scratch = table, scratch
+        self._table, self._scratch, self._is_rerun = table, scratch, is_rerun
         self._excerpts: list[tuple[Excerpt, dict[str, Path]]] = []  # with the sources of its bundle
-        self._folders: dict[int, str] = {}  # whose contents the excerpt at that position is
+        self._folders: dict[int, InputSource] = {}  # of the excerpt at that position
         self.sources: list[InputSource] = []
         pairs = inputs.items() if isinstance(inputs, Mapping) else (("", source) for source in inputs)
         for number, (name, source) in enumerate(pairs):
@@ -65,7 +65,7 @@ class InputPlan:
                     sizes[entry.path.partition(b"/")[0]] += entry.data_bytes
                 excerpt = replace(excerpt, bundle=(bundle := upload(packed)), size=max(sizes.values()))
                 if position in self._folders:
-                    self.sources.append(InputSource(self._folders[position], bundle.digest))
+                    self.sources.append(replace(self._folders[position], excerpt=bundle.digest))
             excerpts.append(excerpt)
         return tuple(excerpts)
 
@@ -86,22 +86,25 @@ class InputPlan:
                 except TidepoolError as error:
                     raise TidepoolError(error.code, f"{place}: {error}".removeprefix(": ")) from None
         if excerpt.lands_as == CONTENTS:
-            self._folders[len(self._excerpts)] = _folder_name(as_file_name(template))
+            self._folders[len(self._excerpts)] = _source(as_file_name(template))
+        elif self._is_rerun and not name:
+            folder = _source(os.path.dirname(as_file_name(template)))
+            self._folders[len(self._excerpts)] = replace(folder, is_one_name=True)
         self._excerpts.append((excerpt, sources))
 
     def _note_shared_sources(self) -> None:
-        tops, room = defaultdict[str, set[bytes]](set), MAX_NAMES_BYTES
+        tops, room = defaultdict[InputSource, set[bytes]](set), MAX_NAMES_BYTES
         for name, path in self.shared:
             if (top := os.path.normpath(name).partition("/")[0]) == os.curdir and path.is_dir():
                 with suppress(OSError):  # which packing reports
-                    tops[_folder_name(path)].update(os.listdir(bytes(path)))
+                    tops[_source(path)].update(os.listdir(bytes(path)))
             else:
-                tops[""].add(os.fsencode(top))
-        if any(tops):
+                tops[InputSource()].add(os.fsencode(top))
+        if any(each.folder for each in tops):
             for folder, names in sorted(tops.items(), key=lambda each: len(each[1])):
                 room -= sum(len(name) + 2 for name in names)
                 is_needed = len(tops) > 1 and room >= 0
-                self.sources.append(InputSource(folder, names=tuple(sorted(names)) if is_needed else None))
+                self.sources.append(replace(folder, names=tuple(sorted(names)) if is_needed else None))
 
     def _check_row(self, place: str, row: Row, shared: Mapping[str, Path]) -> None:
         own: dict[str, object] = {}
@@ -129,5 +132,10 @@ class InputPlan:
         return path
 
 
-def _folder_name(path: Path | str) -> str:
-    return os.fsencode(os.path.realpath(path)).decode(errors="replace")
+def _source(folder: Path | str) -> InputSource:
+    real, given = os.path.realpath(folder), os.path.relpath(folder or os.curdir)
+    return InputSource(_shown(real), given=_shown(given))
+
+
+def _shown(path: str) -> str:
+    return os.fsencode(path).decode(errors="replace")

@@ -103,13 +103,13 @@ class JobFile(Struct, frozen=True):
     def table(self) -> "Table | None":
         if self.each is None and not is_numbered(self.spec(), self.inputs):
             return None
-        from tidepool.client.table import Table, read_table
+        from tidepool.client.table import Table, read_finished_table
 
         if self.each is None:
             return Table.of_tasks(self.array or 0)
         templates = templates_of(self.spec(), self.inputs)
         if isinstance(self.each, str):
-            return read_table(self.each, templates)
+            return read_finished_table(self.each, templates)
         (table := Table.of(self.each)).number_rows(templates)
         table.require_columns(templates)
         return table

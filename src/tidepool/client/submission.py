@@ -19,7 +19,7 @@ from tidepool.client.inputs import (
     templates_of,
 )
 from tidepool.client.progress import Progress
-from tidepool.client.table import Table, read_table
+from tidepool.client.table import Table, read_finished_table
 from tidepool.client.transport import Transport
 from tidepool.client.vault import Batch, upload, upload_container, upload_software
 from tidepool.files.pack import Packed, pack_inputs
@@ -114,7 +114,7 @@ def uploading(transport: Transport, progress: Progress) -> Iterator[Uploads]:
 def _table_for(spec: JobSpec, inputs: Inputs, each: Rows) -> Table:
     templates = templates_of(spec, inputs)
     if isinstance(each, Path | str):
-        each = read_table(each, templates)
+        each = read_finished_table(each, templates)
     table = each if isinstance(each, Table) else Table.of(each)
     table.number_rows(templates)
     table.require_columns(templates)

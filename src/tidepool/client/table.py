@@ -74,6 +74,18 @@ class Table:
         return used
 
 
+def read_finished_table(path: Path | str, templates: Sequence[str]) -> Table:
+    """One that is still being written is refused, as an input is."""
+    from tidepool.files.sources import gather
+    from tidepool.files.stillness import require_unchanged, watch_writers
+
+    listed = list(gather([("table", Path(path).absolute())]).values()) if Path(path).is_file() else []
+    table = read_table(path, templates)
+    watch_writers(listed)
+    require_unchanged(listed, folders=False)
+    return table
+
+
 def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
     """The columns that `templates` name tell the header from any title above it, and so the separator too."""
     text = text_of(path)

@@ -92,10 +92,11 @@ def _is_writing(opened: _Opened, found: Found) -> bool:
     is_old = found.status.st_mtime < time.time() - RESTING_SECONDS
     if opened.also_reads and (is_old or os.path.basename(opened.path).startswith(".")):
         return False
-    with suppress(OSError):  # as in `submit -i . | tee log`
-        stdin = os.stat(f"/proc/{opened.process}/fd/0")
-        if stat.S_ISFIFO(stdin.st_mode) and (stdin.st_dev, stdin.st_ino) in _own_output():
-            return False
+    for caller in _callers():
+        with suppress(OSError):  # as in `script | tee log`
+            stdin = os.readlink(f"/proc/{opened.process}/fd/0")
+            if stdin.startswith("pipe:") and stdin in (os.readlink(f"/proc/{caller}/fd/{n}") for n in (1, 2)):
+                return False
     return opened.process not in _callers()
 
 

@@ -105,6 +105,8 @@ class InputSource(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields
     folder: str = ""  # empty for those that were given by name
     excerpt: Digest | None = None  # its bundle, unless they are among the shared inputs
     names: tuple[bytes, ...] | None = None  # at the top of the shared inputs. None if they are too many.
+    given: str = ""  # the way to it from the working folder, which stays so if the project moves
+    is_one_name: bool = False  # of the folder, by which a rerun was given one input
 
 
 class Resources(Struct, frozen=True):

@@ -157,7 +157,7 @@ class Admission:
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
             )
         runs = Runs(self._jobs, family)
-        failed, last, listed_in = runs.still_failing(failed, has_new_inputs=bool(request.excerpts))
+        failed, last, listed_in = runs.still_failing(failed, request.excerpts)
         old = without_folders(last.submission, request)
         limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), request))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
@@ -172,15 +172,20 @@ class Admission:
                 Code.INVALID, "A job that resumes has its checkpoint's files, and takes no inputs."
             )
         tasks = self._exports.to_resume(family, only)
+        runs = Runs(self._jobs, family)
+        tasks = tasks if only else runs.unfinished(tasks)
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
-        Runs(self._jobs, family).require_unmended(tasks)
+        runs.require_unmended(tasks)
         untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
         known = (*filter(family.records.__contains__, tasks), *untouched)
         records = list(filter(None, (self._jobs.record(family, task) for task in known)))
         self._dependencies.require_same_data(old, records)
         origins = self._exports.origins(job, request.key, family, tasks)
-        spec = _as_asked(_as_released(old.spec, records), request)
+        spec = _as_released(old.spec, records)
+        if old.reruns and spec.runtime != VM:
+            spec = runs.with_latest_limits(spec, tasks)
+        spec = _as_asked(spec, request)
         limits.check_spec(spec)
         if spec.runtime == VM and spec.memory != old.spec.memory:
             raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")
@@ -191,7 +196,7 @@ class Admission:
         new = Submission(
             old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender, origins=origins
         )
-        new = replace(new, resumes_nothing=not origins)
+        new = replace(new, resumes_nothing=not origins, sources=old.sources)
         if len(msgspec.msgpack.encode(new)) > MAX_SUBMISSION_BYTES:
             raise TidepoolError(
                 Code.TOO_LARGE,

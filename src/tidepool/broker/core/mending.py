@@ -10,8 +10,9 @@ from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.parents import UNSUCCESSFUL
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import submission_of
-from tidepool.model.job import JobState
-from tidepool.model.spec import JobSpec
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.limits import MAX_EXCERPTS
+from tidepool.model.spec import VM, Excerpt, JobSpec
 
 
 class Failing(NamedTuple):
@@ -30,7 +31,7 @@ class Runs:
         known = {each.number: each for start in (first, asked) for each in _with_reruns(jobs, start)}
         self._all = [known[number] for number in sorted(known)]
 
-    def still_failing(self, tasks: list[int], *, has_new_inputs: bool) -> Failing:
+    def still_failing(self, tasks: list[int], given: Iterable[Excerpt]) -> Failing:
         """Those whose latest run has failed, or if there are none, was cancelled."""
         latest = self._latest(tasks)
         states = {task: run.state_of(task) or JobState.FAILED for task, run in latest.items()}
@@ -40,8 +41,7 @@ class Runs:
             now = f"{self._asked.job_id(task)} is now {latest[task].job_id(task)}, which is {states[task]}"
             how = " with other inputs" * (_inputs(latest[task]) != _inputs(self._asked))
             raise TidepoolError(Code.CONFLICT, f"What failed has been rerun{how}: {now}.")
-        if not has_new_inputs:
-            self._require_known_inputs(failing.values())
+        self._require_known_inputs(failing.values(), given)
         sources = {run.number: run for run in failing.values()}
         last = sources[max(sources)]
         if any(_inputs(each) != _inputs(last) for each in sources.values()):
@@ -57,7 +57,7 @@ class Runs:
     def require_unmended(self, tasks: list[int]) -> None:
         """A checkpoint holds the inputs of the run that made it."""
         latest = self._latest(tasks)
-        self._require_known_inputs(latest.values())
+        self._require_known_inputs(latest.values(), ())
         for run in {each.number: each for each in latest.values()}.values():
             if _inputs(run) != _inputs(self._asked):
                 raise TidepoolError(
@@ -66,13 +66,20 @@ class Runs:
                     f"mended. Resume that: `tidepool rerun {run.number} --resume`.",
                 )
 
+    def unfinished(self, tasks: list[int]) -> list[int]:
+        latest = self._latest(tasks)
+        return [task for task in tasks if latest[task].state_of(task) is not JobState.SUCCEEDED]
+
     def with_latest_limits(self, spec: JobSpec, tasks: list[int]) -> JobSpec:
         """The largest, if they differ, as an array has one spec."""
-        specs = {run.number: run.submission.spec for run in self._latest(tasks).values()}.values()
-        times = [each.time_limit or 0 for each in specs]
+        latest = self._latest(tasks)
+        asked = {run.number: run.submission.spec for run in latest.values()}.values()
+        known = (self._jobs.record(run, task) for task, run in latest.items() if task in run.records)
+        limited: list[JobSpec | JobRecord] = [*asked, *filter(None, known)]  # which `release` may have raised
+        specs, times = [each.needs for each in limited], [each.time_limit or 0 for each in limited]
         return replace(
             spec,
-            memory=max(each.memory for each in specs),
+            memory=max(each.memory for each in (asked if spec.runtime == VM else specs)),
             disk=max(each.disk for each in specs),
             time_limit=max(times) if all(times) else None,
         )
@@ -85,7 +92,10 @@ class Runs:
                 mend = max(old.removed_mend, gone.submission.removed_mend)
                 mend = max(mend, gone.number) if _inputs(gone) != _inputs(run) else mend
                 reruns = tuple(sorted({*old.reruns, *gone.submission.reruns}))
-                if (new := replace(old, reruns=reruns, removed_mend=mend)) != old:
+                mended = set(gone.submission.spec.excerpts) - set(old.spec.excerpts)
+                names = {*old.removed_inputs, *gone.submission.removed_inputs, *(x.lands_as for x in mended)}
+                inputs = tuple(sorted(names)[:MAX_EXCERPTS])
+                if (new := replace(old, reruns=reruns, removed_mend=mend, removed_inputs=inputs)) != old:
                     self._jobs.relink(run, new)
 
     def _latest(self, tasks: list[int]) -> dict[int, Family]:
@@ -97,13 +107,15 @@ class Runs:
                     latest[task] = run
         return latest
 
-    def _require_known_inputs(self, latest: Iterable[Family]) -> None:
-        if (mend := max(run.submission.removed_mend for run in self._all)) > min(x.number for x in latest):
-            raise TidepoolError(
-                Code.CONFLICT,
-                f"The inputs of {self._asked.number} were mended by its rerun {mend}, which has been removed "
-                f"with them. Give them again: `tidepool rerun {self._asked.number} -i PATH`.",
-            )
+    def _require_known_inputs(self, latest: Iterable[Family], given: Iterable[Excerpt]) -> None:
+        oldest, names = min(run.number for run in latest), {each.lands_as for each in given}
+        for each in (run.submission for run in self._all):
+            if each.removed_mend > oldest and (lacking := set(each.removed_inputs) - names):
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"The rerun {each.removed_mend} mended inputs, and has been removed with them. "
+                    f"Give these to `rerun` again, with -i: {', '.join(sorted(lacking))[:500]}",
+                )
 
 
 def _earlier(jobs: Jobs, family: Family) -> Family | None:

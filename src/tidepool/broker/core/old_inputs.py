@@ -5,20 +5,18 @@ from msgspec.structs import replace
 from tidepool.broker.core.schema import Submission
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.rows import filled
-from tidepool.model.spec import CONTENTS, InputSource
+from tidepool.model.spec import InputSource
 from tidepool.model.views import RerunRequest
 
 
 def without_folders(old: Submission, request: RerunRequest) -> Submission:
     """Laying the new contents over the old would keep a file that has been deleted or renamed."""
     gone = [each for each in old.sources if _is_given(each, request)]
+    whole = {each.folder for each in gone if not each.is_one_name}
+    gone = [each for each in gone if each.folder in whole]  # or what one had replaced would come back
     kept = tuple(each for each in old.sources if each not in gone)
     bundles = {each.excerpt for each in gone} - {each.excerpt for each in kept}
-    excerpts = (
-        x
-        for x in old.spec.excerpts
-        if not (x.bundle and x.bundle.digest in bundles and x.lands_as == CONTENTS)
-    )
+    excerpts = (each for each in old.spec.excerpts if not (each.bundle and each.bundle.digest in bundles))
     spec = replace(old.spec, excerpts=tuple(excerpts))
     if any(not each.excerpt for each in gone):
         names = [each.names for each in kept if not each.excerpt]
@@ -33,5 +31,8 @@ def without_folders(old: Submission, request: RerunRequest) -> Submission:
 
 
 def _is_given(old: InputSource, request: RerunRequest) -> bool:
-    spellings = {old.folder, filled(old.folder, request.row) if request.row else old.folder}
-    return any(each.folder in spellings for each in request.sources)
+    def spellings(source: InputSource) -> set[str]:
+        plain = {source.folder, source.given} - {""}
+        return plain | {filled(each, request.row) for each in plain if request.row}
+
+    return any(spellings(old) & spellings(each) for each in request.sources if not each.is_one_name)

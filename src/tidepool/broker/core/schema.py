@@ -252,6 +252,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     contents: str | None = None  # as in its request
     reruns: tuple[int, ...] = ()  # the submissions that run some of its jobs again
     removed_mend: int = 0  # the latest of them that had other inputs, and is gone
+    removed_inputs: tuple[str, ...] = ()  # where the inputs of all such reruns landed
     sources: tuple[InputSource, ...] = ()
     # See `dependencies` for the rest.
     is_waiting: bool = False  # for its parents

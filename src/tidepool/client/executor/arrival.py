@@ -11,7 +11,7 @@ import io
 import os
 import pickle
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.machinery import ModuleSpec
@@ -62,6 +62,13 @@ def _lacking(why: str) -> Any:
 
 
 class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, states: Sequence[dict[int, Any]] = ()) -> None:
+        super().__init__(file)
+        self._states = states
+
+    def persistent_load(self, place: tuple[int, int]) -> Any:
+        return self._states[place[0]][place[1]]
+
     def find_class(self, module: str, name: str) -> Any:
         if module == _NAME_AT_HOME:
             return globals()[name]
@@ -121,13 +128,14 @@ class Modules:
         self._imported: dict[str, dict[str, bytes]] = {}
         sys.meta_path.insert(0, self)
 
-    def unpack(self, packed: bytes) -> Any:
+    def unpack(self, packed: bytes, earlier: list[dict[int, Any]]) -> Any:
+        """`earlier` has the objects in the states of the call's other parcels, and gets this one's."""
         parcel: Parcel = loads(packed)
         self._sources |= parcel.sources
         self._imported |= parcel.imported
         for name in parcel.imported:
             import_module(name)
-        states = _Unpickler(file := io.BytesIO(parcel.states))
+        states = _Unpickler(file := io.BytesIO(parcel.states), earlier)
         while file.tell() < len(parcel.states):
             _Loading.is_on = True
             try:
@@ -135,7 +143,8 @@ class Modules:
             finally:
                 _Loading.is_on = False
             _set_state(*state)
-        values = _Unpickler(io.BytesIO(parcel.value))
+        earlier.append(states.memo.copy())
+        values = _Unpickler(io.BytesIO(parcel.value), earlier)
         value = values.load()
         vars(main).update(values.load())
         return value

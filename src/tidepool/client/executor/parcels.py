@@ -9,9 +9,10 @@ import io
 import marshal
 import pickle
 import sys
+import threading
 from enum import EnumMeta
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 from weakref import WeakSet
 
 import cloudpickle
@@ -21,8 +22,18 @@ from tidepool.client.executor.own_modules import OwnModules, imports_in
 
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
 _CACHED = type(functools.cache(print))
+_LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
+_UNCHANGING = (str, bytes, tuple, type, CodeType, FunctionType, ModuleType)
 sent_classes: WeakSet[type] = WeakSet()
+
+
+class _Place(NamedTuple):
+    """Of an object in a parcel's states, by which all who share it at home share it in the job."""
+
+    parcel: int
+    number: int
+    value: object  # or its id could be used again
 
 
 class Packing:
@@ -32,21 +43,29 @@ class Packing:
         self.own, self._before = own, before
         self._stated: dict[int, object] = dict(before._stated) if before else {}
         self._small: dict[str, dict[str, bytes]] = {}
-        self._values: _Pickler = _Pickler(own, before._values if before else None)
-        values = self._values
-        values.dump(value)
-        values.dump(dict(values.defined))
+        self._places: dict[int, _Place] = before._places if before else {}
+        values = self._pickled(value)
         sources, states = self._states(values)
+        self._values: _Pickler = self._pickled(value) if states else values
         set_up = [] if before else _imported_by_the_script(own)
         sources |= own.sources(set_up)
         order = (
             (*set_up, *(name for name in reversed(list(sys.modules)) if name in sources)) if sources else ()
         )
         imported = {name: self._small.get(name, {}) for name in order}
-        self.packed = pickle.dumps(arrival.Parcel(sources, imported, states, values.file.getvalue()))
+        self.packed = pickle.dumps(arrival.Parcel(sources, imported, states, self._values.file.getvalue()))
+
+    def _pickled(self, value: object) -> "_Pickler":
+        """Arguments are copies, as with other executors, but a function's globals are never."""
+        values = _Pickler(self.own, self._before._values if self._before else None)
+        values.known, values.places = self._places, {} if self._before else self._places
+        values.dump(value)
+        values.dump(dict(values.defined))
+        return values
 
     def _states(self, values: "_Pickler") -> tuple[dict[str, arrival.Source], bytes]:
         states = _Pickler(self.own, self._before._values if self._before else None, is_state=True)
+        states.places = self._places
         while True:
             reached = (*values.modules, *states.modules)
             had = self._before._stated if self._before else {}
@@ -57,6 +76,12 @@ class Packing:
                 *states.classes,
             )
             if not (new := {id(each): each for each in owners if id(each) not in self._stated}):
+                if memo := states.memo.copy():
+                    self._places = self._places | {
+                        key: _Place(bool(self._before), index, each)
+                        for key, (index, each) in memo.items()
+                        if not isinstance(each, _UNCHANGING)
+                    }
                 return sources, states.file.getvalue()
             self._stated |= new
             for owner in new.values():
@@ -121,6 +146,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.modules: dict[str, None] = {}
         self.classes: list[type] = []
         self.defined: dict[str, object] = {}  # by the script. `multiprocessing` looks them up by name.
+        self.known: dict[int, _Place] = {}
+        self.places: dict[int, _Place] = {}  # those of them that are named, and not copied
+
+    def persistent_id(self, value: object) -> tuple[int, int] | None:
+        return place[:2] if (place := self.places.get(id(value))) else None
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, CodeType):  # cloudpickle would drop the name of its file
@@ -133,6 +163,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._code(value)
         if isinstance(value, functools.cached_property):  # which holds a lock
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
+        if self._is_state and type(value) in _LOCKS:  # or all that holds one would be as on import
+            return _LOCKS[type(value)], ()
         if isinstance(value, decimal.Context) and value is decimal.getcontext():
             return decimal.getcontext, ()
         if place := self._in_libraries(type(value)).get(id(value)):
@@ -184,6 +216,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if module == "__main__":
                 used = {name: each for name, each in slots["__globals__"].items() if name not in self._had}
                 self._sent.update(used)
+                self.places |= {key: self.known[key] for key in map(id, used.values()) if key in self.known}
                 scope, slots["__globals__"] = _Globals(module), used
             elif module in self._own:
                 self.modules[module] = None

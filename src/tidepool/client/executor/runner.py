@@ -35,8 +35,9 @@ def unpacked(modules: "Any", function: bytes, arguments: bytes, number: int) -> 
     vars(arrival.main).clear()
     # A worker that `multiprocessing` spawns runs the module that this names.
     vars(arrival.main).update(__name__="__main__", __spec__=ModuleSpec(FOR_WORKERS, None))
-    call, settings = modules.unpack(function)
-    args, kwargs = modules.unpack(arguments)
+    states: list[object] = []
+    call, settings = modules.unpack(function, states)
+    args, kwargs = modules.unpack(arguments, states)
     arrival.apply_settings(settings, number)
     return partial(call, *args, **kwargs)
 
