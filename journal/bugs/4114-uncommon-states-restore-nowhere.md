@@ -1,6 +1,6 @@
 # 4114: Uncommon states were called saved, and restored nowhere
 
-State: fixed. Two states are declined.
+State: partly fixed. Two states are declined.
 
 Found by independent testing of snapshots and programs, and with outside programs.
 

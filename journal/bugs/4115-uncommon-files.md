@@ -1,6 +1,6 @@
 # 4115: A whiteout, and a name that ends in " (deleted)"
 
-State: fixed. A whiteout is declined.
+State: partly fixed. A whiteout is declined.
 
 Found by independent testing of deltas and of software. Both jobs were called saved, and then restored on no host.
 

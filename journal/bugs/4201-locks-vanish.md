@@ -1,6 +1,6 @@
 # 4201: File locks vanished at a restore
 
-State: fixed.
+State: fixed, but in one case a lock now lasts too long.
 
 Found by independent testing of snapshots. CRIU discards the locks of a descriptor that it has seen in another process, but POSIX locks are each process's own. They are now kept.
 

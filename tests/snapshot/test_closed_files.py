@@ -60,3 +60,13 @@ before = state(); move(); assert state() == before and [get(at, 1) for at in (*a
     await job.rehearse()
     job.go_on()
     assert (result := await job.finish()).outcome == Outcome(Cause.EXITED, 0), result.stderr
+
+
+async def test_many_processes_open_a_file_that_has_no_name_at_once(moved):
+    program = """
+files = [os.open(".", os.O_RDWR | os.O_TMPFILE) for _ in "12"]; [os.write(each, b"a") for each in files]
+areas = [new(P, 1, each) for each in files * 100]
+for _ in range(16): worker(after=lambda _: all(get(at, 1) == b"a" for at in areas))
+move(); move(); join()
+"""
+    await moved(PROGRAM + program)

@@ -42,3 +42,9 @@ async def test_it_is_held_by(moved, case, taker):
 async def test_each_worker_has_its_own_shared_flock(moved):
     program = "worker(lambda: hold(1, True)); at = hold(1, True); move(); move(); join(); assert is_locked() and drop(at) and not is_locked()"
     await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: all of its taker's mappings hold it")
+async def test_it_is_not_held_by_its_takers_mapping_of_another_closed_descriptor(moved):
+    program = "new(P, 1, other := os.open('f', 2)); os.close(other); at = hold(); move(); assert drop(at) and not is_locked()"
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)

@@ -62,3 +62,25 @@ async def test_hundreds_of_daemons_are_saved(start):
     )
     assert await job.at_move()
     await job.rehearse()
+
+
+STILL_DECLINED = {
+    "4114: fdinfo of a closed descriptor": "os.dup2(1, 50); info = open('/proc/self/fdinfo/50'); os.close(50)",
+    "4114: addresses that cover the shim's": "assert libc.mmap(L(at := 0x5520 << 32), MIB, 0, PRIVATE, -1, L(0)) == at",
+    "4115: a whiteout": "os.mknod('gone', 0o20600, 0)",
+    "4217: a reset behind unread bytes": "a, b = connected(); a.send(b'x'); b.send(b'y'); b.recv(1, socket.MSG_PEEK); b.close(); (poller := select.poll()).register(a, 0); poller.poll()",
+    "4218: a relative socket in a deleted folder": "os.mkdir('d'); (s := socket.socket(1)).bind('d/s'); s.listen(); os.system('rm -r d')",
+}
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param(each, marks=pytest.mark.xfail(strict=True, raises=Declined, reason=each))
+        for each in STILL_DECLINED
+    ],
+)
+async def test_it_is_saved(start, case):
+    job = await start(python=f"{PROGRAM}{STILL_DECLINED[case]}; move()")
+    assert await job.at_move()
+    await job.rehearse()
