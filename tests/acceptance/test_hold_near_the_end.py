@@ -11,8 +11,9 @@ def test_a_job_whose_filter_is_still_at_work_is_saved_and_held(up):
 
 def test_one_that_ends_before_it_can_be_saved_is_not_called_held(up):
     world = up()
-    script = "cat $TIDEPOOL_SAFE_POINT; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; sleep 6"
-    job = world.submit("--checkpoint=files", "--", "sh", "-c", script)
-    world.tell_to_finish(job, world.saved(job).host)
+    script = "cat $TIDEPOOL_SAFE_POINT; until [ -e $TIDEPOOL_DUE ]; do sleep 0.1; done"
+    job = world.submit("--checkpoint=files", "--checkpoint-every=1h", "--", "sh", "-c", script)
+    world.saved(job)
     said = world.run("hold", job, check=False).stderr
-    assert ("1 job held" in said) == (world.status(job).state == "held"), said
+    assert "1 job ended first" in said and "1 job held" not in said
+    assert world.status(job).state == "succeeded"
