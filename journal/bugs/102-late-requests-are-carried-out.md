@@ -50,3 +50,5 @@ and a new table in the ledger, which earlier releases ignore.
 
 **Tests.** `tests/api/test_late_requests.py` delivers a copy of every request again at the end, to a real broker. `tests/broker_core/test_core_callers.py` has new leaders and forgetting.
 `tests/server/test_late_plain_requests.py` holds back a plain request's bytes, at a leader and at a follower. The expected failure that it replaces sent its "late" copy afresh, so only refusing every plain change could have passed it.
+
+The expected failure for what is left is in `tests/server/test_late_plain_requests.py`.

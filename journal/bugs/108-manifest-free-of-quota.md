@@ -17,3 +17,5 @@ every backup.
 **Cost.** A user can still keep about three times what is charged, in manifests alone.
 
 **Test.** `tests/files/test_manifest_size.py`.
+
+The expected failure for what is left is in `tests/files/test_manifest_size.py`.

@@ -22,3 +22,5 @@ An idle ledger does not count for this, since counting is a change, and a ledger
 **Limit.** A host of 0.4.0 still deletes its copy.
 
 **Tests.** The last two of `tests/server/test_newest_disk.py`.
+
+The expected failure for what is left is in `tests/broker_core/test_core_open_faults.py`.

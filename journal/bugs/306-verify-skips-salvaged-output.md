@@ -17,3 +17,5 @@ State: fixed.
 **Cost.** A new optional field in a backup. A namespace with a broken chain is not trimmed.
 
 **Tests.** `test_verify_refuses_salvaged_output_that_has_rotted` in `tests/server/test_backup_losses.py`, and the two tests of gaps in `tests/vault/test_vault_damage.py`.
+
+The expected failure for what is left is in `tests/vault/test_vault_damage.py`.

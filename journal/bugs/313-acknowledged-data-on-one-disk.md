@@ -42,3 +42,5 @@ for 39 frames of 73. A redo log of our own would have needed a snapshot too, for
 A pool of two under load took 34 kills, pauses and wipes of either broker, each once both were ready, and kept all 11,623 jobs.
 
 **Tests.** `tests/server/test_two_disks.py`, and the two about logs in `tests/server/test_damaged_and_copied_folders.py`.
+
+A lone broker still has one copy of each file. The expected failure is in `tests/vault/test_vault_damage.py`.

@@ -44,4 +44,4 @@ Each broker's report has the last stamp of the generation that it led, and a lea
 
 `tests/server/test_what_no_pool_can_know.py` shows that a client's stamp halts a pool that went back whole, however far it has gone since.
 
-Ids are still used again. A skip after every start of all servers would end that, but would put every id of a small pool past a million after its first power cut, and would bring no job back. The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+Ids are still used again. A skip after every start of all servers would end that, but would put every id of a small pool past a million after its first power cut, and would bring no job back. The expected failure is in `tests/server/test_ledger_open_bugs.py`.

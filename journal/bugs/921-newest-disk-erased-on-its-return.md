@@ -49,3 +49,5 @@ A job that was running has lost its instance, and goes on from [its checkpoint](
 If the generation that gave way had changed anything while in doubt, its stamps halt the pool again, now with every job, which is right: that change is lost.
 
 **Tests.** `tests/server/test_newest_disk.py`, `tests/server/test_merged_ledgers.py`, and the last of `tests/vault/test_vault_ledger_files.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.
+
+The expected failure for what is left is in `tests/broker_core/test_core_open_faults.py`.

@@ -1,12 +1,17 @@
 """What a pool still gets wrong when neither an old ledger nor a running controller can tell it."""
 
+import msgspec
 import pytest
 
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_access import revoke_unheard_and_restore
 from tests.broker_core.test_core_lost_ends import restore, save
+from tests.broker_core.test_core_lost_writes import give_up
 from tests.broker_core.test_core_trust import give_back, restart_a_running_pool
+from tests.server.test_merged_ledgers import merge
+from tidepool.broker.core.schema import Table
+from tidepool.broker.core.storage import HOUR_COUNTER
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 
@@ -69,14 +74,6 @@ def roll_back_every_node(pool, earlier):
     hear_hosts(pool)
 
 
-@is_open(reason="315: a rollback of every disk looks like a power cut")
-def test_an_id_is_not_used_again_after_every_disk_was_rolled_back():
-    pool = Pool()
-    earlier, lost = pool.ledger.copy(), pool.submit()
-    roll_back_every_node(pool, earlier)
-    assert pool.submit() != lost
-
-
 @is_open(reason="853: an old disk is believed if no node has seen a later write")
 def test_an_old_disk_commits_no_save():
     pool = Pool()
@@ -85,3 +82,22 @@ def test_an_old_disk_commits_no_save():
     roll_back_every_node(pool, earlier)
     pool.save(job)
     assert pool.record(job).saved is None
+
+
+@is_open(reason="921: a job that both ledgers know stays as the pool has it")
+def test_a_merge_brings_back_the_end_of_a_job_that_both_ledgers_know():
+    pool = Pool()
+    job, old = pool.running(), pool.ledger.copy()
+    pool.end(job)
+    merge(pool, give_up(pool, old))
+    assert pool.record(job).state == "succeeded"
+
+
+@pytest.mark.parametrize("days", [6, pytest.param(8, marks=is_open(reason="2552: they are kept for a week"))])
+def test_holders_keep_the_copies_of_a_given_up_brokers_jobs(days):
+    pool = Pool()
+    old, job = pool.ledger.copy(), pool.running()
+    give_up(pool, old)
+    pool.ledger[Table.COUNTER.key(HOUR_COUNTER)] = msgspec.msgpack.encode(24 * days)
+    pool.restart()
+    assert pool.core.storage.may_return(job)

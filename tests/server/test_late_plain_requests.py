@@ -6,6 +6,8 @@ import socket
 import ssl
 from contextlib import ExitStack, closing, suppress
 
+import pytest
+
 from tidepool.model.spec import JobSpec
 from tidepool.net.addresses import split_address
 from tidepool.net.tls import visitor_context
@@ -109,3 +111,24 @@ def test_a_client_that_keeps_many_connections_is_refused_once_by_each_broker(bro
             first = lines.pop(0)
             assert [release(config, line) for line in (first, bystander, first)] == [503, 503, 200]
             assert [line.sock.recv(1) for line in lines] == [b""] * len(lines)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="102: the answer before it gives its date")
+def test_a_late_change_is_refused_though_it_was_pipelined(brokers):
+    pool = brokers(1)
+    pool.wait_until_ready()
+    with pool.client() as client:
+        job, config = client.submit(JobSpec(("true",))), pool.config(pool.names[0])
+        line = Delayed(config, "/v1/jobs", SUBMISSION)
+        headers = f"Host: broker\r\nAuthorization: Bearer {config.token}\r\nContent-Length: 0"
+        first = line.outgoing.read()
+        line.tls.write(f"POST /v1/jobs/{job}/hold HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+        second = line.outgoing.read()
+        client.hold(job)
+        client.release(job)
+        with line.socket:
+            for request in (first, second):
+                line.socket.sendall(request)
+                while b"HTTP/1.1" not in line.pump(line.tls.read):
+                    pass
+        assert client.status(job).state == "queued"
