@@ -17,7 +17,7 @@ async def reports_of_a_crawl(order):
         return pieces.pop()
 
     pieces, reports = [b"", b"slow"], []
-    guest = shared_inputs.SharedInputs(None, None, None, reports.append)
+    guest = shared_inputs.SharedInputs(None, None, None, reports.append, None)
     guest._visits[order.rendezvous] = visit = shared_inputs._Visit(set())
     visit.stream.set_result(SimpleNamespace(send=lambda _: asyncio.sleep(0), receive=receive))
     assert await guest.fetch(order, "bundle", "blob") == b"slow"
