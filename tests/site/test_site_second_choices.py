@@ -10,6 +10,8 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.spec import Bundle, Origin
+from tidepool.site.job import Job
 
 
 def test_a_clone_that_reaches_a_new_controller_first_costs_its_twin_no_job():
@@ -89,3 +91,16 @@ def test_the_simulation_objects_if_such_a_job_stays_on_its_small_host(monkeypatc
     monkeypatch.setattr("tidepool.site.reconcile.running.move_from_small_host", lambda *_: None)
     with pytest.raises(Broken, match="could have been moved"):
         test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same()
+
+
+def test_a_slot_that_is_kept_for_a_resumed_job_is_shown_to_other_campuses():
+    pool = Pool((*grid("north", 3, 1), *grid("south", 3, 1)))
+    job = pool.saved_job()
+    record = pool.oracle.records[job]
+    campus = pool.controllers[f"{record.campus}-site"].core._campuses[record.campus]
+    origin = Origin(Bundle("0" * 64, 1), 1, platform=record.saved.platform)
+    spec = replace(campus.state.jobs[job].spec, resume=origin)
+    resumed = Job(replace(record, id="9", epoch=0, saved=None, runner=None), spec, 0.0)
+    campus._reconciler.queue.earmarks.keep(resumed, 0.0, 0.0)
+    [kept] = [host for host in campus.state.fleet.hosts.values() if host.earmarks]
+    assert resumed.is_restore and kept.info.room.slots == 1

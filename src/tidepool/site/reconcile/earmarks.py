@@ -114,7 +114,7 @@ class Earmarks:
         self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
         for host in self._hosts[job.id]:
             host.earmarks[job.id] = wants[host]
-            if not job.is_restore:
+            if job.is_new:  # even if it resumes another's snapshot
                 host.misfits.add(job.id)
         if not best and shortfalls:
             self._hosts[job.id] = self._to_clear(job, waited, shortfalls)
