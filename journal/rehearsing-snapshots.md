@@ -10,6 +10,6 @@ So the runner restores each sealed snapshot, save or draft, beside the job and u
 
 **Turned down:** rehearsing only some, and falling back to the last rehearsed one. The later checkpoint's output is already committed, so that breaks P2 and P3.
 
-**Cost.** The prototype took 0.12 to 0.25 s and 8 MB for each snapshot. The final code has not been measured.
+**Cost.** The prototype took 0.12 to 0.25 s and 8 MB for each snapshot. The final code's processes have 6 MB of their own for a job of one process, 8 for 33 and 36 for 501. No budget counts that. Its time has not been measured.
 
 **Not covered:** pages, holders' copies, and hosts that differ from the runner. Nor what it would have to take from the running job: see bugs 5100, 5101 and 5106.

@@ -69,9 +69,8 @@ def file():
         os.lseek(number, randrange(99), 0),
     )
     os.fchmod(number, choice([0o644, 0o644, 0o400, 0o755]))
-    inode = os.fstat(number).st_ino
     yield
-    yield (its := os.fstat(number)).st_ino == inode, its.st_nlink, its.st_mode, its.st_size
+    yield (its := os.fstat(number)).st_nlink, its.st_mode, its.st_size
 
 
 @step
@@ -276,6 +275,10 @@ def process():
     )
 
 
+def chosen_by_the_kernel():
+    return os.getsid(0), os.getpgrp(), [os.fstat(number).st_ino for number in files]
+
+
 def fork(depth):
     """Returns, once the child is ready, what has it report."""
     ours, theirs = socket.socketpair()
@@ -307,9 +310,9 @@ def live(depth, wait):
         with suppress(OSError, IndexError, ValueError):
             next(its := choice(STEPS)())
             begun.append(its)
-    family = os.getsid(0), os.getpgrp()
+    before = chosen_by_the_kernel()
     wait()
-    print("depth", depth, family == (os.getsid(0), os.getpgrp()))
+    print("depth", depth, before == chosen_by_the_kernel())
     for its in (process(), *begun, *map(descriptor, files + ends)):
         try:
             for seen in its:

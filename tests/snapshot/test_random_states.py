@@ -38,3 +38,15 @@ for _ in range(12):
     if not os.fork(): os.close(writer), os.read(reader, 1), os._exit(0)
 move(), print("restored")"""
     assert await moved(program) == "restored\n"
+
+
+@pytest.mark.xfail(strict=True, reason="5112: the engine cannot copy these queues, so they are declined")
+@pytest.mark.parametrize(
+    "state",
+    [
+        "os.mkfifo('f'); r = os.open('f', os.O_NONBLOCK); os.write(os.open('f', 1), b'x'); os.close(r)",
+        "a, b = socket.socketpair(type=socket.SOCK_SEQPACKET); a.send(b'x'), b.send(b'y'), b.close()",
+    ],
+)
+async def test_what_a_closed_end_left_unread_is_saved(moved, state):
+    assert await moved(f"import socket; {state}; move(); print('restored')") == "restored\n"

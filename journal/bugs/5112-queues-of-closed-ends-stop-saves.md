@@ -1,0 +1,11 @@
+# 5112: A job is not saved while it keeps what a closed end left unread
+
+State: open.
+
+**Found by** the generator of random states, in 1 seed of 100. The snapshot is declined, and `status` says why.
+
+**Cause.** The engine copies a FIFO through a reader, and there is none. Or a socket has an error that cannot be brought about again, as 4217 and 5109 list.
+
+**Fix.** None was tried.
+
+**Tests.** `tests/snapshot/test_random_states.py`. It is expected to fail.

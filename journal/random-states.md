@@ -1,0 +1,14 @@
+# Restoring random states
+
+`tests/snapshot/random_states.py` builds a tree of processes from a seed: files, locks, mappings, pipes, sockets, epolls, watches, terminals, signals, threads, sessions and orphans.
+Its test rehearses and restores each twice, and compares what the processes then see with an undisturbed run. A decline fails it too. CI runs 24 seeds, and `TIDEPOOL_TEST_STATES=5000-6000` picks others.
+
+| Seeds | Exact | Declined | Saved and not restored |
+|---|---|---|---|
+| 1000 to 1499, before the fix of 5111 | 490 | 9 | 1 |
+| 2000 to 2599 and 3000 to 3419 | 1,010 | 10, all 5112 | 0 |
+
+It found bugs 5109, 5111 and 5112. 5111 was a race, which a rehearsal can pass by luck. Seed 2438 is exact only since the generator stopped comparing a new file's inode with a deleted one's.
+
+- **Not compared:** `F_GETFL` no longer shows `O_TMPFILE` after a restore, and a pipe may have more room, as its content is packed.
+- **Two of the nine declines did not repeat.** The engine could not pass descriptors (`ETOOMANYREFS`). Presumably the user's other sandboxes had more in flight than the job's own limit of 1,000. The generator no longer lowers that limit.
