@@ -23,7 +23,8 @@ def test_every_job_is_asked_to_save_before_any_is_waited_for(command, monkeypatc
         steps.append(f"ask {job}")
         return lambda: steps.append(f"wait {job}") or Saving(1)
 
-    monkeypatch.setattr(control, "connect", lambda user: Mock(begin_save=begin_save))
+    client = Mock(begin_save=begin_save, status=lambda job: Mock(counts=None, state=JobState.HELD))
+    monkeypatch.setattr(control, "connect", lambda user: client)
     result = CliRunner().invoke(command, ["1", "2", "3"])
     assert steps == ["ask 1", "ask 3", "wait 1", "wait 3"]
     assert result.exception.message == "There is no job 2."
