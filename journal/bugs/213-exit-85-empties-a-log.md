@@ -34,3 +34,5 @@ If at the end the file lacks those lines, and no other has them, the job fails. 
 **Cost.** Such a job fails only at its end, with its results. Guests are not watched, nor are a finished stage's log or one that a program opens itself.
 
 **Tests.** `tests/acceptance/test_emptied_logs.py` and `tests/runtime/test_due_file.py`.
+
+**Wrong turn, found by independent testing of this fix.** A job that sorted its output in place failed, though nothing had started again. Lines noted at an offer now matter only to a restore from there.

@@ -43,3 +43,6 @@ A command that has failed is not saved, since a retry would start from there.
 A job of files is not saved after its command's end. A restore forgets the name of an idle process that was killed at an earlier exit 85.
 
 **Tests.** `tests/runtime/test_leftovers.py` and `tests/snapshot/test_snapshot_contract.py`.
+
+**Wrong turn, found by independent testing of this fix.** Any byte counted as work, so a watchdog's `$(date)` kept its job, and so did each waking of an undumpable `gpg-agent`. A write now counts only if the job's files or output have changed,
+and a script's read of a few bytes only from a file or a piped stdin.

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A target outside `/work` must exist in the job's data, software or system. One dead match makes its pattern missing. A guest's drives are not opened, so there only the folder is judged.
 
 **Test.** `tests/acceptance/test_dead_links.py`.
+
+**Wrong turn, found by independent testing of this fix.** A link to `/dev/null`, by which a job discards an output, counted as dead.

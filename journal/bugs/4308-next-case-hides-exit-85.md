@@ -11,3 +11,6 @@ State: fixed.
 **Left.** A program whose state is only empty files has nothing to read, and is believed as before.
 
 **Tests.** The last of `tests/runtime/test_hidden_exits.py`, and the scratch file's in `tests/snapshot/test_snapshot_contract.py`.
+
+**Cost, found by independent testing of this fix.** `until echo 12 | solve` now fails if the program resumes only by seeing which outputs exist. A `stat` leaves no trace, and a pipe's content is gone once read.
+The fix stays, as a wrong answer is worse. It is an expected failure of [222](222-loop-that-remembers-85.md).

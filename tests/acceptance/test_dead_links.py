@@ -6,6 +6,7 @@ CASES = {
     "ln -s /data/ref/absent a.out": "failed",
     "ln -s /data/ref/there a.out": "succeeded",
     "ln -s /usr/bin/env a.out": "succeeded",
+    "ln -s /dev/null a.out": "succeeded",
     "mkdir a.out; ln -s /tmp/gone a.out": "succeeded",
 }
 

@@ -125,3 +125,23 @@ async def test_one_that_the_host_keeps_from_printing_is_not_idle(start, monkeypa
     until = time.monotonic() + 4
     job = await start("seq 100000 &", may_print=lambda: time.monotonic() > until)
     assert (await job.finish(), len(job.stdout.split())) == (Outcome(Cause.EXITED, 0), 100000)
+
+
+UNDUMPABLE = "import ctypes, time\nctypes.CDLL(None).prctl(4, 0)\nwhile True: time.sleep(0.3)"
+
+
+@pytest.mark.parametrize("script", ['while [ "$(date)" ]; do sleep 0.7; done &', 'python3 -c "$0" &'])
+async def test_one_that_only_polls_is_idle(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 4.0)
+    monkeypatch.setattr(leftovers, "TRICKLE_SECONDS", 8.0)
+    outcome = await (await start(["sh", "-c", script, UNDUMPABLE])).finish()
+    assert outcome.is_success and "idle" in outcome.detail
+
+
+@pytest.mark.parametrize(
+    "loop", ["while read n; do sleep 0.4; done <in", "for n in $(cat in); do echo >&2; sleep 0.4; done"]
+)
+async def test_a_slow_script_that_reads_a_file_or_prints_is_not(start, monkeypatch, loop):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.5)
+    job = await start(f"seq 15 >in; ({loop}; echo 42) &")
+    assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "42\n")

@@ -83,3 +83,16 @@ async def test_an_exit_with_85_without_its_state_does_not_double_the_output(star
 async def test_a_script_may_answer_85_with_other_arguments(start):
     solve = "sh -c '[ $0 = --restart ] || exit 85'"
     assert (await (await start(f"{solve} first || {solve} --restart")).finish()).is_success
+
+
+@still_open("222: it looks like the next case on stdin")
+async def test_a_program_with_piped_input_may_resume_without_reading_a_file(start):
+    solve = "sh -c 'read n; sleep 0.3; [ -e out ] || { echo $n >out; exit 85; }'"
+    assert (await (await start(f"until echo 12 | {solve}; do :; done")).finish()).is_success
+
+
+async def test_a_job_that_never_started_again_may_rewrite_its_output(start):
+    job = await start(f"(echo b; echo a; {OFFER}) >out; sort -o out out")
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+    assert (await job.finish()).is_success

@@ -38,7 +38,7 @@ class Logs:
     def __init__(self, state: Path, work: Path, results: Sequence[str]) -> None:
         self._work, self._results = work, results
         self._folder = work if state == work else state / FOLDER  # a snapshot's top holds only folders
-        self._tails: dict[bytes, _Tail] = {}
+        self._tails: dict[bytes, _Tail] = {}  # from before the command's latest start
         self._is_stored = False
 
     def load(self) -> None:
@@ -53,22 +53,23 @@ class Logs:
             self._is_stored = True
         self.hide()
 
-    def note(self, paths: Iterable[str]) -> None:
+    def note(self, paths: Iterable[str], has_exited: bool = False) -> None:
         """While the job is still. The paths are as it sees them."""
+        tails = self._tails if has_exited else dict(self._tails)  # an offer's matter only to a restore
         for path in (each.removeprefix(f"{WORK}/") for each in paths):
-            if self._is_result(path) and len(self._tails) < MOST_LOGS:
+            if self._is_result(path) and len(tails) < MOST_LOGS:
                 with suppress(OSError), open_under(self._work, path) as file:
                     status, known = os.fstat(file.fileno()), self._tails.get(key := os.fsencode(path))
                     if status.st_size and (not known or known.is_in(file)):
                         offset = file.seek(max(status.st_size - TAIL_BYTES, 0))
-                        self._tails[key] = _Tail(file.read(TAIL_BYTES), offset, status.st_mtime_ns)
-        if self._tails:
+                        tails[key] = _Tail(file.read(TAIL_BYTES), offset, status.st_mtime_ns)
+        if tails:
             self._folder.mkdir(exist_ok=True)
             with unnoticed(self._folder):
                 (self._folder / NAME).unlink(missing_ok=True)
                 with (self._folder / NAME).open("xb") as stored:
                     self._is_stored = True
-                    stored.write(msgspec.msgpack.encode(self._tails))
+                    stored.write(msgspec.msgpack.encode(tails))
 
     def hide(self) -> None:
         """Before the job runs, if it could see the list."""

@@ -8,7 +8,7 @@ import re
 import stat
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -23,6 +23,8 @@ OWN_IDLE_SHARE = 0.005  # and more than a thread takes that only wakes
 LONGEST_GAP_SECONDS = 0.1
 LONGEST_STEP_SECONDS = 1.0  # beyond that we were paused, and perhaps the job too
 MOST_NAMED = 5
+TICK_SECONDS = 0.01  # a file's time may lag by that
+LEAST_READ_BYTES = 256  # between two looks: more than a script takes from `$(date)`
 _MAPPED_RESULT = re.compile(rf" rw.s .* {WORK}/")
 
 
@@ -36,24 +38,31 @@ class Leftovers:
         pids: Callable[[], list[int]],
         stopped: threading.Event,
         has_failed: bool,
+        has_output_since: Callable[[float], bool],
         is_held: Callable[[], bool],
         on_work: Callable[[], object] = int,
         holds: Callable[[], int] = int,
     ) -> "Leftovers":
         """Blocks. No time counts while the host holds them up, and no work once the command has failed.
 
+        Writes count only if `has_output_since` that time of day, as a watchdog writes to its own pipes.
         `holds` rises with each snapshot, which wakes them.
         """
         activity, gap, looked_at = _Activity(), 0.001, time.monotonic()
         waited = worked_at = computed_at = 0.0
         seen_holds, settled_at = holds(), 0.0
+        has_written, searched_at, since = False, 0.0, time.time()
         while left := pids() or pids():  # one pass can miss an orphan on its way to a new parent
             before, looked_at = looked_at, time.monotonic()
             if not is_held():
                 waited += min(looked_at - before, LONGEST_STEP_SECONDS)
                 if not has_failed and activity.has_computed(left, waited):
                     computed_at = waited
-                has_stirred, has_woken = activity.stirrings(left, waited)
+                writes, has_woken = activity.stirrings(left, waited)
+                has_written, has_stirred = has_written or writes, False
+                if has_written and waited - max(searched_at, worked_at) >= GRACE_SECONDS / 5:
+                    earlier, since, searched_at = since, time.time() - TICK_SECONDS, waited
+                    has_written, has_stirred = False, not has_failed and has_output_since(earlier)
                 if seen_holds != (seen_holds := holds()) or is_held():
                     settled_at = waited + 2 * gap
                 has_stirred |= has_woken and waited > settled_at
@@ -77,7 +86,8 @@ class _Activity:
         self._used: dict[int, float] = {}  # by each process, at its start
         self._is_restless = True  # some thread was runnable at each look, though the owner may leave no CPU
         self._written: dict[int, str] = {}  # by each process, with the children that it has collected
-        self._read: dict[str, str] = {}  # by each thread that has slept, as any program reads while it loads
+        self._positions: dict[int, list[str]] = {}  # of each process, in the files that it reads
+        self._read: dict[str, int] = {}  # by each thread that has slept, as any program reads while it loads
         self._ran: dict[str, tuple[float, float]] = {}  # by those: when we noted its CPU time, and that
 
     def has_computed(self, pids: list[int], now: float) -> bool:
@@ -97,22 +107,55 @@ class _Activity:
         has_stirred = False
         has_written = any(count not in ("", self._written.get(pid, "0")) for pid, count in written.items())
         read, ran = {}, {}
+        positions = {pid: _positions(pid) for pid in pids}
         for pid in pids:
             is_unseen = _maps_a_result(pid)
+            has_advanced = positions[pid] != self._positions.get(pid, positions[pid])
+            may_poll = _runs_programs(pid) and not (is_unseen or has_advanced or _may_be_filter(pid))
+            least = LEAST_READ_BYTES if may_poll else 1
             for status in process_tree.thread_statuses(pid):
                 if (thread := f"/proc/{pid}/task/{status['Pid']}") in self._read or status["State"][0] == "S":
-                    read[thread] = (
-                        str(process_tree.switches(status)) if is_unseen else _count(thread, "rchar")
-                    )
-                    has_stirred |= read[thread] not in ("", self._read.get(thread, read[thread]))
+                    read[thread] = process_tree.switches(status) if is_unseen else _bytes_read(thread)
+                    has_stirred |= read[thread] - self._read.get(thread, read[thread]) >= least
                     used = _own_seconds(thread)
                     then, before = ran[thread] = self._ran.get(thread, (now, used))
                     is_much = used - before > max(OWN_IDLE_SHARE * GRACE_SECONDS, 0.02)  # two ticks
                     has_stirred |= is_much
                     if is_much or now - then >= GRACE_SECONDS:
                         ran[thread] = now, used
-        self._written, self._read, self._ran = written, read, ran
+        self._written, self._read, self._ran, self._positions = written, read, ran, positions
         return has_written, has_stirred
+
+
+def has_changed(paths: Iterable[str], since: float) -> bool:
+    """Whether any of them has, or anything in them. No link is followed."""
+    waiting = list(paths)
+    while waiting:
+        with suppress(OSError):
+            if (found := os.lstat(path := waiting.pop())).st_ctime >= since:
+                return True
+            if stat.S_ISDIR(found.st_mode):
+                waiting += (f"{path}/{name}" for name in os.listdir(path))
+    return False
+
+
+def _runs_programs(pid: int) -> bool:
+    """By the page faults of the children that it has collected."""
+    return process_tree.read(f"/proc/{pid}/stat").rpartition(")")[2].split()[8:9] != ["0"]
+
+
+def _bytes_read(thread: str) -> int:
+    with suppress(PermissionError):
+        return int(process_tree.read_fields(f"{thread}/io").get("rchar", 0))
+    return 0
+
+
+def _positions(pid: int) -> list[str]:
+    with suppress(OSError):
+        folder = f"/proc/{process_tree.living_thread(pid)}/fdinfo"
+        files = (process_tree.read_fields(f"{folder}/{number}") for number in os.listdir(folder))
+        return [each["pos"] for each in files if each.get("pos", "0") != "0"]
+    return []
 
 
 def _note(pids: list[int], state: str) -> str:
@@ -125,7 +168,7 @@ def _note(pids: list[int], state: str) -> str:
 
 
 def _count(folder: str, name: str) -> str:
-    """Of bytes. An undumpable process hides those, so each time that it wakes counts."""
+    """Of bytes. An undumpable process hides those, so each time that it wakes may be a write."""
     try:
         return process_tree.read_fields(f"{folder}/io").get(name, "")
     except PermissionError:

@@ -112,7 +112,7 @@ class Life(ABC, Generic[R]):
                     if outcome.judged_by(self._launch.spec.success_codes).is_success:
                         outcome = await asyncio.to_thread(self._logs.judge, outcome)
                     return self._naming_the_killed(outcome)
-                await asyncio.to_thread(self._logs.note, self._interrupted_logs)
+                await asyncio.to_thread(self._logs.note, self._interrupted_logs, has_exited=True)
                 await self._rest_between_runs()
                 self._logs.hide()
         except BadImage as error:

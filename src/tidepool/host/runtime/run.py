@@ -11,6 +11,8 @@ import threading
 from abc import ABC, abstractmethod
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
 
 from tidepool import linux, process_tree
 from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
@@ -18,10 +20,11 @@ from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.emptied_logs import MOST_LOGS
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.leftovers import Leftovers
+from tidepool.host.runtime.leftovers import Leftovers, has_changed
 from tidepool.host.runtime.signal_watch import SignalWatch
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 START_SECONDS = 120.0
@@ -181,6 +184,7 @@ class Run(ABC):
             self._left,
             self._killed,
             has_failed,
+            partial(has_changed, list(map(str, self._written_places()))),
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
             lambda: self._holds,
@@ -193,6 +197,12 @@ class Run(ABC):
             return await report
         finally:
             report.cancel()
+
+    def _written_places(self) -> list[Path]:
+        launch = self._launch
+        work = launch.directory / "work" if launch.spec.snapshots else launch.directory
+        top = launch.directory if launch.spec.snapshots else launch.scratch
+        return [work, *map(top.joinpath, SCRATCH_FOLDERS), launch.stdout, launch.stderr]
 
     def _left(self) -> list[int]:
         """The job's own processes."""

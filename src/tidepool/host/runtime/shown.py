@@ -13,6 +13,8 @@ from tidepool.model.spec import VM
 def is_given(launch: Launch, outside: bytes) -> bool:
     """`outside` is a normal, absolute path, as the job saw it. It blocks."""
     path = PurePosixPath(os.fsdecode(outside))
+    if str(path) == os.devnull:  # how a job discards an output
+        return True
     for link in launch.spec.software_links:
         if path.is_relative_to(link.path):
             path = link.target / path.relative_to(link.path)

@@ -20,9 +20,16 @@ from tidepool import process_tree
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
-from tidepool.host.runtime.leftovers import Leftovers
+from tidepool.host.runtime.leftovers import Leftovers, has_changed
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, Drive
-from tidepool.model.job_paths import BACKGROUND_PATH, OFFER_DESCRIPTOR, OFFER_PATH, SHARED_MEMORY, WORK
+from tidepool.model.job_paths import (
+    BACKGROUND_PATH,
+    OFFER_DESCRIPTOR,
+    OFFER_PATH,
+    SCRATCH,
+    SHARED_MEMORY,
+    WORK,
+)
 
 CONTROL = Path("/run/tidepool")
 LOOK_SECONDS = 0.5
@@ -80,6 +87,10 @@ class Processes:
     def pids(self) -> list[int]:
         return [pid for pid in process_tree.tree(os.getpid()) if pid not in self._carriers]
 
+    def carried(self) -> list[str]:
+        """It changes whenever the job prints."""
+        return [process_tree.read(f"/proc/{pid}/io") for pid in self._carriers]
+
     def wait(self, is_over: Callable[[dict[int, int]], bool]) -> dict[int, int]:
         """Collects orphans too. Gives the exit codes of the last to end, by pid."""
         starved_looks = 0
@@ -122,6 +133,7 @@ class Job:
         self._environment = order["environment"]
         self._exits = Exits()
         self._killed_note = ""
+        self._carried: list[str] = []
         self._drive, self._report, self._told_at = drive, report, -TELL_SECONDS
         allocations = Allocations(drive.size, lambda _: drive.look(is_full=True))
         seccomp.listen([self._exits, allocations], self._exits)
@@ -161,7 +173,13 @@ class Job:
         found = [Leftovers("the guest could not tell whether its processes had finished", is_output_cut=True)]
         stopped = threading.Event()
         has_failed = code not in (*self._success_codes, RESTART_CODE)
-        wait = partial(Leftovers.after_grace, lambda: self.processes.pids()[1:], stopped, has_failed)
+        wait = partial(
+            Leftovers.after_grace,
+            lambda: self.processes.pids()[1:],
+            stopped,
+            has_failed,
+            self._has_output_since,
+        )
         waiter = threading.Thread(
             target=lambda: found.append(wait(self._is_output_held, on_work)), daemon=True
         )
@@ -178,6 +196,10 @@ class Job:
             self._told_at = now
             self._report(["worked", round(now)])
             self._drive.tell_again()
+
+    def _has_output_since(self, moment: float) -> bool:
+        before, self._carried = self._carried, self.processes.carried()
+        return before != self._carried or has_changed(map(os.path.realpath, (WORK, *SCRATCH)), moment)
 
     def _is_output_held(self) -> bool:
         return len(select.select([], [self._stdout, self._stderr], [], 0)[1]) < 2
