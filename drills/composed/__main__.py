@@ -6,6 +6,7 @@ It fails unless each job is saved again and again, never goes back, and ends wit
 """
 
 import random
+import re
 import sys
 import tempfile
 import time
@@ -54,7 +55,7 @@ def run(folder: Path, seeds: range, steps: int, at_once: int) -> dict[int, str]:
             problems, restores = {}, 0
             for seed, view in _under_faults(pool, client, recipes, at_once).items():
                 restores += (fate := judge(client, view)).restores
-                problems[seed] = _unsound(view, fate) or answers.difference(
+                problems[seed] = _unsound(recipes[seed], view, fate) or answers.difference(
                     references[seed].result(),
                     answers.inside(recipes[seed], client, view.id, folder / view.id),
                 )
@@ -109,9 +110,11 @@ def _strike(pool: LocalPool, host: str, pause: float) -> None:
         pool.start(host)
 
 
-def _unsound(view: JobView, fate: Fate) -> str:
-    if fate.problems:
-        return "; ".join(fate.problems)
+def _unsound(recipe: Recipe, view: JobView, fate: Fate) -> str:
+    """A job whose own exit with 85 empties its log is failed, but must leave what it does outside."""
+    restarts = re.search(r"stepper.py \S+ exit ", recipe.script)
+    if problems := [each for each in fate.problems if not (restarts and "a new start emptied" in each)]:
+        return "; ".join(problems)
     return f"it was saved only {view.saved_checkpoint} times" if view.saved_checkpoint < LEAST_SAVES else ""
 
 
