@@ -228,3 +228,8 @@ def test_a_controller_that_stands_in_keeps_to_the_budgets_of_its_relay_and_uplin
         assert sum(each.fleet.uplink_of("north").inward.granted for each in states) <= 2 * MIB
     for job in jobs:
         pool.until_saved(job, 200)
+
+
+@pytest.mark.parametrize("seed", [96001065, 96001157])
+def test_crowded_seeds_that_went_round_in_circles_or_left_a_host_idle(seed):
+    assert not run_seed(seed, networks=True, snapshots=True, streams=True, crowd=True).how

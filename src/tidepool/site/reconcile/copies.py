@@ -103,6 +103,9 @@ class Copies:
     def is_sending(self, job: Job) -> bool:
         return any(host in self._transfers.of(job) for host in job.save.holders)
 
+    def is_repairing_on(self, job: Job, host: Host) -> bool:
+        return host in job.save.holders and host in self._transfers.of(job)
+
     def needs_repair(self, job: Job, runner: Host) -> bool:
         """Whether the saved checkpoint is in reach, and in too few labs."""
         saved = job.record.saved

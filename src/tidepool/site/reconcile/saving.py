@@ -139,6 +139,8 @@ class Saving:
         if runner.is_revoked:  # the ledger takes nothing more of its work
             save.stop()
             return False
+        if not save.capture and self._copies.is_repairing_on(job, runner):
+            return False  # an earlier try found no holders, and another would only undo that repair
         restore_has_begun = job.run.candidate is not None or job.record.trial is not None
         instance = job.instance_of(job.record.runner, runner) if job.record.runner else None
         self._find_draft(job, instance)

@@ -25,7 +25,7 @@ REPEATED = 3  # so many failures with no success between them are a pattern
 PERSISTENT = 6  # and so many will not go away
 MOST_DOUBLINGS = 20
 START_SECONDS = 1.0
-MILD_BACKOFF_SECONDS = 60.0  # at most, for a job that saved before it failed, or whose failure was its own
+MILD_BACKOFF_SECONDS = 60.0  # at most, for a job that saved first, was refused, or failed by its own fault
 _SOURCES_FAULTS = (TransferFault.BAD_SOURCE, TransferFault.NO_BASE)
 FAILS_JOBS = "Jobs that run elsewhere fail here, so it is rested and will be tried again"
 
@@ -263,7 +263,7 @@ class Health:
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
         known.recent_exits += kind is Kind.EXIT
-        self._count(known, host, MILD_BACKOFF_SECONDS if own_save else inf)
+        self._count(known, host, MILD_BACKOFF_SECONDS if own_save or outcome.cause is Cause.NO_ROOM else inf)
         if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not own_save:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
             if kind is not Kind.SET_UP:
