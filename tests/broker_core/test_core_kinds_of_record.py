@@ -44,7 +44,8 @@ WITHDRAWALS = {
     "member": ("the latest for each name is repeated", "repeated, unless it is of a server"),
 }
 SUBMISSIONS = {
-    "user spec at only limits sweep lender contents sources rerun_of removed_mend": (KEPT, WITH_ITS_JOB),
+    "user spec at only limits sweep lender contents sources rerun_of": (KEPT, WITH_ITS_JOB),
+    "removed_mend removed_inputs": (KEPT, WITH_ITS_JOB),
     "origins resumes_nothing": (KEPT, "held if its checkpoints are gone"),
     "key": (KEPT, "dropped if it is taken, and the job is held"),
     "rest rest_hold held_for": ("held while a save or a cancellation may be lost", "held if it cannot run"),
