@@ -1,6 +1,6 @@
 # 4210: the shim shows
 
-State: fixed.
+State: partly fixed.
 
 **Found by** independent testing of snapshots. The last two rows were leads from it.
 
@@ -18,3 +18,15 @@ State: fixed.
 **Test.** `tests/snapshot/test_whole_shim.py`.
 
 **Cost.** A process that has added a filter is trapped at each call of the shim's. After an exec, an inherited filter still judges `open` and `wait4`, but may miss the shim's other calls, such as `stat`.
+
+## A thread that is cancelled in an `open` that does not wait
+
+**Found by** independent testing of the fix above. C++ threads that opened /dev/null in a loop were cancelled without running their destructors.
+
+**Cause.** Before 2.41, glibc cancels at any instruction during such a call. Only a thread that stood before the shim's `syscall` was put back, but a signal that arrives during a quick call is handled just after it.
+
+**Fix, in part.** A thread there is put after the program's own instruction, unless a stat file may need correcting. With that, 396 of 400 threads ran their destructors.
+
+**Still open.** A thread at any other instruction of the shim or of a stub is not unwound. Two ways were weighed and not built. Dropping the shim's work halfway is wrong if the handler returns, and the frame cannot be found from every instruction. Holding the signal back needs state for each thread, and a way out of the shim that has no race.
+
+**Test.** `test_a_thread_cancelled_in_an_open_that_does_not_wait_cleans_up` steps to the place. Its case `entering` is expected to fail.

@@ -44,6 +44,44 @@ int main(void) {
         pthread_cancel(thread), pthread_join(thread, 0);
 }
 """
+# Steps through an `open` until WHERE holds in the shim, and is cancelled just there.
+STEPPED = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+volatile int arrived, cancelled, cleaned;
+void clean(void *unused) { cleaned = 1; }
+void step(int signal, siginfo_t *unused, void *context) {
+    greg_t *at = ((ucontext_t *)context)->uc_mcontext.gregs;
+    int entering = at[REG_RIP] >> 16 == 0x55200000;
+    int returning = entering && !memcmp((void *)at[REG_RIP], "\x0f\x05", 2);
+    if (!WHERE) return;
+    if (returning) at[REG_RAX] = dup(1), at[REG_RCX] = at[REG_RIP] += 2; /* a step would overshoot */
+    at[REG_EFL] &= ~0x100;
+    for (arrived = 1; !cancelled;) {}
+}
+__attribute__((noinline)) void start_stepping(void) { __asm__("pushf; orl $0x100, (%rsp); popf"); }
+void *work(void *unused) {
+    pthread_cleanup_push(clean, 0);
+    for (int i = 0; i < 3; i++) close(open("/dev/null", O_RDONLY));
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, 0); /* as `open` itself does before glibc 2.41 */
+    start_stepping(), open("/dev/null", O_RDONLY);
+    pthread_cleanup_pop(0);
+    return 0;
+}
+int main(void) {
+    pthread_t thread;
+    struct sigaction action = {.sa_sigaction = step, .sa_flags = SA_SIGINFO | SA_RESTART};
+    memset(&action.sa_mask, -1, sizeof action.sa_mask);
+    alarm(20), sigaction(SIGTRAP, &action, 0), pthread_create(&thread, 0, work, 0);
+    while (!arrived) usleep(1000);
+    pthread_cancel(thread), cancelled = 1, pthread_join(thread, 0), printf("%d", cleaned);
+}
+"""
 OPENS = """
 #include <fcntl.h>
 #include <stdio.h>
@@ -140,6 +178,15 @@ async def test_a_cancelled_thread_cleans_up(moved, tmp_path, compiler, option):
         await moved("os.mkfifo('fifo'); move(); print(os.system('./p'))", inputs=inputs)
         == "cleaned cleaned 0\n"
     )
+
+
+NOT_UNWOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="4210: no unwinder knows the shim")
+
+
+@pytest.mark.parametrize("where", ["returning", pytest.param("entering", marks=NOT_UNWOUND)])
+async def test_a_thread_cancelled_in_an_open_that_does_not_wait_cleans_up(moved, tmp_path, where):
+    inputs = built(tmp_path, "gcc", STEPPED, "-fexceptions", f"-DWHERE={where}")
+    assert int(await moved("move(); os.system('./p')", inputs=inputs)) == 1
 
 
 async def test_an_open_that_can_be_cancelled_is_trapped_only_once(moved, tmp_path):

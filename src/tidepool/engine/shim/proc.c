@@ -128,8 +128,12 @@ long correct_if_stat_file(long file) {
     return error;
 }
 
+static int may_have_opened_stat_file(const struct call *call, long file) {
+    return file >= 0 && ends_with((char *)(call->number == __NR_open ? call->a : call->b), "stat");
+}
+
 long open_call(const struct call *call) {
     long file = as_asked_and_waiting(call);
-    if (file >= 0 && ends_with((char *)(call->number == __NR_open ? call->a : call->b), "stat")) correct_if_stat_file(file);
+    if (may_have_opened_stat_file(call, file)) correct_if_stat_file(file);
     return file;
 }

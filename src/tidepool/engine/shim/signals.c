@@ -74,12 +74,18 @@ static int waits(const struct sigcontext *at) {
 /* By which glibc and musl cancel a thread. Their handlers go by its address, and unwind its stack. */
 static int cancels(long signal) { return signal == 32 || signal == 33; }
 
-/* Puts a thread that is about to make a call for the program back at the program's own instruction. */
+static int is_finished_open(const struct call *call, long result) {
+    return (call->number == __NR_open || call->number == __NR_openat) && !may_have_opened_stat_file(call, result);
+}
+
+/* Puts a thread that is about to make a call for the program back at the program's own instruction, and one that has
+ * just finished an `open` after it. */
 static void step_out(struct sigcontext *at) {
     const struct frame *frame = (void *)at->rbx;
-    if (at->rip != (long)waiting_call || STATE->has_small_stacks) return;
-    at->rcx = at->rcx == at->rip + 2 ? (long)frame->call.next : 0;
-    at->rip = (long)frame->call.next - 2, at->rsp = (long)(frame + 1), at->eflags = frame->flags;
+    const long past = at->rip - (long)waiting_call;
+    if (STATE->has_small_stacks || (past && (past != 2 || !is_finished_open(&frame->call, at->rax)))) return;
+    at->rcx = at->rcx == (long)waiting_call + 2 ? (long)frame->call.next : 0;
+    at->rip = (long)frame->call.next - 2 + past, at->rsp = (long)(frame + 1), at->eflags = frame->flags;
     at->rbx = frame->rbx, at->rbp = frame->rbp;
     at->r12 = frame->r12, at->r13 = frame->r13, at->r14 = frame->r14, at->r15 = frame->r15;
 }
