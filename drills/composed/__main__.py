@@ -6,7 +6,6 @@ It fails unless each job is saved again and again, never goes back, and ends wit
 """
 
 import random
-import re
 import sys
 import tempfile
 import time
@@ -48,15 +47,17 @@ def run(folder: Path, seeds: range, steps: int, at_once: int) -> dict[int, str]:
     pool = bring_up(folder / "pool", new_plan(fleet))
     try:
         with Client(pool.client_file) as client, ThreadPoolExecutor(at_once) as threads:
+            emptied = {seed: set[str]() for seed in recipes}
             references = {
-                seed: threads.submit(answers.outside, recipe, folder / f"outside-{seed}")
+                seed: threads.submit(answers.outside, recipe, folder / f"outside-{seed}", emptied[seed])
                 for seed, recipe in recipes.items()
             }
             problems, restores = {}, 0
             for seed, view in _under_faults(pool, client, recipes, at_once).items():
                 restores += (fate := judge(client, view)).restores
-                problems[seed] = _unsound(recipes[seed], view, fate) or answers.difference(
-                    references[seed].result(),
+                expected = references[seed].result()
+                problems[seed] = _unsound(emptied[seed], view, fate) or answers.difference(
+                    expected,
                     answers.inside(recipes[seed], client, view.id, folder / view.id),
                 )
             print(f"They were restored from {restores} snapshots.")
@@ -110,10 +111,10 @@ def _strike(pool: LocalPool, host: str, pause: float) -> None:
         pool.start(host)
 
 
-def _unsound(recipe: Recipe, view: JobView, fate: Fate) -> str:
+def _unsound(emptied: set[str], view: JobView, fate: Fate) -> str:
     """A job whose own exit with 85 empties its log is failed, but must leave what it does outside."""
-    restarts = re.search(r"stepper.py \S+ exit ", recipe.script)
-    if problems := [each for each in fate.problems if not (restarts and "a new start emptied" in each)]:
+    due = [f"a new start emptied {name!r}" for name in emptied]
+    if problems := [each for each in fate.problems if not any(words in each for words in due)]:
         return "; ".join(problems)
     return f"it was saved only {view.saved_checkpoint} times" if view.saved_checkpoint < LEAST_SAVES else ""
 

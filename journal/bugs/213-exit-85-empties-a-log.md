@@ -36,3 +36,5 @@ If at the end the file lacks those lines, and no other has them, the job fails. 
 **Tests.** `tests/acceptance/test_emptied_logs.py` and `tests/runtime/test_due_file.py`.
 
 **Wrong turn, found by independent testing of this fix.** A job that sorted its output in place failed, though nothing had started again. Lines noted at an offer now matter only to a restore from there.
+
+`drills.composed` had 5 such jobs in 300. It accepts this failure only for a file that also loses lines outside the pool, and still compares all files and output.

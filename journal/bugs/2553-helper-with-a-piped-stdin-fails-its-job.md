@@ -1,6 +1,6 @@
 # 2553: a helper with a piped stdin fails a sound job
 
-State: fixed.
+State: partly fixed.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. A program left a `sleep` running, and its job failed after 30 s, with that process named.
 That happened under `seq 100 | python3 ...`, under `python3 - <<END >log`, and with `stdin=PIPE` behind `>log`. 0.4.0 had a test that a job like the first succeeds.
@@ -14,8 +14,10 @@ We ran one of each, and looked just after the command's end. Both orphans had th
 Only history differs, in who made that pipe its stdin. Handing every `dup2` to process 1 would show it, but a signal [can fail such a call](../hidden-exits.md).
 A pipe's access time is too coarse, and a restore loses it. So 0.5.0 failed the job.
 
-**Fix.** Now that [work is measured](2550-slow-filter-is-killed.md), descriptors decide only how long an idle process is waited for, and never fail a job. `sleep` gets no longer for a pipe, as it never reads.
+**Fix.** Now that [work is measured](2550-slow-filter-is-killed.md), an open log fails no job. `sleep` is never taken for a filter, as it never reads.
 
-**Cost.** A filter that does nothing at all for 10 minutes is killed and named, and its job succeeds. Any other idle helper with a piped stdin delays its job by those 10 minutes.
+**Failed attempt.** At first no descriptor could fail a job. A second reader saw that the script above then succeeded. So any other process that still has unread input after 10 idle minutes fails its job, as in 0.5.0.
+
+**Left.** Such a process may be a sound job's helper. A filter that has read everything, and then does nothing for 10 minutes, is killed and named, and its job succeeds. Both have an expected failure.
 
 **Test.** `tests/runtime/test_leftovers.py`.

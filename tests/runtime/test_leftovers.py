@@ -145,3 +145,22 @@ async def test_a_slow_script_that_reads_a_file_or_prints_is_not(start, monkeypat
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.5)
     job = await start(f"seq 15 >in; ({loop}; echo 42) &")
     assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "42\n")
+
+
+@pytest.mark.parametrize(
+    "script", ["echo line > >(sleep 500; cat)", "mkfifo f; (sleep 500; cat <&3) 3<f & echo line >f; rm f"]
+)
+async def test_a_resting_filter_with_unread_input_fails_the_job(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.0)
+    outcome = await (await start(["bash", "-c", script])).finish()
+    assert not outcome.is_success and "unread input" in outcome.detail
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2550, 2553: the two look alike")
+@pytest.mark.parametrize(
+    ("script", "is_sound"),
+    [("echo line > >(read it; sleep 500; echo $it)", False), ("echo unwanted > >(sleep 500; :)", True)],
+)
+async def test_a_resting_filter_is_told_from_an_idle_helper(start, monkeypatch, script, is_sound):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.0)
+    assert (await (await start(["bash", "-c", script])).finish()).is_success == is_sound

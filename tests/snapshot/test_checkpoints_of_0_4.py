@@ -125,3 +125,8 @@ async def test_a_log_that_a_slow_tee_has_emptied_is_not_refilled_before_it_write
     )
     result = await resumed("finished 1 /work/log", f"{slow}; echo new | PATH=/tmp/bin:$PATH tee log; {MOVE}")
     assert result.files["log"] == b"new\n"
+
+
+async def test_the_lines_of_a_log_that_is_sized_while_empty_are_kept(resumed):
+    result = await resumed("seen 50 /work/log", f"{MOVE}; {{ true; stat -c%s log >&2; }} >log")
+    assert (result.outcome, result.files) == (SUCCESS, {"log": b"old\n"})

@@ -3,9 +3,11 @@
 They are killed and named once all have idled for a whole grace period. To kill one at work fails the job.
 """
 
+import fcntl
 import os
 import re
 import stat
+import termios
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -71,7 +73,8 @@ class Leftovers:
                     on_work()
             idle = waited - worked_at
             if idle >= GRACE_SECONDS and (idle >= FILTER_SECONDS or not any(map(_may_be_filter, left))):
-                return Leftovers(_note(left, f"idle for {idle:.0f} s"))
+                is_cut = any(_may_be_filter(pid) and _has_unread_input(pid) for pid in left)
+                return Leftovers(_note(left, f"idle{' with unread input' * is_cut} for {idle:.0f} s"), is_cut)
             if worked_at - computed_at >= TRICKLE_SECONDS or stopped.is_set():
                 return Leftovers(_note(left, f"still at work {waited:.0f} s"), is_output_cut=True)
             stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS, GRACE_SECONDS / 30))
@@ -194,6 +197,16 @@ def _may_be_filter(pid: int) -> bool:
     with suppress(OSError):
         is_fed = any(_is_piped_input(f"{folder}/fd/{number}") for number in os.listdir(f"{folder}/fd"))
         return is_fed and not os.readlink(f"{folder}/exe").endswith("/bin/sleep")
+    return False
+
+
+def _has_unread_input(pid: int) -> bool:
+    folder = f"/proc/{process_tree.living_thread(pid)}/fd"
+    with suppress(OSError):
+        for link in filter(_is_piped_input, (f"{folder}/{number}" for number in os.listdir(folder))):
+            with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
+                if any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4))):
+                    return True
     return False
 
 
