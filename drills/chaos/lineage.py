@@ -29,7 +29,7 @@ class Lineage:
         self._seen: dict[tuple[JobId, JobId], Sequence[JobResults]] = {}
 
     def written(self, batch: Batch) -> None:
-        reruns = []
+        reruns: list[JobId] = []
         for key, value in batch.writes.items():
             table, _, number = key.partition("/")
             if table != Table.SUBMISSION or not value:
@@ -40,14 +40,30 @@ class Lineage:
                 family = Family.of(int(number), new)
                 self._parents[number] = new.spec.parents
                 self._jobs[number] = list(map(family.job_id, family.tasks))
-                for job in self._jobs[number] if new.rerun_of else ():
-                    reruns.append((submission_of(new.rerun_of or "") + job.removeprefix(number), job))
-        for asked, job in reruns:  # a second rerun of a job may be a rerun of its first rerun, too
-            added = int(submission_of(job))
-            listing = (
-                run for run in self.runs_of(asked) if added in self._submissions[submission_of(run)].reruns
-            )
-            self._reruns.setdefault(next(listing, asked), []).append(job)
+                if new.rerun_of:
+                    reruns.append(number)
+        for number in sorted(reruns, key=int):
+            earlier = self._stands_for(number)
+            for job in self._jobs[number]:
+                self._reruns.setdefault(earlier + job.removeprefix(number), []).append(job)
+
+    def _stands_for(self, number: JobId) -> JobId:
+        """The run that was named, or the rerun of that in which all of these jobs last ran."""
+        new = self._submissions[number]
+        first = asked = submission_of(new.rerun_of or "")
+        if new.origins or new.resumes_nothing:
+            return asked
+        while earlier := self._submissions[first].rerun_of:
+            first = submission_of(earlier)
+        was_removed = self._world.ledger.reread().storage.was_removed
+        latest = set()
+        for task in (job.removeprefix(number) for job in self._jobs[number]):
+            below = set(self.runs_of(asked + task))
+            runs = (run for run in below.union(self.runs_of(first + task)) if not was_removed(run))
+            last = max(map(submission_of, runs), key=int, default=asked)
+            latest.add(last if last + task in below else asked)
+        stands_for = latest.pop()
+        return asked if latest or int(stands_for) >= int(number) else stands_for
 
     def spec_of(self, job: JobId) -> JobSpec:
         return self._submissions[submission_of(job)].spec_of(task_of(job))

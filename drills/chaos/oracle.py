@@ -19,7 +19,7 @@ from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
 from tidepool.broker.core.schema import Kept
-from tidepool.model.fleet import HostState
+from tidepool.model.fleet import HostState, fixed_disk
 from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
@@ -212,7 +212,10 @@ class Oracle:
     def capturing(self, run: Run, epoch: int, number: int, is_near_limit: bool) -> None:
         """One capture may be made ahead of its turn, since a time limit cannot wait. None is proposed so."""
         self.uploading(run, epoch)
-        self.proposing(run.job, epoch, number - 1 if is_near_limit else number)
+        is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
+        may_be_ahead = is_near_limit and not run.captured_ahead
+        self.proposing(run.job, epoch, number - 1 if may_be_ahead else number)
+        run.captured_ahead |= is_ahead
 
     def proposing(self, job: JobId, epoch: int, number: int) -> None:
         in_turn = number <= self._answered.get((job, epoch), 0) + 1
@@ -473,13 +476,14 @@ class Oracle:
             )
 
     def _needed_more_disk(self, run: Run, new: JobRecord) -> bool:
-        """Its snapshots really found no room, and its next host lends more."""
-        if new.runner is None or run.lacks_disk_until < self._world.clock.now - FAR_NOTICE_SECONDS:
+        """Its snapshots have long found no room on too small a host, and its next host lends more."""
+        now, lent = self._world.clock.now, run.machine.desktop.offer.total.disk
+        if new.runner is None or run.lacks_disk_until < now - FAR_NOTICE_SECONDS:
             return False
-        return (
-            self.runs[new.runner.ticket].machine.desktop.offer.total.disk
-            > run.machine.desktop.offer.total.disk
-        )
+        is_small = lent < new.needs.disk + new.needs.memory + fixed_disk(self.lineage.spec_of(new.id))
+        has_waited = now >= run.lacks_disk_since + self._world.layout.tuning.stay_seconds
+        lends_more = self.runs[new.runner.ticket].machine.desktop.offer.total.disk > lent
+        return is_small and has_waited and lends_more
 
     def _is_its_fault(self, run: Run) -> bool:
         if run.fate is None or run.fate == Outcome(Cause.EXITED, 0):

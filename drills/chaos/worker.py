@@ -14,6 +14,7 @@ from drills.chaos.vault import SIGNER
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.questions import Answer, ListResults, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
+from tidepool.host.core.instance import LAST_SAVE_SECONDS
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
 from tidepool.host.retry import PASSING_CODES, RETRY_SECONDS
@@ -26,6 +27,7 @@ from tidepool.model.reasons import LENT_ROOM
 from tidepool.model.spec import Bundle
 
 PAUSE_SECONDS = 0.01
+ROUNDING_SECONDS = 1e-6
 PREPARE_SECONDS = (0.01, 0.05, 0.3, 2.0)
 TURN_SECONDS = (0.0, 0.0, 0.0, 5.0)
 
@@ -42,6 +44,8 @@ class Worker:
         self._uploaded = order.record.output
         self._receipts: list[SegmentReceipt] = []
         self._is_uploading = self._is_prepared = self._is_due = self._is_up = False
+        self._due_at = 0.0
+        self._answer_seconds = 0.0  # the longest from being due to a capture
         self._answers_at_once = order.spec.snapshots and agent.world.layout.imitates_snapshots
         self.run = Run(*self._names, agent.machine, Program.of(order.spec), order.record.checkpoint)
         self._world.oracle.preparing(self.run, order)
@@ -55,16 +59,18 @@ class Worker:
                 self._world.oracle.starting(self.run, self._agent.executing)
                 self._command = self._agent.jobs.spawn(self._execute)
             case effects.SetDue():
-                self._is_due = True
+                self._is_due, self._due_at = True, self._agent.process.now
                 self._answer_soon(effect.patience)
             case effects.Continue():
                 self._may_go_on.give(None)
                 self._answer_soon()
             case effects.Capture():
-                self._is_due = False
                 self._world.oracle.capturing(
                     self.run, effect.epoch, effect.number, self._is_near_limit(effect)
                 )
+                if self._is_due:
+                    self._answer_seconds = max(self._answer_seconds, self._agent.process.now - self._due_at)
+                self._is_due = False
                 self._begin(self._save, effect, self.run.lines)
                 self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
             case effects.UploadEnd():
@@ -77,11 +83,16 @@ class Worker:
     def _is_near_limit(self, capture: effects.Capture) -> bool:
         record = self._world.oracle.records.get(self.run.job, self._order.record)
         limits = [
-            each.time_limit * 0.75 - each.ran_seconds
+            each.time_limit - self._lead(each.time_limit) / 2 - each.ran_seconds
             for each in (record, self._order.record)
             if each.time_limit
         ]
-        return capture.ran_seconds >= min(limits, default=inf)
+        return capture.ran_seconds >= min(limits, default=inf) - ROUNDING_SECONDS
+
+    def _lead(self, limit: float) -> float:
+        """How long before its limit a last capture is due, going by how it has really answered."""
+        least, most = LAST_SAVE_SECONDS
+        return min(max(least, min(limit / 10, most), 3 * self._answer_seconds), limit / 2)
 
     def remove(self) -> None:
         self._world.oracle.removing(self.run)
@@ -198,6 +209,8 @@ class Worker:
             return agent.tell(events.CaptureFailed(*self._names, "It holds a device.", True, PAUSE_SECONDS))
         has_room = self._has_room_to_capture()
         if self._order.spec.snapshots:
+            if not has_room and run.lacks_disk_until < inf:
+                run.lacks_disk_since = self._world.clock.now
             run.lacks_disk_until = min(run.lacks_disk_until, self._world.clock.now) if has_room else inf
         if not has_room:
             return agent.tell(events.CaptureFailed(*self._names, f"It does not fit in the disk {LENT_ROOM}"))
