@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** Such a job waits beside free slots.
 
 `test_a_broken_lab_fails_no_job_that_saves_first` had demanded the repeats. A second reader found that its first replacement no longer showed that many failures in one lab fail no job, so it now has both cases.
+
+Independent testing of this fix showed one more cost. If the only other lab is drained or off, a failed job waits up to 10 minutes for it before it is retried in its own. That is kept, since it would otherwise repeat there with no verdict.

@@ -62,6 +62,20 @@ def test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same():
     pool.until_saved(job, 600)
 
 
+def test_it_is_not_started_over_on_a_host_that_has_no_room_either():
+    hosts = [Desktop(lab, "north", f"north-{lab}", spare_disk=(40 + n) * MIB) for n, lab in enumerate("abcd")]
+    pool = Pool(hosts, imitates_snapshots=True)
+    _, *larger = pool.machines.values()
+    for machine in larger:
+        machine.lend(False)
+    pool.run(5)
+    pool.until_state(job := pool.submit(replace(LONG, size=240 * MIB), memory=256 * MIB), "running")
+    for machine in larger:
+        machine.lend(True)
+    pool.run(300)
+    assert pool.status(job).epoch == 1
+
+
 def test_a_restore_that_waits_for_a_labs_link_takes_a_slot_that_comes_free_elsewhere():
     far = [Desktop(f"far{n}", "north", "north-z") for n in range(2)]
     pool = Pool(

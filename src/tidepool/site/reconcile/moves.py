@@ -74,11 +74,12 @@ def move_from_cut_off(job: Job, runner: Host, has_ended: bool, state: CampusStat
 
 
 def move_from_small_host(job: Job, runner: Host, instance: InstanceReport, state: CampusState) -> Move | None:
-    """Its snapshots find no room there, so it goes back to what is saved, on a host that lends more."""
+    """Its snapshots find no room there, so it goes back to what is saved, on a host that has room."""
     run, needs, clock = job.run, job.record.needs, state.clock
     lent = runner.offer.total.disk if runner.offer else 0
     has_no_room = job.spec.snapshots and instance.trouble.endswith(LENT_ROOM)
-    if not has_no_room or lent >= needs.disk + needs.memory + fixed_disk(job.spec):
+    enough = needs.disk + needs.memory + fixed_disk(job.spec)
+    if not has_no_room or lent >= enough:
         run.cramped_since = inf
         return None
     run.cramped_since = min(run.cramped_since, clock.now)
@@ -88,7 +89,7 @@ def move_from_small_host(job: Job, runner: Host, instance: InstanceReport, state
         return None
     why = "its host had no room for its snapshots"
     return Move(
-        why, run.cramped_since, state.tuning.drain_patience_seconds, is_forced=True, least_disk=lent + 1
+        why, run.cramped_since, state.tuning.drain_patience_seconds, is_forced=True, least_disk=enough
     )
 
 
