@@ -11,3 +11,5 @@ State: fixed.
 **Test.** `test_site_planned_stops.py`: a stop during a move, a stop behind a first replica, and a closing behind a thin uplink.
 
 **Cost.** Last saves across an uplink come earlier, and no move is made shortly before a time limit.
+
+**A second attempt.** The script failed again, three times of three, after later changes. The job's own crossing of the uplink counted both by itself and, with a margin, as part of the crowd. So a save from 127 s before the closing passed for the last, where 71 s would do. It now counts once, and the test allows 100 s at risk in place of 300.

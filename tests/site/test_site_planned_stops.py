@@ -259,7 +259,7 @@ def test_the_last_save_before_a_lab_closes_allows_for_the_uplink():
     pool = Pool((*grid("north", 1, 1), *stores), (north, CampusPlan("south")))
     job = pool.saved_job(HEAVY, 600, checkpoint_every=None)
     pool.run(7200 - pool.clock.now)
-    assert pool.status(job).at_risk_seconds < 300
+    assert pool.status(job).at_risk_seconds < 100
 
 
 @pytest.mark.parametrize("asked", [None, 20.0])

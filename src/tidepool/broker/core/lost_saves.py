@@ -33,7 +33,8 @@ from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
 HAS_ENDED = (
-    "the pool went back to an earlier ledger, and this job has ended since. "
+    "the pool went back to an earlier ledger, and this job has ended since, "
+    "or its controller no longer knows it. "
     "To run it anew, cancel it and run `tidepool rerun`. If a copy of this older checkpoint is left, "
     "`tidepool release` goes on from that, and replaces the later output."
 )

@@ -144,10 +144,10 @@ def _save_before(stop: float, job: Job, runner: Host, state: CampusState) -> flo
     neighbours, crossings = lab.slots - lab.free_slots, Counter(job.way_to_holders)
     near = [each for host in (runner, *job.save.holders) for each in host.links[:2]]
     of_labs = {link for each in near for link in (each.outward, each.inward)}
+    # Other labs close too. Its own crossing of an uplink counts in `alone`.
     queues = [neighbours / lab.link.outward.budget] + [
-        (min(link.savers, neighbours) if link in of_labs else link.savers)
-        / link.budget  # other labs close too
-        for link in crossings
+        (min(link.savers, neighbours) if link in of_labs else link.savers - times) / link.budget
+        for link, times in crossings.items()
     ]
     crowd = min(tuning.last_save_margin * delta * max(queues), tuning.evacuate_seconds)
     slowest = max((times / link.budget for link, times in crossings.items()), default=0.0)
