@@ -4,6 +4,7 @@
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
+from tidepool.host.runtime.interface import Declined
 
 TAKERS = {
     "flock": "def take(file, shared=False): fcntl.flock(file, fcntl.LOCK_NB | (fcntl.LOCK_SH if shared else fcntl.LOCK_EX))",
@@ -20,6 +21,11 @@ def drop(at): return not libc.munmap(L(at), 2 * P)
 CASES = {
     "a shared mapping": "at = hold(); move(); move(); assert is_locked(True) and drop(at) and not is_locked()",
     "a private one in two parts": "put(at := hold(2, True), b'x'); libc.mprotect(L(at), P, 1); move(); move(); libc.munmap(L(at), P); assert is_locked() and not is_locked(True) and drop(at) and not is_locked()",
+    "two mappings of one closed descriptor": """
+for kind in (1, 2):
+    take(file := os.open('f', 2)); put(a := libc.mmap(None, 2 * P, 3, kind, file, L(P)), b"x"); b = libc.mmap(None, 2 * P, 1, kind, file, L(0)); os.close(file)
+    move(); move(); assert drop(a) and is_locked() and drop(b) and not is_locked()
+""",
     "a child's copy": "at = hold(); worker(); move(); move(); assert drop(at) and is_locked(); join(); assert not is_locked()",
     "only a child's copy": "at = hold(); worker(); drop(at); move(); move(); assert is_locked(); join(); assert not is_locked()",
     "a mapping, after the taker has ended": "file = os.open('f', 2); in_child(lambda: take(file) or 0); at = new(2 * P, 1, file); os.close(file); move(); move(); assert is_locked() and drop(at) and not is_locked()",
@@ -44,7 +50,37 @@ async def test_each_worker_has_its_own_shared_flock(moved):
     await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: all of its taker's mappings hold it")
-async def test_it_is_not_held_by_its_takers_mapping_of_another_closed_descriptor(moved):
-    program = "new(P, 1, other := os.open('f', 2)); os.close(other); at = hold(); move(); assert drop(at) and not is_locked()"
+async def test_each_mapping_has_its_own_shared_flock(moved):
+    program = "a, b = hold(1, True), hold(1, True); move(); move(); assert drop(a) and is_locked() and drop(b) and not is_locked()"
     await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)
+
+
+async def test_an_flock_on_a_read_only_mount_is_kept(start):
+    program = """
+def is_locked(): return f"READ {os.getpid()} " in open("/proc/locks").read()
+with open("/usr/bin/tsort") as file: take(file, True); at = new(2 * P, 2, file.fileno())
+move(); print(is_locked(), drop(at), is_locked())"""
+    job = await start(python=PROGRAM + TAKERS["flock"] + TOOLS + program)
+    assert await job.at_move()
+    await job.rehearse()
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).stdout == "True True False\n"
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+async def test_which_of_two_closed_descriptors_held_it_is_not_guessed(start, taker):
+    program = "new(P, 1, other := os.open('f', 2)); os.close(other); at = hold(); move()"
+    job = await start(python=PROGRAM + TAKERS[taker] + TOOLS + program)
+    assert await job.at_move()
+    with pytest.raises(Declined, match="One of several mappings"):
+        await job.save()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: it might be another job's")
+async def test_an_ofd_lock_on_a_read_only_mount_is_kept(moved):
+    program = """
+def span(kind, at=time.time_ns()): return struct.pack('hhqqi4x', kind, 0, at, 1, 0)
+with open("/usr/bin/ptx") as file: fcntl.fcntl(file, fcntl.F_OFD_SETLK, span(0)); new(P, 2, file.fileno())
+move(); assert fcntl.fcntl(open("/usr/bin/ptx"), fcntl.F_OFD_GETLK, span(1))[0] == fcntl.F_RDLCK"""
+    await moved(PROGRAM + program)

@@ -1,5 +1,6 @@
 /* Part of files-reg.c. Opens a locked file once for all its mappings and descriptors. See init/locks.py. */
 #include <sys/file.h>
+#include "tidepool/rehearsals.h"
 
 static struct lock_row { long pid, use, file, flags, is_flock, type, start, length; } *lock_rows, *lock_rows_end;
 static struct { mutex_t turn; int stored[]; } *locked_files;
@@ -37,7 +38,8 @@ static int lock_and_store(const struct lock_row *first, int fresh)
 	int failed = file < 0, place;
 
 	for (const struct lock_row *row = first; !failed && row < lock_rows_end && row->pid == first->pid && row->use == first->use; row++)
-		failed = row->is_flock ? flock(file, LOCK_NB | (row->type == F_WRLCK ? LOCK_EX : LOCK_SH)) :
+		failed = is_also_the_jobs(file) ? 0 :
+			 row->is_flock ? flock(file, LOCK_NB | (row->type == F_WRLCK ? LOCK_EX : LOCK_SH)) :
 					 fcntl(file, F_OFD_SETLK, &(struct flock){ row->type, SEEK_SET, row->start, row->length });
 	if (failed)
 		pr_perror("Cannot lock a mapped file again");

@@ -1,4 +1,5 @@
 /* A rehearsal runs beside its job and as the same user, so it keeps nothing that the job could miss. */
+#pragma once
 #include <sys/ioctl.h>
 #include <sys/statfs.h>
 #include "servicefd.h"

@@ -162,39 +162,80 @@ unsigned long place_for_code(struct vm_area_list *vmas, unsigned long aside)
 	return 0;
 }
 
-/* The kernel joins two neighbouring mappings that are otherwise alike only if they are of one open file. */
-static int is_mapped_through(struct window *it, const VmaEntry *e, int descriptor)
+/* The kernel joins two neighbouring pages that are otherwise alike only if they are of one open file. */
+static int can_be_joined(struct window *it, long both)
 {
 	static const int advice[] = { MADV_NORMAL, MADV_DOFORK, MADV_DODUMP, MADV_NOHUGEPAGE };
-	long page = map_again(it, e), both = page < 0 ? -1 : call_for(it, __NR_mremap, page, PAGE_SIZE, 2 * PAGE_SIZE, MREMAP_MAYMOVE);
-	int flags = MAP_FIXED | (e->flags & (MAP_SHARED | MAP_PRIVATE | MAP_NORESERVE)), is_joined = 0;
 	char link[80];
 
+	call_for(it, __NR_mprotect, both, 2 * PAGE_SIZE, PROT_READ);
+	for (int i = 0; i < ARRAY_SIZE(advice); i++)
+		call_for(it, __NR_madvise, both, 2 * PAGE_SIZE, advice[i]);
 	sprintf(link, "/proc/%d/map_files/%lx-%lx", it->pid, both, both + 2 * PAGE_SIZE);
-	for (int rights = 0; both >= 0 && !is_joined && rights <= PROT_WRITE; rights += PROT_WRITE) { /* it may have been writable */
-		if (call_for(it, __NR_mmap, both + PAGE_SIZE, PAGE_SIZE, rights, flags, descriptor, e->pgoff + PAGE_SIZE) < 0)
-			continue;
-		call_for(it, __NR_mprotect, both, 2 * PAGE_SIZE, PROT_READ);
-		for (int i = 0; i < ARRAY_SIZE(advice); i++)
-			call_for(it, __NR_madvise, both, 2 * PAGE_SIZE, advice[i]);
-		is_joined = readlink(link, &(char){ 0 }, 1) > 0;
-	}
+	return readlink(link, &(char){ 0 }, 1) > 0;
+}
+
+static int is_mapped_through(struct window *it, const VmaEntry *e, int descriptor)
+{
+	long page = map_again(it, e), both = page < 0 ? -1 : call_for(it, __NR_mremap, page, PAGE_SIZE, 2 * PAGE_SIZE, MREMAP_MAYMOVE);
+	int flags = MAP_FIXED | (e->flags & (MAP_SHARED | MAP_PRIVATE | MAP_NORESERVE)), is_joined = 0;
+
+	for (int rights = 0; both >= 0 && !is_joined && rights <= PROT_WRITE; rights += PROT_WRITE) /* it may have been writable */
+		is_joined = call_for(it, __NR_mmap, both + PAGE_SIZE, PAGE_SIZE, rights, flags, descriptor, e->pgoff + PAGE_SIZE) >= 0 &&
+			    can_be_joined(it, both);
 	BUG_ON(page >= 0 && call_for(it, __NR_munmap, both < 0 ? page : both, PAGE_SIZE << (both >= 0)));
 	return both < 0 ? -1 : is_joined;
+}
+
+static int are_of_one_file(int pid, struct vm_area_list *vmas, const VmaEntry *low, const VmaEntry *high)
+{
+	struct window it = { .pid = pid, .code = place_for_code(vmas, low->start) };
+	long gap = high->pgoff - low->pgoff, page, wide, other = -1, is_joined = -1;
+
+	if (gap < 0)
+		return are_of_one_file(pid, vmas, high, low);
+	if ((page = map_again(&it, low)) < 0)
+		return -1;
+	it.code = place_for_code(vmas, high->start);
+	if ((wide = call_for(&it, __NR_mremap, page, PAGE_SIZE, gap + 2 * PAGE_SIZE, MREMAP_MAYMOVE)) >= 0) {
+		BUG_ON(gap && call_for(&it, __NR_munmap, wide, gap));
+		page = wide + gap, other = map_again(&it, high);
+	}
+	if (other >= 0) {
+		BUG_ON(call_for(&it, __NR_mremap, other, PAGE_SIZE, PAGE_SIZE, MREMAP_MAYMOVE | MREMAP_FIXED, page) < 0);
+		call_for(&it, __NR_mprotect, page, 2 * PAGE_SIZE, low->flags & MAP_SHARED ? PROT_NONE : PROT_WRITE);
+		is_joined = can_be_joined(&it, page);
+	}
+	BUG_ON(call_for(&it, __NR_munmap, page, PAGE_SIZE << (wide >= 0)));
+	return is_joined;
+}
+
+/* A `use` is a mapping's address, or a descriptor's complement. */
+static int shares_its_file_with(int pid, struct vm_area_list *vmas, const VmaEntry *e, long use)
+{
+	struct vma_area *other;
+
+	if (use < 0)
+		return is_mapped_through(&(struct window){ .pid = pid, .code = place_for_code(vmas, e->start) }, e, ~use);
+	list_for_each_entry(other, &vmas->h, list)
+		if (other->e->start == use)
+			return are_of_one_file(pid, vmas, e, other->e);
+	return 0;
 }
 
 /* Process 1 asks this of the mappings of locked files: see init/locks.py. */
 static int say_through_which(int pid, struct vm_area_list *vmas, const VmaEntry *e)
 {
-	int question, descriptor, found = 0;
+	int question, found = 0;
+	long use;
 	char name[48];
 
 	sprintf(name, "through-%d-%lx", pid, e->start);
 	if ((question = open(name, O_RDWR)) < 0)
 		return -(errno != ENOENT);
-	while (!found && read(question, &descriptor, sizeof(int)) > 0)
-		found = is_mapped_through(&(struct window){ .pid = pid, .code = place_for_code(vmas, e->start) }, e, descriptor);
-	if (found < 0 || ftruncate(question, 0) || pwrite(question, &descriptor, found * sizeof(int), 0) < 0) {
+	while (!found && read(question, &use, sizeof(use)) > 0)
+		found = shares_its_file_with(pid, vmas, e, use);
+	if (found < 0 || ftruncate(question, 0) || pwrite(question, &use, found * sizeof(use), 0) < 0) {
 		pr_perror("Cannot tell which mappings hold a file's lock");
 		return -1;
 	}

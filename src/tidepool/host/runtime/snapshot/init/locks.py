@@ -10,7 +10,7 @@ import struct
 from collections import Counter
 
 from tidepool.host.runtime.init.seccomp import libc
-from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Mapping, Process, read
+from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, MappedFile, Mapping, Process, read
 from tidepool.host.runtime.snapshot.init.nameless import TOPS
 from tidepool.host.runtime.snapshot.init.part import Part, lasting
 
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     View = tuple[Process, Mapping]
     OpenFile = tuple[list[Lock], list[View], list[Descriptor]]
 
-_RANGE, _ROW = struct.Struct("hhqqi4x"), struct.Struct("8q")
+_USE, _ROW = struct.Struct("q"), struct.Struct("8q")
 _KCMP = 312
 _FEW = 64  # CRIU's store of open files holds a few hundred
 _NONE = (0, False, fcntl.F_UNLCK, 0, 0)  # so that the next snapshot too can tell an open file without locks
@@ -35,30 +35,31 @@ class MappedLocks(Part):
 
     def check(self, job: Job) -> None:
         self._files = []
-        locked = []
-        for file in job.mapped_files((*TOPS, "/memfd:")):
-            if file.way and (felt := _feel(file.way)) is not None:
-                its = file.views[0][1]
-                name = f"{os.major(its.device):02x}:{os.minor(its.device):02x}:{its.inode}"
-                locked.append((name, felt, file.views, file.descriptors))
-        listed = _listed({name for name, *_ in locked}) if locked else []
-        for name, felt, views, descriptors in locked:
-            shown = [lock for same in _by_open_file(descriptors) for lock in _locks_of(same[0])]
+        files = {_name(file.views[0][1]): file for file in job.mapped_files(("/",))}
+        own = {name for name, file in files.items() if _is_own(file)}
+        listed = _listed(own)
+        for name, file in files.items():
+            views, descriptors = file.views, file.descriptors
+            locking = _by_open_file([each for each in descriptors if "lock" in each.info])
+            shown = [lock for same in locking for lock in _locks_of(same[0])]
             left = [*(Counter(lock for its, lock in listed if its == name) - Counter(shown)).elements()]
-            if not any(is_flock for _, is_flock, *_ in shown + left):  # its taker has ended
-                left += felt
+            if name in own and file.way and not any(lock[1] for lock in shown + left):  # its taker has ended
+                left += _feel(file.way)
             if shown or left:
                 self._files.append((left, views, descriptors))
-                self._ask(job, views, descriptors)
+                self._ask(job, views, descriptors, bool(left))
 
-    def _ask(self, job: Job, views: "list[View]", descriptors: "list[Descriptor]") -> None:
-        """Which of its process's descriptors each was mapped through. CRIU leaves that one, or none."""
+    def _ask(self, job: Job, views: "list[View]", descriptors: "list[Descriptor]", has_closed: bool) -> None:
+        """Which descriptor or earlier mapping has the same open file. CRIU leaves that one, or none."""
+        earlier: dict[int, dict[int, int]] = {}
         for process, mapping in views:
+            uses = [~each.number for each in descriptors if each.pid == process.pid]
+            if has_closed and _origin(mapping) not in (starts := earlier.setdefault(process.pid, {})):
+                uses += [*starts.values()][:_FEW]
+                starts[_origin(mapping)] = mapping.start
             self._questions.append(path := _question(job, process, mapping))
             with open(path, "wb") as file:
-                file.writelines(
-                    struct.pack("i", each.number) for each in descriptors if each.pid == process.pid
-                )
+                file.writelines(map(_USE.pack, uses))
 
     def save(self, job: Job) -> None:
         files = [each for file in self._files for each in _open_files(job, *file) if each[1]]
@@ -81,18 +82,24 @@ def _question(job: Job, process: Process, mapping: Mapping) -> str:
     return f"{job.scratch}/through-{process.pid}-{mapping.start:x}"
 
 
-def _feel(path: str) -> "list[Lock] | None":
-    """An flock that is in the way, or None if no lock of any kind is. Listing all takes milliseconds."""
-    if os.statvfs(path).f_flag & os.ST_RDONLY:  # the host's
-        return None
+def _name(mapping: Mapping) -> str:
+    return f"{os.major(mapping.device):02x}:{os.minor(mapping.device):02x}:{mapping.inode}"
+
+
+def _is_own(file: MappedFile) -> bool:
+    is_read_only = file.way and os.statvfs(file.way).f_flag & os.ST_RDONLY
+    return file.views[0][1].path.startswith((*TOPS, "/memfd:")) and not is_read_only
+
+
+def _feel(path: str) -> "list[Lock]":
+    """An flock that is in the way."""
     with open(path, "rb", buffering=0) as file:
         for attempt, kind in ((fcntl.LOCK_SH, fcntl.F_WRLCK), (fcntl.LOCK_EX, fcntl.F_RDLCK)):
             try:
                 fcntl.flock(file, attempt | fcntl.LOCK_NB)
             except BlockingIOError:
                 return [(0, True, kind, 0, 0)]
-        answer = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _RANGE.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
-    return None if _RANGE.unpack(answer)[0] == fcntl.F_UNLCK else []
+    return []
 
 
 def _parse(lines: "list[str]") -> "list[tuple[str, Lock]]":
@@ -106,11 +113,16 @@ def _parse(lines: "list[str]") -> "list[tuple[str, Lock]]":
     return found
 
 
-def _listed(files: "set[str]") -> "list[tuple[str, Lock]]":
-    """The list is the whole host's, and skips or repeats lines if it changes while it is read."""
+def _listed(own: "set[str]") -> "list[tuple[str, Lock]]":
+    """The list is the whole host's, and skips or repeats lines if it changes while it is read.
+
+    On a file that is not the job's `own`, a lock without a taker in the job may be anybody's.
+    """
     before = None
     for _ in range(20):
-        now = sorted(each for each in _parse(read("/proc/locks").splitlines()) if each[0] in files)
+        now = sorted(
+            each for each in _parse(read("/proc/locks").splitlines()) if each[0] in own or each[1][0] > 0
+        )
         if now == before:
             return now
         before = now
@@ -139,27 +151,44 @@ def _open_files(
 ) -> "list[OpenFile]":
     """Of one inode. The kernel does not say which mapping has a lock, but only who took an flock."""
     files: list[OpenFile] = [(_locks_of(same[0]), [], same) for same in _by_open_file(descriptors)]
-    by_number = {(each.pid, struct.pack("i", each.number)): file for file in files for each in file[2]}
-    by_taker: dict[int, OpenFile] = {}
-    for lock in left:
-        by_taker.setdefault(lock[0], ([], [], []))[0].append(lock)
-    rest: list[View] = []
+    by_use = {(each.pid, _USE.pack(~each.number)): file for file in files for each in file[2]}
+    by_origin: dict[tuple[int, int], OpenFile] = {}
+    by_process: dict[int, list[OpenFile]] = {}  # those without a descriptor
     for process, mapping in views:
         with open(_question(job, process, mapping), "rb") as answer:
-            file = by_number.get((process.pid, answer.read())) or by_taker.get(process.pid)
-        (file[1] if file else rest).append((process, mapping))
-    files += [file for file in by_taker.values() if file[1]]
+            file = by_use.get((process.pid, answer.read())) or by_origin.get((process.pid, _origin(mapping)))
+        if not file:
+            file = [], [], []
+            by_process.setdefault(process.pid, []).append(file)
+        if not file[2]:
+            by_origin[process.pid, _origin(mapping)] = file
+        by_use[process.pid, _USE.pack(mapping.start)] = file
+        file[1].append((process, mapping))
+    unclaimed = [lock for lock in left if lock[0] not in by_process]
+    rest: list[View] = []
+    for pid, closed in by_process.items():
+        if not (taken := [lock for lock in left if lock[0] == pid]):
+            rest += [view for file in closed for view in file[1]]
+            continue
+        if len(taken) != len(closed):
+            raise _cannot_tell(views)
+        for lock, file in zip(taken, closed):  # noqa: B905
+            file[0].append(lock)  # several are all shared, and so alike
+        files += closed
     rest = _hand_down(job, files, rest)
-    if unclaimed := [lock for locks, its, _ in by_taker.values() if not its for lock in locks]:
+    if unclaimed:
         closed = [file for file in files if not file[2]] + [([], rest, [])] * bool(rest)
         kinds = {frozenset(_origin(its) for owner, its in rest if owner is process) for process, _ in rest}
-        if len(closed) != 1 or (kinds and not frozenset.intersection(*kinds)):
-            raise lasting(
-                f"One of several mappings of {views[0][1].path} holds a lock whose descriptor is closed"
-            )
+        has_several = any(len(its) > 1 for its in by_process.values())
+        if has_several or len(closed) != 1 or (kinds and not frozenset.intersection(*kinds)):
+            raise _cannot_tell(views)
         closed[0][0].extend(unclaimed)
         files += closed * bool(rest)
     return files
+
+
+def _cannot_tell(views: "list[View]") -> Exception:
+    return lasting(f"One of several mappings of {views[0][1].path} holds a lock whose descriptor is closed")
 
 
 def _origin(mapping: Mapping) -> int:
