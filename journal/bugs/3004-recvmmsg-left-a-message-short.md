@@ -7,7 +7,7 @@ State: fixed.
 **Cause.** With `MSG_WAITALL` on a stream, a stop ends the message in hand. The kernel then goes on to the next, and puts there whatever has just come. The mender finished only the last message that the call counted.
 No byte was lost, but the program found an earlier message short.
 
-**Fix.** The mender first moves the later messages' bytes up, and lowers the count if one is left empty. Messages that have control data are left alone, since that may end one by nature.
+**Fix.** The mender first moves the later messages' bytes up, and lowers the count if one is left empty.
 
 | Four messages a call, from a writer that never rests, under constant freezes | Calls | With a short message |
 |---|--:|--:|
@@ -15,3 +15,9 @@ No byte was lost, but the program found an earlier message short.
 | After | 5,548 | 0 |
 
 **Test.** `tests/runtime/test_cut_messages.py`.
+
+## With control data
+
+Such messages were at first left alone, so one could still be short under `SO_PASSCRED`. Now only descriptors or another sender count as a message's natural end.
+
+**Cost.** If either comes later in the same call than a message that was cut, the job goes back to its checkpoint. Linux does not say which byte descriptors came with.

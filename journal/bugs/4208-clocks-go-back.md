@@ -1,6 +1,6 @@
 # 4208: clocks go back, and deadlines on the CPU clock are late
 
-State: partly fixed.
+State: fixed.
 
 **Found by** independent testing of snapshots, of desktops and with outside programs.
 
@@ -14,5 +14,15 @@ State: partly fixed.
 
 **Cost.** In a restored job, each absolute `timer_settime` reads /proc to learn the timer's clock. A process that 0.5.0 restored keeps that release's shim.
 
-**Still open.** `CLOCK_MONOTONIC_RAW` moves at a restore by the difference between what NTP has corrected on the two hosts. A time namespace has one offset for it and `CLOCK_MONOTONIC`.
-Taking the larger offset would make the monotonic clock leap instead, and use up every program's timeouts. The vDSO reads it without a call, so the shim would have to rewrite the vDSO in each process. That has not been tried.
+## The raw clock
+
+**Cause.** A time namespace has one offset for `CLOCK_MONOTONIC` and `CLOCK_MONOTONIC_RAW`, which NTP sets apart by another amount on each host.
+
+**Fix.** A snapshot records how far apart they are. If the next host differs by over 1 ms, the shim adds the difference. It clears the one byte by which the vDSO knows that clock, so that the vDSO makes a system call for it.
+A static program could read the clock before its first trap, so `arch_prctl` is then trapped too.
+
+**Rejected.** The larger offset would make the monotonic clock leap, and use up every timeout. Replacing the vDSO's whole function would slow every clock.
+
+**Limits.** The byte is found by the instructions around it, as they are in Linux 6.1, 6.12 and 7.3. So a kernel that was compiled otherwise behaves as before. So does a job that 0.5.0 has restored.
+
+**Cost.** After such a restore, a reading of that clock is a system call, and each new program reads its own `maps`.

@@ -1,6 +1,6 @@
 # 4210: the shim shows
 
-State: partly fixed.
+State: fixed.
 
 **Found by** independent testing of snapshots. The last two rows were leads from it.
 
@@ -25,8 +25,10 @@ State: partly fixed.
 
 **Cause.** Before 2.41, glibc cancels at any instruction during such a call. Only a thread that stood before the shim's `syscall` was put back, but a signal that arrives during a quick call is handled just after it.
 
-**Fix, in part.** A thread there is put after the program's own instruction, unless a stat file may need correcting. With that, 396 of 400 threads ran their destructors.
+**First attempt.** Putting such a thread after the program's own instruction let 396 of 400 run their destructors. The rest were elsewhere in the shim.
 
-**Still open.** A thread at any other instruction of the shim or of a stub is not unwound. Two ways were weighed and not built. Dropping the shim's work halfway is wrong if the handler returns, and the frame cannot be found from every instruction. Holding the signal back needs state for each thread, and a way out of the shim that has no race.
+**Fix.** A cancelling signal that finds a thread anywhere else in the shim or a stub is blocked and sent again. The shim unblocks it before it waits and as it leaves. From there on the frame is known at every instruction, so the thread can be put back in the program.
 
-**Test.** `test_a_thread_cancelled_in_an_open_that_does_not_wait_cleans_up` steps to the place. Its case `entering` is expected to fail.
+**Cost.** Once that has happened in a process, each call of the shim's makes a `gettid` or two more. Two threads whose ids are equal modulo 128 cannot both have a signal put off at one instant, and the second is treated as before.
+
+**Test.** `test_a_thread_cleans_up_wherever_in_the_shim_it_is_cancelled` cancels at each of 400 single steps.

@@ -3,11 +3,12 @@
 import ctypes
 import os
 import socket
+import struct
 
 import pytest
 
 from tidepool.host.runtime.freezer.calls import MSG_WAITALL, Call
-from tidepool.host.runtime.freezer.transfers import Cut
+from tidepool.host.runtime.freezer.transfers import Cut, Unmendable
 
 
 @pytest.mark.parametrize(
@@ -21,12 +22,31 @@ from tidepool.host.runtime.freezer.transfers import Cut
     ],
 )
 def test_messages_that_should_be_full_are_filled_from_the_later_ones(kind, flags, received, mended):
+    assert mend(received, kind, flags) == mended.split()
+
+
+def sender(pid):
+    return struct.pack("q5i", 28, socket.SOL_SOCKET, socket.SCM_CREDENTIALS, pid, 0, 0)
+
+
+def test_control_data_leaves_a_message_short_only_where_it_would_anyway():
+    descriptor = struct.pack("q3i", 20, socket.SOL_SOCKET, socket.SCM_RIGHTS, 9)
+    assert mend(b"ab cdef g", controls=[sender(7)] * 3) == [b"abcd", b"efg"]
+    assert mend(b"ab c d", controls=[sender(7), sender(8), sender(8)]) == [b"ab", b"cd"]
+    assert mend(b"ab c d", controls=[descriptor]) == [b"ab", b"cd"]
+    with pytest.raises(Unmendable):
+        mend(b"ab cdef", controls=[b"", descriptor])
+
+
+def mend(received, kind=socket.SOCK_STREAM, flags=MSG_WAITALL, controls=()):
     buffers = [ctypes.create_string_buffer(each, 4) for each in received.split()]
     vectors = [(ctypes.c_long * 2)(ctypes.addressof(each), 4) for each in buffers]
     headers = (ctypes.c_long * 8 * len(buffers))()
     for header, vector, content in zip(headers, vectors, received.split(), strict=True):
         header[2], header[3], header[7] = ctypes.addressof(vector), 1, len(content)
+    for header, control in zip(headers, controls, strict=False):
+        header[4], header[5] = ctypes.cast(control, ctypes.c_void_p).value, len(control)
     with socket.socket(socket.AF_UNIX, kind) as ours:
         call = Call("recvmmsg", (ours.fileno(), ctypes.addressof(headers), 3, flags, 0, 0))
         count = Cut(os.getpid(), call, 0, None).close_gaps(len(buffers))
-    assert [buffers[at].raw[: headers[at][7]] for at in range(count)] == mended.split()
+    return [buffers[at].raw[: headers[at][7]] for at in range(count)]

@@ -54,6 +54,7 @@ STEPPED = r"""
 #include <string.h>
 #include <unistd.h>
 volatile int arrived, cancelled, cleaned;
+int countdown;
 void clean(void *unused) { cleaned = 1; }
 void step(int signal, siginfo_t *unused, void *context) {
     greg_t *at = ((ucontext_t *)context)->uc_mcontext.gregs;
@@ -69,12 +70,13 @@ void *work(void *unused) {
     pthread_cleanup_push(clean, 0);
     for (int i = 0; i < 3; i++) close(open("/dev/null", O_RDONLY));
     pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, 0); /* as `open` itself does before glibc 2.41 */
-    start_stepping(), open("/dev/null", O_RDONLY);
+    for (start_stepping();;) open("/dev/null", O_RDONLY);
     pthread_cleanup_pop(0);
     return 0;
 }
-int main(void) {
+int main(int count, char **words) {
     pthread_t thread;
+    if (count > 1) sscanf(words[1], "%d", &countdown);
     struct sigaction action = {.sa_sigaction = step, .sa_flags = SA_SIGINFO | SA_RESTART};
     memset(&action.sa_mask, -1, sizeof action.sa_mask);
     alarm(20), sigaction(SIGTRAP, &action, 0), pthread_create(&thread, 0, work, 0);
@@ -180,13 +182,15 @@ async def test_a_cancelled_thread_cleans_up(moved, tmp_path, compiler, option):
     )
 
 
-NOT_UNWOUND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="4210: no unwinder knows the shim")
-
-
-@pytest.mark.parametrize("where", ["returning", pytest.param("entering", marks=NOT_UNWOUND)])
+@pytest.mark.parametrize("where", ["returning", "entering"])
 async def test_a_thread_cancelled_in_an_open_that_does_not_wait_cleans_up(moved, tmp_path, where):
     inputs = built(tmp_path, "gcc", STEPPED, "-fexceptions", f"-DWHERE={where}")
     assert int(await moved("move(); os.system('./p')", inputs=inputs)) == 1
+
+
+async def test_a_thread_cleans_up_wherever_in_the_shim_it_is_cancelled(moved, tmp_path):
+    inputs = built(tmp_path, "gcc", STEPPED, "-fexceptions", "-DWHERE=(entering && !countdown--)")
+    assert await moved("move(); os.system('seq 400 | xargs -n1 ./p')", inputs=inputs) == "1" * 400
 
 
 async def test_an_open_that_can_be_cancelled_is_trapped_only_once(moved, tmp_path):

@@ -14,4 +14,5 @@
 #include "shim/signals.c"
 #include "shim/filters.c"
 #include "shim/sites.c"
+#include "shim/raw_clock.c"
 #include "shim/entry.c"

@@ -54,14 +54,19 @@ static void add_usage(struct rusage *usage, struct spent spent) {
     add_time(&usage->ru_utime, spent.user), add_time(&usage->ru_stime, spent.system);
 }
 
+static void add_nanoseconds(struct __kernel_timespec *time, int64_t more) {
+    int64_t sum = time->tv_sec * BILLION + time->tv_nsec + more;
+    time->tv_sec = sum / BILLION, time->tv_nsec = sum % BILLION;
+}
+
 static void correct_clock(int clock, struct __kernel_timespec *time) {
+    if (clock == CLOCK_MONOTONIC_RAW) return add_nanoseconds(time, TABLE->raw);
     int is_thread = clock < 0 ? clock & 4 : clock == CLOCK_THREAD_CPUTIME_ID, id = clock < 0 ? ~(clock >> 3) : 0;
     if (clock < 0 && (clock & 7) == 3) return; /* a device's */
     struct task *task = restored(id ? id : is_thread ? SYS(gettid, 0) : SYS(getpid, 0));
     if (!task) return;
     struct spent *spent = is_thread ? &task->thread : &task->process;
-    int64_t sum = time->tv_sec * BILLION + time->tv_nsec + (clock < 0 && (clock & 3) == 1 ? spent->user : spent->total);
-    time->tv_sec = sum / BILLION, time->tv_nsec = sum % BILLION;
+    add_nanoseconds(time, clock < 0 && (clock & 3) == 1 ? spent->user : spent->total);
 }
 
 static void correct_usage(int who, struct rusage *usage) {
@@ -129,6 +134,7 @@ long sleep_until(const struct call *call) {
         struct __kernel_timespec step = {0, left < TICK ? left : TICK};
         long error = SYS(clock_nanosleep, call->a, 0, &step);
         if (error || !left) return error;
+        if (STATE->has_put_off && STATE->put_off[SYS(gettid, 0) % COUNT(STATE->put_off)] == SYS(gettid, 0)) return -EINTR;
     }
     return as_asked(call);
 }

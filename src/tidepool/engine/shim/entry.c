@@ -6,6 +6,14 @@ __asm__(".text\n"
         ".globl \\name\n"
         "\\name: lea \\function(%rip), %r11\n jmp 1f\n"
         ".endm\n"
+        /* Unblocks what `put_off` has blocked. It calls nothing, so that `step_out` knows each of its instructions. */
+        ".macro let_in\n"
+        "movabs $" TEXT(HAS_PUT_OFF) ", %rdx\n cmpl $0, (%rdx)\n je 2f\n mov $" TEXT(__NR_gettid) ", %eax\n syscall\n"
+        "mov %eax, %ecx\n and $127, %ecx\n cmp %eax, 4(%rdx,%rcx,4)\n jne 2f\n"
+        "mov $" TEXT(__NR_rt_sigprocmask) ", %eax\n mov $1, %edi\n lea cancelling(%rip), %rsi\n xor %edx, %edx\n"
+        "mov $8, %r10d\n syscall\n 2:\n"
+        ".endm\n"
+        "cancelling: .quad 3 << 31\n"
         "way_in from_site, on_site\n .hidden from_site\n"
         "way_in from_trap, on_trap\n"
         /* From a lead, with its return address and what it has pushed. */
@@ -16,9 +24,11 @@ __asm__(".text\n"
         "1: lea -128(%rsp), %rsp\n pushf\n cld\n push %rbx\n push %rbp\n push %r12\n push %r13\n push %r14\n push %r15\n"
         "push %rcx\n push %r9\n push %r8\n push %r10\n push %rdx\n push %rsi\n push %rdi\n push %rax\n"
         "mov %rsp, %rdi\n mov %rsp, %rbx\n and $-16, %rsp\n call *%r11\n mov %rbx, %rsp\n"
-        "pop %rdi\n pop %rdi\n pop %rsi\n pop %rdx\n pop %r10\n pop %r8\n pop %r9\n pop %rcx\n"
-        "lea 40(%rsp), %rsp\n pop %rbx\n popf\n lea 128(%rsp), %rsp\n jmp *%rcx\n"
-        "as_asked_and_waiting: push %rbx\n mov %rdi, %rbx\n mov (%rbx), %rax\n mov 8(%rbx), %rdi\n mov 16(%rbx), %rsi\n"
+        "mov %rax, (%rbx)\n leaving: let_in\n"
+        "pop %rax\n pop %rdi\n pop %rsi\n pop %rdx\n pop %r10\n pop %r8\n pop %r9\n pop %rcx\n"
+        "lea 40(%rsp), %rsp\n pop %rbx\n last_pop: popf\n lea 128(%rsp), %rsp\n last_jump: jmp *%rcx\n"
+        "as_asked_and_waiting: push %rbx\n mov %rdi, %rbx\n about_to_wait: let_in\n"
+        "mov (%rbx), %rax\n mov 8(%rbx), %rdi\n mov 16(%rbx), %rsi\n"
         "mov 24(%rbx), %rdx\n mov 32(%rbx), %r10\n mov 40(%rbx), %r8\n mov 48(%rbx), %r9\n"
         "waiting_call: syscall\n pop %rbx\n ret\n");
 
@@ -29,7 +39,8 @@ static int is_ours(const struct call *call) {
     case __NR_stat: case __NR_fstat: case __NR_lstat: case __NR_newfstatat: case __NR_statx:
     case __NR_getdents: case __NR_getdents64: case __NR_getrusage: case __NR_times: case __NR_rt_sigaction:
         return 1;
-    case __NR_clock_gettime: return (int)call->a < 0 || (int)call->a == 2 || (int)call->a == 3;
+    case __NR_clock_gettime: return (int)call->a < 0 || is_cpu_clock(call->a) || (int)call->a == CLOCK_MONOTONIC_RAW;
+    case __NR_arch_prctl: return (int)call->a == ARCH_SET_FS;
     case __NR_mmap: return call->c & PROT_EXEC && call->d & MAP_DENYWRITE; /* as only the loader asks */
     case __NR_wait4: return call->d != 0;
     case __NR_waitid: return call->e != 0;
@@ -67,6 +78,7 @@ static __attribute__((noinline)) long settle_and_make(struct call *call) {
     int is_new = !STATE->has_table;
     if (is_new && map_table(TABLE_PATH)) return -ENOMEM;
     STATE->has_table = 1;
+    if (is_new) divert_raw_clock();
     rewrite_sites(call, is_new);
     return make(call);
 }
@@ -107,5 +119,6 @@ long on_restore(struct call *call) {
     long error = map_table(TABLE_PATH);
     STATE->has_table = !error;
     wrap_handlers();
+    if (!error) divert_raw_clock();
     return error;
 }

@@ -37,7 +37,7 @@ struct entry {
 struct mount { int64_t id, device, shown_id, shown_device, inode_offset; };
 struct spent { int64_t total, user, system; }; /* nanoseconds to add */
 struct task { int64_t id, parent, start, shown_start; struct spent process, thread, children; };
-struct table { int64_t restores, size, ticks, mounts, mount_count, tasks, task_count, entries, slots, slot_count; };
+struct table { int64_t restores, size, ticks, mounts, mount_count, tasks, task_count, entries, slots, slot_count, raw; };
 struct place { uint32_t offset; uint16_t file, number; uint8_t before[24]; }; /* of a `syscall`. They follow the table. */
 
 /* Each process's own. */
@@ -48,7 +48,10 @@ struct state {
     uint8_t *stubs[16], *vdso_copy;
     char *stacks[64];
     int has_table, has_small_stacks, is_rewriting, has_own_filter;
+    int has_put_off, put_off[128]; /* threads that have a signal blocked until they leave the shim, by their ids' low bits */
 };
+#define HAS_PUT_OFF (CODE + 0xf000 + 3352)
+_Static_assert(offsetof(struct state, has_put_off) == HAS_PUT_OFF % PAGE, "for the ways out");
 
 _Static_assert(sizeof(struct state) <= PAGE, "the table follows it");
 
@@ -69,7 +72,7 @@ static inline long sys6(long number, long a, long b, long c, long d, long e, lon
 static inline long as_asked(const struct call *c) { return sys6(c->number, c->a, c->b, c->c, c->d, c->e, c->f); }
 /* For a call that may wait, straight from a way in. A handler finds the thread at the program's own instruction. */
 long as_asked_and_waiting(const struct call *call);
-extern char waiting_call[];
+extern char about_to_wait[], waiting_call[], leaving[], last_pop[], last_jump[];
 
 /* The kernel reads the mask before it refuses the request. */
 static inline int can_read(const void *start, long size) {

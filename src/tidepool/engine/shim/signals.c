@@ -74,29 +74,55 @@ static int waits(const struct sigcontext *at) {
 /* By which glibc and musl cancel a thread. Their handlers go by its address, and unwind its stack. */
 static int cancels(long signal) { return signal == 32 || signal == 33; }
 
-static int is_finished_open(const struct call *call, long result) {
-    return (call->number == __NR_open || call->number == __NR_openat) && !may_have_opened_stat_file(call, result);
-}
-
-/* Puts a thread that is about to make a call for the program back at the program's own instruction, and one that has
- * just finished an `open` after it. */
-static void step_out(struct sigcontext *at) {
-    const struct frame *frame = (void *)at->rbx;
-    const long past = at->rip - (long)waiting_call;
-    if (STATE->has_small_stacks || (past && (past != 2 || !is_finished_open(&frame->call, at->rax)))) return;
-    at->rcx = at->rcx == (long)waiting_call + 2 ? (long)frame->call.next : 0;
-    at->rip = (long)frame->call.next - 2 + past, at->rsp = (long)(frame + 1), at->eflags = frame->flags;
+static void put_back(struct sigcontext *at, const struct frame *frame) {
+    const struct call *call = &frame->call;
+    at->rip = at->rcx = (long)call->next, at->rsp = (long)(frame + 1), at->eflags = frame->flags, at->rax = call->number;
+    at->rdi = call->a, at->rsi = call->b, at->rdx = call->c, at->r10 = call->d, at->r8 = call->e, at->r9 = call->f;
     at->rbx = frame->rbx, at->rbp = frame->rbp;
     at->r12 = frame->r12, at->r13 = frame->r13, at->r14 = frame->r14, at->r15 = frame->r15;
 }
 
+/* Puts a thread that is about to make a call for the program back at the program's own instruction, and one that is on
+ * its way out where that leads. */
+static void step_out(struct sigcontext *at) {
+    const char *place = (char *)at->rip;
+    if (STATE->has_small_stacks) return;
+    if (place >= about_to_wait && place <= waiting_call) {
+        const int was_woken = at->rcx == (long)waiting_call + 2;
+        put_back(at, (void *)at->rbx);
+        at->rip -= 2, at->rcx *= was_woken;
+    } else if (place >= leaving && place < last_pop) {
+        put_back(at, (void *)at->rbx);
+    } else if (place >= last_pop && place < last_jump) { /* what it has popped is still in the red zone */
+        put_back(at, (void *)(at->rsp - (place == last_pop ? offsetof(struct frame, flags) : offsetof(struct frame, red_zone))));
+    } else if (place == last_jump) {
+        at->rip = at->rcx;
+    }
+}
+
 uint8_t *site_of_stub(uint8_t *at);
+int is_in_shim(uint8_t *at);
+
+static void do_nothing(void) {}
+
+/* No unwinder knows the shim, so the signal comes again once the thread can step out. */
+static int put_off(long signal, struct sigcontext *at) {
+    uint64_t *mask = (uint64_t *)(at + 1), *details = mask + 1; /* as the kernel lays them out */
+    const long thread = SYS(gettid, 0);
+    int *slot = &STATE->put_off[thread % COUNT(STATE->put_off)];
+    __sync_val_compare_and_swap(slot, thread, 0);
+    if (STATE->has_small_stacks || !is_in_shim((uint8_t *)at->rip) || __sync_val_compare_and_swap(slot, 0, thread)) return 0;
+    if (SYS(rt_tgsigqueueinfo, SYS(getpid, 0), thread, signal, details)) return *slot = 0;
+    *mask |= 1UL << (signal - 1);
+    return STATE->has_put_off = 1;
+}
 
 long before_handler(long index, struct sigcontext *at) {
+    const long signal = index - HANDLERS + 1;
     step_out(at);
-    if (cancels(index - HANDLERS + 1)) {
+    if (cancels(signal)) {
         at->rip = (long)site_of_stub((uint8_t *)at->rip);
-        return STATE->handlers[index];
+        return put_off(signal, at) ? (long)do_nothing : STATE->handlers[index];
     }
     /* `syscall` leaves the address after it in rcx, and to restart it the kernel steps back. */
     if (at->rcx == at->rip + 2 && waits(at)) at->rip += 2, at->rax = -EINTR;

@@ -93,6 +93,17 @@ uint8_t *site_of_stub(uint8_t *at) {
     return stub + SORTING + 4 + *(int32_t *)(stub + SORTING) - 5;
 }
 
+/* Or in a stub that can only lead there. */
+int is_in_shim(uint8_t *at) {
+    uint8_t *stub = (uint8_t *)((long)at & -STUB), end[13];
+    if (at >= (uint8_t *)CODE && at < (uint8_t *)STATE) return 1;
+    if (!can_read(stub, STUB)) return 0;
+    emit(emit(end, "\x49\xbb", (long)from_site, 8), "\x41\xff\xe3", 0, 0);
+    for (long i = 0; i + COUNT(end) <= STUB; i++)
+        if (is_same(stub + i, end, sizeof end)) return 1;
+    return 0;
+}
+
 static void divert(struct site site) {
     uint8_t *move = long_move(site.at, site.number), *by = NULL, *stub, *end;
     if ((!move && !(move = site.at - 3, has_short_move(site.at) && (by = padding(site.at)))) || !(stub = new_stub(site.at))) return;

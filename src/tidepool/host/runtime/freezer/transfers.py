@@ -18,6 +18,7 @@ from tidepool.host.runtime.freezer.calls import MSG_PEEK, MSG_WAITALL, Call
 
 _MOST_BYTES, _MOST_PARTS = 0x7FFFF000, 1024  # that Linux takes in one call
 _MSG_CTRUNC, _MSG_NOSIGNAL, _MSG_WAITFORONE = 0x8, 0x4000, 0x10000
+_RIGHTS, _CREDENTIALS = (socket.SOL_SOCKET, socket.SCM_RIGHTS), (socket.SOL_SOCKET, socket.SCM_CREDENTIALS)
 _SPLICE_F_NONBLOCK = 2
 _RED_ZONE = 128  # below the stack pointer, which the program may be using
 _IOV, _CONTROL, _CONTROL_LENGTH, _LENGTH = 2, 4, 5, 7  # words of a struct mmsghdr
@@ -54,10 +55,19 @@ class Cut:
         headers = range(first, first + done * 8 * size, 8 * size)
         fields = [calls.words(self.thread, header, 8) for header in headers]
         messages = [(self._vector(*each[_IOV:_CONTROL]), each[_LENGTH] & 0xFFFFFFFF) for each in fields]
-        if any(each[_CONTROL_LENGTH] for each in fields) or not any(_left(*each) for each in messages[:-1]):
-            return done  # control data belongs to its own message, and may end it by nature
-        stream = io.BytesIO(b"".join(self._content(*each) for each in messages))
-        for count, (header, (buffers, _)) in enumerate(zip(headers, messages, strict=True)):
+        controls = [self._controls(*each[_CONTROL : _CONTROL_LENGTH + 1]) for each in fields]
+        senders = [each.get(_CREDENTIALS) for each in controls]
+        # Descriptors end a message by nature, and so does another sender.
+        gaps = (
+            at for at in range(done - 1) if _RIGHTS not in controls[at] and senders[at] == senders[at + 1]
+        )
+        if (gap := next((at for at in gaps if _left(*messages[at])), None)) is None:
+            return done
+        if len(set(senders[gap:])) > 1 or any(_RIGHTS in each for each in controls[gap:]):
+            raise Unmendable  # nothing says which byte they came with, or what room another message has
+        stream = io.BytesIO(b"".join(self._content(*each) for each in messages[gap:]))
+        for count in range(gap, done):
+            header, (buffers, _) = headers[count], messages[count]
             began = stream.tell()
             for address, length in buffers:
                 calls.put_memory(self.thread, address, stream.read(length))
@@ -154,7 +164,7 @@ class Cut:
         control, used, flags = calls.words(self.thread, header, 7)[_CONTROL:]
         if not step or not step.name or not control:
             return step
-        if flags & _MSG_CTRUNC or self._has_descriptors(control, used):  # which end the call by nature
+        if flags & _MSG_CTRUNC or _RIGHTS in self._controls(control, used):  # which end the call by nature
             return None
         descriptor, address, length, how = step.arguments[:4]
         size, room = calls.word_size(self.thread), used if self.control_room is None else self.control_room
@@ -190,16 +200,15 @@ class Cut:
         left = min(count & 0xFFFFFFFF, _MOST_PARTS) - done
         return Step(self.call.name, (descriptor, last + 8 * size, left, flags, timeout)) if left > 0 else None
 
-    def _has_descriptors(self, control: int, length: int) -> bool:
-        size, end = calls.word_size(self.thread), control + min(length, 4096)
+    def _controls(self, control: int, length: int) -> dict[tuple[int, ...], bytes]:
+        """The start of each item of control data, by its level and type."""
+        size, end, found = calls.word_size(self.thread), control + min(length, 4096), {}
         while control < end:
-            if struct.unpack("2i", calls.memory(self.thread, control + size, 8)) == (
-                socket.SOL_SOCKET,
-                socket.SCM_RIGHTS,
-            ):
-                return True
-            control += max(size, -(-calls.words(self.thread, control, 1)[0] // size) * size)
-        return False
+            whole = max(size + 8, calls.words(self.thread, control, 1)[0])
+            item = calls.memory(self.thread, control + size, min(whole - size, 64))
+            found[struct.unpack_from("2i", item)] = item
+            control += -(-whole // size) * size
+        return found
 
     def _content(self, buffers: Buffers, length: int) -> bytearray:
         content = bytearray()

@@ -27,6 +27,9 @@ if TYPE_CHECKING:
 _READ_ONLY, _REMOUNT, _BIND = 1, 32, 4096
 _LARGEST_TABLE = 1 << 32
 _COARSE_CLOCK = 5
+_LEAST_SHIFT = (
+    10**6
+)  # nanoseconds. The clocks run for longer than that between their setting and the job's start.
 
 
 class Identity(Part):
@@ -37,6 +40,7 @@ class Identity(Part):
             walking.note_container()
         self._restores, self._table, self._size = 0, -1, PAGE
         self.places = Places(lambda content, at: os.pwrite(self._table, content, self._size + at))
+        self.raw_shift: int | None = 0  # None if a process may have a shim that cannot add it
         self._known = InUse()
         self._shim: Shim | None = None
         self._records: Records | None = None
@@ -57,6 +61,13 @@ class Identity(Part):
         self._table = os.open(folder + b"/table", os.O_RDWR | os.O_CREAT, 0o444)
         for flags in (_BIND, _BIND | _REMOUNT | _READ_ONLY):
             checked(seccomp.libc.mount(folder, folder, None, ctypes.c_ulong(flags), None))
+
+    def note_clocks(self, record: "Any") -> None:
+        """Before a restore's filter is made."""
+        if (lead := record.get("raw_lead")) is None:
+            self.raw_shift = None if record["restores"] else 0
+        elif abs(shift := int(lead) - _raw_lead()) > _LEAST_SHIFT:
+            self.raw_shift = shift
 
     def anticipate(self, image: str) -> None:
         if self._table < 0:
@@ -80,6 +91,7 @@ class Identity(Part):
             "restores": self._restores,
             "table_size": self._size,
             "ticks": self.shim.ticks(),
+            "raw_lead": None if self.raw_shift is None else _raw_lead() + self.raw_shift,
             "tasks": tasks.measure(self.shim, [each.pid for each in job.everyone]),
             "devices": saver.devices,
             "files": sorted(map(os.fsdecode, used.files)),
@@ -133,10 +145,15 @@ class Identity(Part):
         self._saver = saver
 
     def _map_empty_table(self) -> None:
-        table.make_empty(self._table, self._size)
+        table.make_empty(self._table, self._size, self.raw_shift or 0)
         self.shim.map_table(b"/proc/self/fd/%d" % self._table)
 
     def _open_records(self, image: str, flags: int) -> Records:
         return Records(
             os.open(f"{image}/{IDENTITIES}", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW | flags, 0o644)
         )
+
+
+def _raw_lead() -> int:
+    """Of CLOCK_MONOTONIC_RAW over the monotonic clock. A delay between the readings can only lessen it."""
+    return max(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) - time.monotonic_ns() for _ in range(5))

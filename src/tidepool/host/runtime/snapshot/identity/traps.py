@@ -30,6 +30,7 @@ _ADDRESS = 8  # of the caller, for a filter to load
 _JUMP = 0x05
 _SIGACTION = 13
 _ABSOLUTE = 1
+_SET_FS = 0x1002  # see engine/shim/raw_clock.c
 _ALWAYS_RESTART = -513  # a result that the kernel acts on if the thread is about to stop
 _ANY_THREAD = 0x40000000
 _EXECUTABLE, _OF_THE_LOADER = 4, 0x800  # PROT_EXEC, and MAP_DENYWRITE
@@ -64,16 +65,20 @@ def _passes_from(start: int, size: int) -> bytes:
     return high + low + ALLOW
 
 
-def _rules() -> dict[int, bytes]:
+def _rules(shifts_raw_clock: bool) -> dict[int, bytes]:
     """`is_ours` in engine/shim/entry.c says the same."""
     is_cpu_clock = step(IF_ANY_BIT, 1 << 31, 3) + step(IF_EQUAL, 2, 2) + step(IF_EQUAL, 3, 1)
     only_reads = step(IF_ANY_BIT, _NOT_PLAIN_READING, 0, 1) + ALLOW
     is_far = step(LOAD, ARGUMENTS + 12) + step(IF_ANY_BIT, -(_FAR >> 32) % 2**32, 5)
     is_absolute = _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW
+    is_raw_clock = step(IF_EQUAL, time.CLOCK_MONOTONIC_RAW, 4) * shifts_raw_clock
     exceptions = {
+        **(
+            {158: _argument(0) + step(IF_EQUAL, _SET_FS, 1) + ALLOW} if shifts_raw_clock else {}
+        ),  # arch_prctl
         **dict.fromkeys((78, 217), b""),  # getdents
         **dict.fromkeys((98, 100, _SIGACTION), b""),  # getrusage, times
-        228: _argument(0) + is_cpu_clock + ALLOW,  # clock_gettime
+        228: _argument(0) + is_raw_clock + is_cpu_clock + ALLOW,  # clock_gettime
         230: _passes_unless_it_has(1, _ABSOLUTE) + _argument(0) + is_cpu_clock + ALLOW,  # clock_nanosleep
         223: _passes_unless_it_has(1, _ABSOLUTE),  # timer_settime
         317: _argument(0) + step(IF_EQUAL, 1, 1) + ALLOW,  # seccomp, if it adds a filter
@@ -97,10 +102,10 @@ def _rules() -> dict[int, bytes]:
 
 
 def listen(
-    shim: Shim, places: Places, watchers: "list[seccomp.Watcher]", exits: Exits
+    shim: Shim, places: Places, watchers: "list[seccomp.Watcher]", exits: Exits, shifts_raw_clock: bool
 ) -> "Callable[[Callable[[], int]], int]":
     """Returns what starts a process under the filter. The rest of process 1 stays free of it."""
-    rules, filtered, exposed = {seccomp.NATIVE: _rules()}, Worker(), Exposed(exits)
+    rules, filtered, exposed = {seccomp.NATIVE: _rules(shifts_raw_clock)}, Worker(), Exposed(exits)
     watchers = [*watchers, exposed]
     listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
     seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6

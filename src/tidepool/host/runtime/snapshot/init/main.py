@@ -107,6 +107,7 @@ def main(
             part.begin(environment)
         if not first_pid:
             snapshots.open()
+            identity.note_clocks(snapshots.record_of(identity))
             identity.mount_table()
         privileges.keep_only(privileges.FOR_ENGINE)
         refusals.install()
@@ -121,7 +122,10 @@ def main(
             start(command, environment, first_pid, oom_score, nice)
         else:
             init.withdraw()
-            snapshots.restore(traps.listen(identity.shim, identity.places, watchers, exits), rehearses)
+            snapshots.restore(
+                traps.listen(identity.shim, identity.places, watchers, exits, bool(identity.raw_shift)),
+                rehearses,
+            )
     except criu.Crashed as error:
         _give_up(f"cannot_restore the engine ended with {error}")
     except Exception as error:

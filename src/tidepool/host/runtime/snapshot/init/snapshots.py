@@ -65,6 +65,9 @@ class Snapshots:
         self.command = int(self._records["command"])
         privileges.set_clocks(self._records["clocks"])
 
+    def record_of(self, part: Part) -> "Any":
+        return self._records["parts"][part.name]
+
     def restore(self, under_filter: "Callable[[Callable[[], int]], int]", rehearses: bool) -> None:
         self._criu.under_filter = under_filter
         records, self._records = self._records, {}
