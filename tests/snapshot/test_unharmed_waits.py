@@ -2,10 +2,10 @@
 
 import asyncio
 import errno
+import os
 import subprocess
 import sys
 import time
-from contextlib import suppress
 
 import pytest
 
@@ -62,8 +62,8 @@ async def test_a_write_that_cannot_be_looked_at_is_not_taken_for_finished(start,
     assert (result.outcome.cause, result.stdout) == (Cause.LOST, "")
 
 
-async def test_a_fifo_that_was_moved_is_not_looked_up_again(start):
-    job = await start(MOVED_FIFO)
+async def test_one_of_two_fifos_that_were_moved_is_not_looked_up_again(start):
+    job = await start("mkfifo c; " + MOVED_FIFO.replace("mv a b;", "sleep 0.1; mv a b; mv c d;"))
     assert await job.at_move()
     with pytest.raises(Declined, match="FIFO that has since been moved"):
         await job.save()
@@ -72,7 +72,7 @@ async def test_a_fifo_that_was_moved_is_not_looked_up_again(start):
 
 
 async def test_nor_is_one_that_moves_as_the_snapshot_begins(start, monkeypatch):
-    monkeypatch.setattr(fifo_waits, "has_lost_its_path", lambda _: False)
+    monkeypatch.setattr(fifo_waits, "moved", lambda *_: {})
     result = await saved_once(await start(MOVED_FIFO))
     assert (result.outcome.cause, result.files) == (Cause.LOST, {})
 
@@ -125,22 +125,66 @@ async def test_the_first_snapshot_starts_no_timeout_afresh(start, wait):
     assert 6 <= float((await job.finish()).stdout) < 9 + pause
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: Linux does not show which FIFO it is")
-async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
-    job = await start(
-        MOVED_FIFO.replace("mv a b;", "mv a b; mkfifo a;").replace("5 cat b", "2 cat b; kill $!")
-    )
-    assert await job.at_move()
-    with suppress(Declined):
+CHANGES = {
+    "moved": ("mv d/a b", "b"),
+    "replaced": ("mv d/a b; mkfifo d/a", "b"),
+    "in a folder that moved": ("mv d e", "e/a"),
+    "only given another mode": ("chmod 600 d/a", "d/a"),
+}
+AT_FIFO = """move() { touch waiting; while [ -e waiting ]; do sleep 0.01; done; }
+mkdir d; mkfifo d/a other; %s & until grep -qE 'partner|fifo' /proc/$!/wchan; do :; done; sleep 0.2
+"""
+
+
+async def through_moves(job):
+    while await job.at_move():
         await job.save()
-    job.go_on()
-    assert (await job.finish()).stdout == "1\n2\n3\n"
+        await job.restore(await job.save())
+        job.go_on()
+    return (await job.finish()).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: the agent lends itself the right")
-def test_reading_a_locked_file_keeps_its_ctime(tmp_path):
-    (file := tmp_path / "file").touch(0o200)
-    before = file.stat().st_ctime_ns
-    reader = f"from tidepool.files import cursor; cursor.open_file(None, {bytes(file)}, force=True)"
-    subprocess.run(["unshare", "--user", sys.executable, "-c", reader], check=True)  # with no capability
-    assert file.stat().st_ctime_ns == before
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("waiter, partner", [("seq 3 >d/a", "cat c"), ("cat d/a", "sh -c 'seq 3 >c'")])
+async def test_an_open_still_waits_for_its_own_fifo(start, change, waiter, partner):
+    first, path = CHANGES[change]
+    script = f"{first}; move; sleep 0.2; mv {path} c; move; timeout 20 {partner} && wait"
+    assert await through_moves(await start(AT_FIFO % waiter + script)) == "1\n2\n3\n"
+
+
+async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
+    script = "rm d/a other; mkfifo d/a; move; timeout 0.5 cat d/a; kill $!; wait $!; echo $?"
+    assert await through_moves(await start(AT_FIFO % "seq 3 >d/a" + script)) == "143\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: Linux does not show which FIFO it is")
+async def test_an_older_fifo_that_is_moved_over_the_name_is_not_opened_instead(start):
+    script = "mv other d/a; move; timeout 2 cat d/a; kill $!"
+    assert await through_moves(await start(AT_FIFO % "seq 3 >d/a" + script)) == ""
+
+
+CAPTURE = """
+import sys; from pathlib import Path; from tidepool.checkpoint.capture.tracker import Tracker
+top = Path(sys.argv[1])
+for entry in Tracker("j1", top, top.parent).capture(None).seal(1, 1)[0].manifest.entries: print(entry.mode)
+"""
+LENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: the agent lends itself the right")
+
+
+@pytest.mark.parametrize("mode", [0o300, pytest.param(0o600, marks=LENT)])
+def test_reading_a_locked_file_keeps_its_ctime(tmp_path, mode):
+    modes = {"a": mode, "a/b": 0o100, "a/b/empty": 0, "a/b/file": 0o200}
+    (tmp_path / "top/a/b/empty").mkdir(parents=True)
+    (tmp_path / "top/a/b/file").write_text("text")
+    opened = [os.open(tmp_path / "top" / name, os.O_RDONLY) for name in modes]
+    before = [
+        os.fchmod(*each) or os.fstat(each[0]).st_ctime_ns for each in zip(opened, modes.values(), strict=True)
+    ]
+    words = ["unshare", "--user", "--map-user=7", "--map-group=7", sys.executable]  # with no capability
+    saved = subprocess.check_output([*words, "-c", CAPTURE, tmp_path / "top"])
+    after = [os.fstat(each).st_ctime_ns for each in opened]
+    for each in opened:
+        os.fchmod(each, 0o700)
+        os.close(each)
+    assert list(map(int, saved.split()[1:])) == list(modes.values())
+    assert after == before

@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from tidepool.files.locked import Opener
+
 READ_AND_SEARCH = stat.S_IRUSR | stat.S_IXUSR
 _DIRECTORY = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 _FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK | os.O_NOCTTY  # opening a FIFO must not wait for a writer
@@ -25,10 +27,13 @@ class Cursor:
 
     It gives the owner `bits` on the directories that it is in, and puts their modes back as it leaves. With
     `force`, it takes what it needs to read anything. Both are only for a tree in which nothing runs.
+    An `opener` spares the modes of directories that can be searched.
     """
 
-    def __init__(self, top: Path | None = None, bits: int = 0, *, force: bool = False) -> None:
-        self.descriptor = -1
+    def __init__(
+        self, top: Path | None = None, bits: int = 0, *, force: bool = False, opener: Opener | None = None
+    ) -> None:
+        self.descriptor, self._opener = -1, opener
         self._bits = bits | (READ_AND_SEARCH if force and os.geteuid() != 0 else 0)
         self._trail: list[tuple[os.stat_result, int]] = []  # each directory that it is in, and its own mode
         self._at: Place | None = None
@@ -43,7 +48,9 @@ class Cursor:
 
     def enter(self, name: bytes) -> None:
         self._at, parent = None, self.descriptor if self._trail else None
-        if self._bits:
+        if (spared := self._spare(parent, name)) is not None:
+            child, mode = spared, self._bits
+        elif self._bits:
             child, mode = _open_granting(parent, name, _DIRECTORY, self._bits)
         else:
             child, mode = os.open(name, _DIRECTORY, dir_fd=parent), 0
@@ -55,7 +62,11 @@ class Cursor:
     def leave(self, finish: Callable[[int], None] | None = None) -> None:
         """Goes up. `finish` gets the directory that was left; by default its mode is put back."""
         self._at, left = None, self.descriptor
-        self.descriptor = os.open(b"..", _DIRECTORY, dir_fd=left) if len(self._trail) > 1 else -1
+        self.descriptor = (
+            (self._spare(left, b"..") or os.open(b"..", _DIRECTORY, dir_fd=left))
+            if len(self._trail) > 1
+            else -1
+        )
         _, mode = self._trail.pop()
         try:
             if self._trail and not os.path.samestat(os.fstat(self.descriptor), self._trail[-1][0]):
@@ -106,18 +117,25 @@ class Cursor:
         directory, name = self.beside(place)
         return os.readlink(name, dir_fd=directory)
 
+    def _spare(self, parent: int | None, name: bytes) -> int | None:
+        if self._opener and os.lstat(name, dir_fd=parent).st_mode & READ_AND_SEARCH == stat.S_IXUSR:
+            return self._opener.open(parent, name, _DIRECTORY)
+        return None
+
     def _let_go(self) -> None:
         if self._trail:
             os.close(self.descriptor)
         self.descriptor, self._trail, self._at = -1, [], None
 
 
-def open_file(parent: int, name: bytes, force: bool) -> int:
+def open_file(parent: int, name: bytes, force: bool, opener: Opener | None = None) -> int:
     try:
         return os.open(name, _FILE, dir_fd=parent)
     except PermissionError:
         if not force:
             raise
+    if opener and (spared := opener.open(parent, name, _FILE)) is not None:
+        return spared
     descriptor, mode = _open_granting(parent, name, _FILE, stat.S_IRUSR)
     os.fchmod(descriptor, mode)
     return descriptor

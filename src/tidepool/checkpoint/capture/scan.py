@@ -17,6 +17,7 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future
+from contextlib import closing
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 from itertools import islice
@@ -32,6 +33,7 @@ from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, require_fits
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor, open_file
+from tidepool.files.locked import Opener
 
 MOST_NAMES = 65_000  # of one file. The next host's ext4 could make no more.
 _KINDS = {
@@ -78,12 +80,12 @@ class Scan:
         self._parts: list[Blocks] = []
         self._linked: dict[Identity, int] = {}  # the name under which a file with several was read
         self._true_modes: dict[Identity, int] = {}  # of files that were made readable for a moment
-        self._lock = threading.Lock()
+        self._lock, self._opener = threading.Lock(), Opener()
         self._count, self._block_count, self._name_bytes = 1, 0, 0
 
     def run(self, top: Path) -> None:
         self._top = top.lstat()
-        with Cursor(top, READ_AND_SEARCH) as cursor:
+        with closing(self._opener), Cursor(top, force=True, opener=self._opener) as cursor:
             try:
                 pending = [iter(self._list(cursor.descriptor, 0, 0, self._top.st_mode))]
                 while pending:
@@ -168,6 +170,8 @@ class Scan:
     def _visit(self, cursor: Cursor, name: bytes, number: int, former: int) -> list[_Subfolder] | None:
         """If it returns any list, the cursor has entered the folder. Most have no need of that."""
         mode = os.lstat(name, dir_fd=cursor.descriptor).st_mode
+        if not mode & stat.S_IXUSR and self._is_empty(cursor.descriptor, name):
+            return None
         if mode & READ_AND_SEARCH != READ_AND_SEARCH:
             self._hand_over(0)  # so that its own mode has been seen
             cursor.enter(name)
@@ -180,6 +184,15 @@ class Scan:
         if subfolders:
             cursor.enter(name)
         return subfolders or None
+
+    def _is_empty(self, parent: int, name: bytes) -> bool:
+        if (folder := self._opener.open(parent, name, _FOLDER)) is None:
+            return False
+        try:
+            with os.scandir(folder) as scan:
+                return not any(scan)
+        finally:
+            os.close(folder)
 
     def _list(self, folder: int, number: int, former: int, mode: int) -> list[_Subfolder]:
         found, inner = [], set()
@@ -269,7 +282,7 @@ class Scan:
         with self._lock:
             status = os.lstat(name, dir_fd=folder)  # another of its names may be looked at meanwhile
             self._true_modes[status.st_dev, status.st_ino] = status.st_mode
-            file = open_file(folder, name, force=True)
+            file = open_file(folder, name, force=True, opener=self._opener)
         fcntl.fcntl(file, fcntl.F_SETFL, os.O_NONBLOCK | os.O_NOATIME)
         return file
 

@@ -16,13 +16,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from queue import Empty, SimpleQueue
 
+import msgspec
+
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls, mending, ptrace
 from tidepool.host.runtime.freezer.mending import GONE, NUMBER, RESULT, Mender
 from tidepool.host.runtime.freezer.timeouts import Timeout, timeout_of
-from tidepool.host.runtime.snapshot import fifo_waits, image_files
+from tidepool.host.runtime.snapshot import fifo_search, fifo_waits, image_files
 
 _FILE, _LAYOUT = "calls", struct.Struct("qQqq27q")
+_FIFOS = "moved-fifos"  # the new path for each thread that waits to open one
 _PAUSE, _NARROW_PAUSE, _ALL_SIGNALS = 34, 29, (1 << 64) - 1
 _BLOCKED_IF_PARKED = 1 << 31  # signal 32, which the C library lets no program block
 _RESTART_FROM_BLOCK = mending.RESTART_FROM_BLOCK  # what the kernel keeps for that does not outlast a dump
@@ -44,6 +47,7 @@ class _Parked:
     mask: int
     control_room: int | None
     registers: list[int]
+    fifo_path: bytes | None = None
 
 
 @dataclass
@@ -56,13 +60,15 @@ class _Wait:
 class Calls:
     """Of one sandbox. A tracer is one thread, so this has its own. All but `close` block."""
 
-    def __init__(self, init: int, image: Path, on_cut: Callable[[], object]) -> None:
+    def __init__(self, init: int, image: Path, on_cut: Callable[[], object], wall_lead: int) -> None:
         """`on_cut` must end the job, and so must a caller who gets an exception."""
+        self._wall_lead = wall_lead  # as the sandbox began
         self._init, self._file, self._on_cut = init, image / _FILE, on_cut
         self._mender = Mender(on_cut)
         self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
         self._waits: dict[int, _Wait] = {}
         self._at_fifos: set[int] = set()  # threads, just before that dump
+        self._moved: dict[int, fifo_waits.Moved] = {}  # of those
         self._is_dumping = False
         self._may_trace = False  # one that is killed while it is held stays ours until we have waited for it
         self._work: SimpleQueue[tuple[Callable[[], None], Future[None]] | None] = SimpleQueue()
@@ -73,7 +79,12 @@ class Calls:
         """If so, there must be no dump."""
         threads = (each for pid in process_tree.tree(self._init)[1:] for each in process_tree.threads(pid))
         self._at_fifos = set(filter(fifo_waits.is_waiting, threads))
-        return any(map(fifo_waits.has_lost_its_path, self._at_fifos))
+        trusts_times = wall_lead() > self._wall_lead - fifo_search.MARGIN // 2
+        try:
+            self._moved = fifo_waits.moved(self._at_fifos - set(self._mender.transfers), trusts_times)
+        except fifo_search.Unknown:
+            return True
+        return False
 
     def before_dump(self) -> None:
         self._run(self._park_transfers)
@@ -175,18 +186,34 @@ class Calls:
 
     def _park_transfers(self) -> None:
         self._is_dumping = True
+        found, self._moved = self._moved, {}
+        for thread, status in self._stop([each for each in found if fifo_waits.is_waiting(each)]).items():
+            registers, is_same = (
+                ptrace.registers(thread),
+                fifo_waits.sleeps(thread) == found[thread].sleeps + 1,
+            )
+            if registers and is_same and registers[RESULT] == mending.RESTART_IF_ASKED:
+                self._moved[thread] = found[thread]
+                self._park(thread, registers, None)
+            else:
+                if registers:
+                    self._check_fifo(thread, registers)
+                self._mender.let_go_of(thread, status)
         for thread, status in self._stop(list(self._mender.transfers)).items():
             if transfer := self._mender.at_stop(thread, status):
-                self._parked[thread] = _Parked(
-                    ptrace.signal_mask(thread), transfer.cut.control_room, transfer.registers
-                )
-                pause = _NARROW_PAUSE if mending.is_narrow(transfer.registers) else _PAUSE
-                ptrace.set_registers(thread, mending.calling(transfer.registers, pause))
-                ptrace.set_signal_mask(thread, _ALL_SIGNALS)
-                ptrace.ask(ptrace.DETACH, thread)
+                if isinstance(transfer, fifo_waits.Reopening) and transfer.registers[RESULT] in _INTERRUPTED:
+                    self._moved[thread] = fifo_waits.Moved(transfer.fifo)
+                self._park(thread, transfer.registers, transfer.cut.control_room)
+
+    def _park(self, thread: int, registers: list[int], control_room: int | None) -> None:
+        self._parked[thread] = _Parked(ptrace.signal_mask(thread), control_room, registers)
+        pause = _NARROW_PAUSE if mending.is_narrow(registers) else _PAUSE
+        ptrace.set_registers(thread, mending.calling(registers, pause))
+        ptrace.set_signal_mask(thread, _ALL_SIGNALS)
+        ptrace.ask(ptrace.DETACH, thread)
 
     def _records(self) -> list[bytes]:
-        records = []
+        records, paths = [], {}
         threads = {inner: thread for process in self._threads() for inner, thread in process.items()}
         for inner, (parked, left) in self._read().items():
             if inner in threads and threads[inner] not in self._parked:
@@ -203,10 +230,27 @@ class Calls:
             )
             room = -1 if parked.control_room is None else parked.control_room
             records.append(_LAYOUT.pack(inner, parked.mask, room, left, *parked.registers))
+            if (path := self._new_path(threads.get(inner, 0))) is not None:
+                paths[inner] = path
+        if paths:
+            image_files.write(self._file.with_name(_FIFOS), msgspec.msgpack.encode(paths))
         return records
 
+    def _new_path(self, thread: int) -> bytes | None:
+        return fifo_search.path_of(thread, self._moved[thread].fifo) if thread in self._moved else None
+
+    def _saved_paths(self) -> dict[int, bytes]:
+        try:
+            return msgspec.msgpack.decode(
+                image_files.read(self._file.with_name(_FIFOS)), type=dict[int, bytes]
+            )
+        except FileNotFoundError:
+            return {}
+        except msgspec.DecodeError as error:
+            raise ValueError(f"its list of FIFOs is damaged: {error}") from error
+
     def _unpark(self) -> None:
-        listed, processes = self._read(), []
+        listed, processes, paths = self._read(), [], {} if self._is_dumping else self._saved_paths()
         for process in self._threads(listed.keys()) if listed or self._parked else []:
             parked = {}
             for inner, thread in process.items():
@@ -214,7 +258,9 @@ class Calls:
                 if record := self._parked.get(thread, record):
                     parked[thread] = record
                     self._note_wait(thread, record.registers, left)
-                    self._check_fifo(thread, record.registers)
+                    record.fifo_path = paths.get(inner, self._new_path(thread))
+                    if record.fifo_path is None:
+                        self._check_fifo(thread, record.registers)
             processes.append(parked)
         # Any thread may look for such a waiter, so none runs until those are back in their calls.
         processes.sort(key=lambda parked: not any(map(_waits_in_view, parked.values())))
@@ -224,7 +270,7 @@ class Calls:
                     {each: parked.pop(each) for each in (list(parked) if _pending(seen[0]) else seen)}
                 )
                 for thread in seen:
-                    _await_call(thread)
+                    _await_call(thread, self._follow_transfers)
         for parked in processes:
             self._release(parked)
         now = time.monotonic()
@@ -270,6 +316,12 @@ class Calls:
             self._mender.let_go_of(thread, status)  # another thread's exec has taken its id
             return
         registers = parked.registers
+        if parked.fifo_path is not None and mending.number_of(registers) in fifo_waits.OPENS:
+            self._mender.transfers[thread] = again = fifo_waits.Reopening(thread, registers, parked.fifo_path)
+            again.go_on()
+            ptrace.set_signal_mask(thread, parked.mask)
+            self._mender.let_go_of(thread, status)
+            return
         if timeout := _timeout(thread, registers):
             self._keep_time(thread, registers, timeout, earlier)
         if registers[RESULT] == _RESTART_FROM_BLOCK and mending.ended_call(thread, registers).name:
@@ -333,6 +385,11 @@ class Calls:
         return list(found.values())
 
 
+def wall_lead() -> int:
+    """It falls if the wall clock is set back."""
+    return max(time.time_ns() - time.monotonic_ns() for _ in range(3))
+
+
 def _was_seen(registers: list[int]) -> bool:
     return registers[NUMBER] >> 32 == _SEEN >> 32
 
@@ -364,10 +421,11 @@ def _waits_in_view(parked: _Parked) -> bool:
     return parked.registers[RESULT] in _INTERRUPTED and mending.number_of(parked.registers) in _IN_VIEW
 
 
-def _await_call(thread: int) -> None:
+def _await_call(thread: int, follow: Callable[[], object]) -> None:
     """Or until it has run too long to be on its way there. A trap into the shim is a stop on that way."""
     patience, began = time.monotonic() + _RETURN_SECONDS, _cpu_time(thread)
     while time.monotonic() < patience and _cpu_time(thread) < began + _RETURN_CPU_NANOSECONDS:
+        follow()
         place = process_tree.read(f"/proc/{thread}/wchan")
         state = process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0]
         if state in "TZX" or (

@@ -15,7 +15,7 @@ from tidepool.host.runtime import bubblewrap, machine
 from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint
 from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.snapshot import layout, plan
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.host.runtime.snapshot.calls import Calls, wall_lead
 from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles, criu_under
 from tidepool.host.runtime.snapshot.memory import JobMemory
 from tidepool.host.runtime.snapshot.progress import Progress
@@ -46,6 +46,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._platform = launch.spec.platform_on(platform)
         self._host_name = ""
         self._due = False
+        self._wall_lead = wall_lead()
         self._frozen: Frozen | None = None
         self._is_held = False
         self._calls: Calls | None = None  # of the command's latest run
@@ -166,7 +167,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
     ) -> bool | None:
         if init := self._init():
             on_cut = partial(asyncio.get_running_loop().call_soon_threadsafe, self._end, _CUT)
-            self._calls = self._calls or Calls(init, self._image, on_cut)
+            self._calls = self._calls or Calls(init, self._image, on_cut, self._wall_lead)
             try:
                 async with asyncio.timeout(ANSWER_SECONDS):
                     return await asyncio.shield(asyncio.to_thread(step, self._calls))

@@ -11,6 +11,7 @@ Record = tuple["Any", ...]
 CODE, CODE_SIZE = 0x5520_0000_0000, 0x10000  # where each process of a restored job has the shim
 # Each copy has jumps here, since a process keeps the one that it got from an earlier release.
 WAYS_IN = {"from_trap": 16, "from_restore": 24, "from_start": 32}
+ENGINE_COOKIE = 0x7D1E_C00C_1E5A_FE55  # a sixth argument that is never trapped. Also in edits/identity.toml.
 PAGE = 4096
 TICK = 10**7  # nanoseconds, in which /proc counts
 END = 2**63 - 1  # the position after a listing's last name

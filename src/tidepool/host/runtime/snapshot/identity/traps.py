@@ -13,7 +13,7 @@ from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
 from tidepool.host.runtime.snapshot.identity.exposed import Exposed
-from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, WAYS_IN
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, ENGINE_COOKIE, WAYS_IN
 from tidepool.host.runtime.snapshot.identity.places import Places
 from tidepool.host.runtime.snapshot.identity.shim import Shim
 from tidepool.host.runtime.snapshot.identity.worker import Worker
@@ -39,9 +39,8 @@ _FAR = 1 << 41  # as a rule, only a folder has such positions. Also in engine/sh
 _CALLER = struct.Struct("q24s")
 _HELD, _SERVED, _AFTER_A_CALL_OFF = 1, 2, 4
 _NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH
-# These three are also in engine/edits/identity.toml.
+# These two are also in engine/edits/identity.toml.
 _ENGINE = 0x6F00_0000  # where it is linked
-_ENGINE_COOKIE = 0x7D1E_C00C_1E5A_FE55  # the sixth argument of the code that it runs in the job's processes
 _RESTORED = 0x7D1E  # a signal's number, by which it tells that a process's memory is back
 
 
@@ -92,7 +91,7 @@ def _rules(shifts_raw_clock: bool) -> dict[int, bytes]:
         17: _passes_if(3, 0, equals=False),  # pread from there
         **dict.fromkeys((4, 6, 5, 332, 262), b""),  # the stat calls. The filter looks for the last first.
     }
-    callers = _passes_from(CODE, CODE_SIZE) + _passes_from(_ENGINE, 1 << 22) + _passes_if(5, _ENGINE_COOKIE)
+    callers = _passes_from(CODE, CODE_SIZE) + _passes_from(_ENGINE, 1 << 22) + _passes_if(5, ENGINE_COOKIE)
     rules: dict[int, bytes] = {}
     following = 0  # each jumps to the last one's end, or the filter would be too long for its other jumps
     for number, exception in exceptions.items():
