@@ -16,7 +16,7 @@ from drills.real.api import DrillError
 from drills.real.drill import Setting, run_drill
 from drills.record import read_record
 from drills.report import describe
-from drills.scenario import Scenario, behind_nat, read_scenario
+from drills.scenario import Scenario, behind_nat, read_scenario, under_snapshots
 from tidepool.model.errors import TidepoolError
 
 MOST_REAL_HOSTS = 1000
@@ -36,6 +36,9 @@ _THREAD_TURN_SECONDS = 0.0002
     metavar="SHARE",
     help="Put the campuses behind NAT, close that share of the labs, and keep killing relays.",
 )
+@click.option(
+    "--snapshots", is_flag=True, help="Save the standard jobs by snapshots, in place of files."
+)
 @click.option("--keep-data", is_flag=True, help="Leave the nodes' folders there too.")
 @click.option("--hook", metavar="MODULE:FUNCTION", help="Called with each event while the pool is up.")
 def main(
@@ -44,6 +47,7 @@ def main(
     tidepool: str | None,
     out: Path | None,
     nat: float | None,
+    snapshots: bool,
     keep_data: bool,
     hook: str | None,
 ) -> None:
@@ -54,7 +58,7 @@ def main(
     try:
         setting = Setting(
             name=file.stem,
-            scenario=_real_scenario(file, nat),
+            scenario=_real_scenario(file, nat, snapshots),
             seed=random.randrange(1_000_000) if seed is None else seed,
             command=[_command(tidepool)],
             keep_data=keep_data,
@@ -74,8 +78,8 @@ def main(
     sys.exit(1 if figures.problems else 0)
 
 
-def _real_scenario(file: Path, nat: float | None) -> Scenario:
-    scenario = read_scenario(file)
+def _real_scenario(file: Path, nat: float | None, snapshots: bool) -> Scenario:
+    scenario = under_snapshots(read_scenario(file)) if snapshots else read_scenario(file)
     if sum(lab.hosts for lab in scenario.labs) > MOST_REAL_HOSTS:
         raise DrillError(f"{file} has over {MOST_REAL_HOSTS} hosts, too many for one machine. Simulate it.")
     return scenario if nat is None else behind_nat(scenario, nat)

@@ -357,6 +357,15 @@ def behind_nat(scenario: Scenario, closed: float) -> Scenario:
     return structs.replace(scenario, firewalls=Firewalls(True, closed), faults=(*scenario.faults, kills))
 
 
+def under_snapshots(scenario: Scenario) -> Scenario:
+    """Its twin. A job that is there to test a way of saving files keeps that way."""
+    jobs = (
+        job if job.saves or job.computes or job.exits else structs.replace(job, checkpoint="snapshot")
+        for job in scenario.jobs
+    )
+    return structs.replace(scenario, jobs=tuple(jobs))
+
+
 def _read_with_bases(path: Path, extended_by: tuple[Path, ...]) -> Scenario:
     if path in extended_by:
         raise TidepoolError(Code.INVALID, f"{path} extends itself. Remove one `extends`.")

@@ -16,6 +16,7 @@ import click
 
 from drills.composed import answers
 from drills.composed.recipes import Recipe, compose
+from drills.stuck import processes_under
 from drills.unchanged.losses import Fate, judge
 from tidepool.client import Client, JobView
 from tidepool.local.bring_up import bring_up
@@ -97,6 +98,11 @@ def _under_faults(
     for strike in strikes.values():
         strike.result()
     strikers.shutdown()
+    for seed in jobs:
+        for node in pool.select([host] if (host := views[seed].host) else []):
+            print(f"Seed {seed} has not ended: {views[seed]}", (pool.folder(node) / "node.log").read_text())
+            if process := pool.process(node):
+                print(processes_under(process.pid))
     print(f"{len(views)} jobs, {sum(faults.values())} faults.")
     return views
 

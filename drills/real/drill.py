@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import os
 import signal
 import time
 from collections import Counter
@@ -21,6 +22,7 @@ from drills.real.pool import Pool
 from drills.real.researcher import Researchers, probe
 from drills.record import Begin, Cores, Crash, End, Erred, Fault, Hook, Lent, Links, Recorder
 from drills.scenario import ON_VAULTS, Action, Firewalls, Group, Scenario
+from drills.stuck import processes_under
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -164,9 +166,11 @@ class _Drill:
             if moments and moments[0][0] == 0:  # these describe the pool that the first jobs find
                 await play(moments.pop(0)[1])
             endless = list(map(group.create_task, (play_rest(), self._watch(people), self._watch_nodes())))
-            with suppress(TimeoutError):
+            try:
                 async with asyncio.timeout(self._scenario.duration + self._scenario.drain - self._now()):
                     await self._work(people)
+            except TimeoutError:
+                (self._setting.folder / "stuck.txt").write_text(processes_under(os.getpid()))
             for task in endless + probes:
                 task.cancel()
 
