@@ -85,3 +85,9 @@ on through three more. Between those two the shim, its filter and the engine had
 
 A host finds out at each start whether it can restore what it saves, and that test whether it can restore what earlier releases saved. Neither tries a user's own snapshot before it is needed, for [lack of room](snapshot-engine.md#left-open). One that restores nowhere
 holds its job, and never starts it afresh.
+
+## What a host proves
+
+The proof was a shell that printed its pid, so a kernel that lists folders otherwise passed it. Its job now holds a half-read folder of 300 long names, five clocks, both kinds of lock and a pipe with data, and names what a restore changed. It runs on the disk and again in `/dev/shm`.
+
+**Cost.** It took 0.4 s, with 0.26 s of CPU, and now takes 0.9 s, with 0.67 s.

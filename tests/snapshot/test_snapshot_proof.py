@@ -3,8 +3,13 @@
 import asyncio
 import os
 
+import pytest
+from msgspec.structs import replace
+
 from tidepool.host.runtime.snapshot import offering, plan, proof
+from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.local import doctor
+from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import Resources
 
@@ -38,3 +43,22 @@ async def test_one_disturbed_proof_does_not_withdraw_snapshots(tmp_path, monkeyp
     assert (
         await offering.Offering(Offer(1, Resources(1, 1, 1), "x86_64"), tmp_path).prove()
     ).snapshot_platform
+
+
+FAULTS = {
+    "folders": "os.rename('many/' + seen[0], 'many/other')",
+    "clocks": "time.clock_gettime = lambda clock: readings[clock] - 1",
+    "locks": "os.close(os.open('lockf', 0))",
+    "pipes": "os.read(reader, 1)",
+}
+
+
+@pytest.mark.parametrize("subject", FAULTS)
+async def test_the_proof_names_what_a_restore_has_changed(tmp_path, monkeypatch, subject):
+    *words, program = proof._SPEC.command
+    program = program.replace("    steps = ", f"    {FAULTS[subject]}; steps = ")
+    monkeypatch.setattr(proof, "_SPEC", replace(proof._SPEC, command=(*words, program)))
+    with pytest.raises(TidepoolError, match=f"changed a test job's {subject}\n"):
+        await SnapshotRuntime().probe(tmp_path)
+    if proof.memory_folders.size():
+        assert subject in await proof._problem_in_memory(SnapshotRuntime(), tmp_path / "second")

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
@@ -9,15 +10,17 @@ from pathlib import Path
 
 from tidepool.checkpoint.carried import Carried, Extract
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.host import memory_folders
+from tidepool.host.runtime.bubblewrap import PYTHON
 from tidepool.host.runtime.interface import Declined, Frozen, Launch, Runtime, SafePoint
 from tidepool.host.runtime.process import is_under_apparmor
+from tidepool.host.runtime.snapshot import proof_job
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
 PAGE = 4096
-LONGEST_SECONDS = 180.0
 KERNEL_FIX = (
     "Snapshots need a kernel with CONFIG_CHECKPOINT_RESTORE and CONFIG_TIME_NS, the modules nf_tables, "
     "unix_diag and tcp_diag, and `sysctl kernel.yama.ptrace_scope` below 3. "
@@ -28,9 +31,8 @@ APPARMOR_FIX = (
     "bubblewrap, put this in /etc/apparmor.d/bwrap, and load it with `sudo apparmor_parser -r`:\n"
     "  abi <abi/4.0>, profile bwrap /usr/bin/bwrap flags=(unconfined) { userns, }"
 )
-# The pid is random, and is printed before the snapshot and after it. Opening the FIFO waits for the host.
-_SCRIPT = "mkfifo gate; echo $$; read _ <gate; echo $$"
-_SPEC = JobSpec(("sh", "-c", _SCRIPT), checkpoint="snapshot")
+_LEAST_MEMORY = 16 << 20  # free in /dev/shm, or the test job might not fit
+_SPEC = JobSpec((PYTHON, "-IS", "-c", Path(proof_job.__file__).read_text()), checkpoint="snapshot")
 
 
 class CarriedInMemory(Carried):
@@ -51,8 +53,10 @@ async def save_and_restore(runtime: Runtime, folder: Path) -> None:
     try:
         own = Path(tempfile.mkdtemp(prefix="probe-", dir=folder))
         try:
-            async with asyncio.timeout(LONGEST_SECONDS):
-                problem = await _problem(runtime, own)
+            async with asyncio.timeout(proof_job.LONGEST_SECONDS):
+                problem = await _problem(runtime, own, own / "state") or await _problem_in_memory(
+                    runtime, own / "second"
+                )
         finally:
             await asyncio.to_thread(remove_tree, own)
     except (Declined, OSError) as error:
@@ -63,9 +67,20 @@ async def save_and_restore(runtime: Runtime, folder: Path) -> None:
         )
 
 
-async def _problem(runtime: Runtime, folder: Path) -> str:
-    state, scratch, stdout, stderr = (folder / name for name in ("state", "scratch", "stdout", "stderr"))
-    state.mkdir()
+async def _problem_in_memory(runtime: Runtime, folder: Path) -> str:
+    if not memory_folders.size() or shutil.disk_usage(memory_folders.ROOT).free < _LEAST_MEMORY:
+        return ""
+    folder.mkdir()
+    memory = memory_folders.MemoryFolder()
+    try:
+        return (problem := await _problem(runtime, folder, memory.directory)) and f"in memory, {problem}"
+    finally:
+        await asyncio.to_thread(memory.remove)
+
+
+async def _problem(runtime: Runtime, folder: Path, state: Path) -> str:
+    scratch, stdout, stderr = (folder / name for name in ("scratch", "stdout", "stderr"))
+    state.mkdir(exist_ok=True)
     launch = Launch(
         JobId("probe"), 0, 1, 0, _SPEC, _SPEC.needs, state, scratch, stdout, stderr, gives_way=False
     )
@@ -91,8 +106,9 @@ async def _problem(runtime: Runtime, folder: Path) -> str:
         await sandbox.kill()
     if end != Outcome(Cause.EXITED, 0):
         return f"a test job could not be restored: {_describe(end)}"
-    first, *rest = stdout.read_bytes().split()
-    return "" if rest == [first] else "a test job was not the same after its restore"
+    if (words := stdout.read_text().split()) == ["ready", "changed"]:
+        return ""
+    return f"a restore changed a test job's {' and '.join(words[2:])}"
 
 
 def _describe(end: Outcome | SafePoint) -> str:
