@@ -261,7 +261,8 @@ class Worker:
         while await self._room(order.epoch) < run.program.results_size:
             agent.tell(events.ResultsRefused(*self._names, "its results do not fit"))
             await sleep(QUOTA_RETRY_SECONDS)
-        await sleep(run.program.results_seconds)
+        has_run = run.origin or order.outcome.cause is not Cause.CANNOT_START  # or it has made no results
+        await sleep(run.program.results_seconds if has_run else 0.0)
         await self._room(order.epoch)
         results = SIGNER.results(run.job, Bundle(digest_of(run.lines), run.program.results_size))
         agent.tell(events.EndUploaded(*self._names, Ending(order.outcome, output, receipts, results)))

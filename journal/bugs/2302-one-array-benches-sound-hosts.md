@@ -22,3 +22,7 @@ In the simulator, that took 388 host-seconds on the bench to none.
 On that real pool no host was then benched, and 171 of its 200 jobs failed. Before, they waited for the one lab.
 
 **Limit.** Hosts can be benched for the first moments, and for longer if half of the labs have the program, or all but two. The rest then look just like broken labs.
+
+**The array's own jobs** then failed, where they used to wait. Now a job that would be blamed is first tried once on a host where its array works, and claims no other slot meanwhile.
+For a missing program, that is a host whose last start of the array has lasted 5 s or ended otherwise. For other exits, it is one that has run a job which failed elsewhere, so those that fail twice before then still fail.
+A new controller must learn this afresh.

@@ -14,4 +14,6 @@ State: fixed.
 
 `test_a_broken_lab_fails_no_job_that_saves_first` had demanded the repeats. A second reader found that its first replacement no longer showed that many failures in one lab fail no job, so it now has both cases.
 
-Independent testing of this fix showed one more cost. If the only other lab is drained or off, a failed job waits up to 10 minutes for it before it is retried in its own. That is kept, since it would otherwise repeat there with no verdict.
+Independent testing of this fix showed one more cost. If the only other lab is drained or off, a failed job waited up to 10 minutes for it before it was retried in its own.
+Now its retries come first, and only the last failure waits for the other lab. The number of runs is the same, but a broken lab can use up a job's retries while all others are away.
+See `test_retries_do_not_wait_for_a_lab_that_is_away_and_the_verdict_does`.

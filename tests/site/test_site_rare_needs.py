@@ -3,10 +3,11 @@
 import pytest
 
 from drills.chaos.layout import grid
+from drills.chaos.program import Program
 from tests.chaos.scripted import Pool
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_hosts import SHORT, benched
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import FINAL_STATES, Cause, Outcome
 
 
 @pytest.mark.parametrize("code", [1, 127])
@@ -33,3 +34,25 @@ def test_an_array_that_works_in_half_of_the_labs_benches_no_host(endings):
     pool.submit(SHORT, array=200)
     pool.run(30)
     assert not pool.run_until(lambda: benched(pool), 90)
+
+
+@pytest.mark.parametrize("shape", [(4, 2), (6, 1), (4, 1)])
+@pytest.mark.parametrize("program", [SHORT, Program(steps=300)], ids=["short", "long"])
+def test_an_array_whose_program_one_host_has_waits_for_it(endings, shape, program):
+    pool = Pool(grid("north", *shape))
+    lacking = {name: Outcome(Cause.EXITED, 127) for name in pool.machines if name != "north-a1"}
+    endings.update(lacking)
+    pool.submit(program, array=20)
+    jobs = pool.oracle.records
+    pool.until(lambda: sum(each.state in FINAL_STATES for each in jobs.values()) == 20, 9000)
+    assert {each.state for each in jobs.values()} == {"succeeded"}
+
+
+def test_jobs_that_wait_for_the_host_with_their_program_keep_no_other_from_the_queue(endings):
+    pool = Pool(grid("north", 4, 1))
+    endings.update({name: Outcome(Cause.EXITED, 127) for name in pool.machines if name != "north-a1"})
+    pool.submit(array=20)
+    pool.run(900)
+    assert not any(each.state in FINAL_STATES for each in pool.oracle.records.values())
+    endings.clear()
+    pool.until_state(pool.submit(), "running", 10)

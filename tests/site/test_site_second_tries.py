@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, grid
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_drains import drain
 from tests.site.test_site_replicas import cancel
 from tests.site.test_site_turns import STORES
 from tidepool.model.fleet import CampusPlan, LabPlan
@@ -106,3 +107,17 @@ def test_a_failed_job_waits_for_a_busy_lab_and_does_not_repeat_where_it_failed(p
     pool.jobs_linger = False
     pool.until_state(job, "failed", 400)
     assert len(pool.starts(job)) <= runs
+
+
+@pytest.mark.parametrize("away", ["drained", "off"])
+def test_retries_do_not_wait_for_a_lab_that_is_away_and_the_verdict_does(away):
+    pool = Pool(grid("north", 2, 1))
+    other = pool.machines["north-b1"]
+    drain(pool, "north-b") if away == "drained" else other.power_off()
+    pool.run(20)
+    job = pool.submit(Program(fail_chance=1.0), retries=2)
+    pool.run(90)
+    assert (len(pool.starts(job)), pool.status(job).state) == (3, "queued")
+    drain(pool, "north-b", False) if away == "drained" else other.start()
+    pool.until_state(job, "failed", 60)
+    assert [each.machine for each in pool.starts(job)[3:]] == [other]

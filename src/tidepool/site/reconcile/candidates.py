@@ -191,9 +191,12 @@ class Candidates:
         barred += state.named(job.run.reserved)
         if record.faults and state.health.bars_faults(job):
             barred += state.named(record.faults)
-        spent = state.health.spent_labs(job)
+        only = None if is_move else state.health.last_resorts(job)
+        spent = state.health.spent_labs(job) if only is None else set()
 
         def is_barred(host: Host) -> bool:
+            if only is not None and host not in only:
+                return True
             if host in barred or host.lab in spent or (is_move and state.health.bars_move(job, host)):
                 return True
             return no_better is not None and no_better(host)

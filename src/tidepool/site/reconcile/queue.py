@@ -60,6 +60,7 @@ class SlotQueue:
         is_refused = last is not None and last.outcome.cause is Cause.NO_ROOM
         is_rested = last is not None and health.retry_at(job) == inf  # and so it would try them again
         waiter.claims_slot = is_rested or (not is_refused and health.has_untried_host(job))
+        waiter.claims_slot &= health.last_resorts(job) is None
         if job.is_restore and waiter.claims_slot:
             gather_afar(job, self._state.clock.now - waiter.since, self.patience(job), -inf, self._state)
         return waiter.since

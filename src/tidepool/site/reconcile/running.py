@@ -141,6 +141,7 @@ class Running:
     def _prove(self, job: Job, runner: Host, instance: InstanceReport) -> None:
         """Only the host's own word will do, since the report of an early end may be on its way."""
         state, run = self._state, job.run
+        state.health.started(job, runner)
         if run.proved_epoch == instance.epoch or run.started_at is None:
             return
         needed = state.health.proof_seconds(job, runner) if state.health.awaits_proof(job, runner) else None

@@ -65,6 +65,7 @@ class _JobHealth:
     until: dict[Host | Lab, float] = field(default_factory=dict)
     exits: int = 0  # in all. One that fails again and again says little about any host.
     recent_exits: int = 0  # since it last did well
+    reprieved_epoch: int = 0  # it would have failed then, had its array not worked on other hosts
     breaks: int = 0  # of its transfers, since one arrived
     broke_at: dict[tuple[Host, Host], float] = field(default_factory=dict)  # by source and target
     unreachable: dict[Host, Host] = field(default_factory=dict)  # and who dialled each, since its last save
@@ -94,6 +95,7 @@ class _ArrayHealth:
     touched_at: float = 0.0
     good: set[Host] = field(default_factory=set)
     bad: set[Host] = field(default_factory=set)  # its program failed there
+    starts: dict[Host, float] = field(default_factory=dict)  # its last start there counts as good from then
 
     @property
     def has_rare_needs(self) -> bool:
@@ -228,6 +230,13 @@ class Health:
         hosts = (host for host in self._within_reach(job) if host.takes_more or self._failures(job))
         return labs if any(host.lab not in useless for host in hosts) else set()
 
+    def last_resorts(self, job: Job) -> set[Host] | None:
+        """The only hosts that it may go to, if it awaits the word of one where its array works."""
+        known, last = self._jobs.get(job.id), self.last_failure(job)
+        if not (known and last and known.reprieved_epoch and (hosts := self._works_on(job, last.kind))):
+            return None
+        return {host for host, at in hosts.items() if self._clock.reached(at)}
+
     def labs_to_return_to(self, job: Job) -> set[Lab]:
         """If it has failed at two different points, an upgrade may be going from lab to lab.
 
@@ -239,6 +248,10 @@ class Health:
         return {each.host.lab for each in self._failures(job) if each.kind is Kind.EXIT}
 
     # Instances
+
+    def started(self, job: Job, host: Host) -> None:
+        if submission_of(job.id) != job.id:
+            self._array_of(job).starts.setdefault(host, self._clock.now + self._tuning.proof_seconds)
 
     def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> None:
         """A candidate or an instance came to nothing."""
@@ -268,6 +281,8 @@ class Health:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
             if kind is not Kind.SET_UP:
                 self._array_of(job).bad.add(host)
+            if kind is Kind.START:
+                self._array_of(job).starts.pop(host, None)
 
     def ran_well(self, job: Job, host: Host) -> None:
         """Its instance there has succeeded, or has run for `proof_seconds`."""
@@ -307,6 +322,31 @@ class Health:
         if kind not in (Kind.START, Kind.EXIT) or (record.saved and record.saved.end):
             return False
         assert kind is not None
+        if self._needs_more_hosts(job, host, kind, outcome):
+            return True
+        known = self._of(job)
+        if not known.reprieved_epoch and self._works_on(job, kind):
+            known.reprieved_epoch = record.epoch
+        return known.reprieved_epoch == record.epoch
+
+    def _works_on(self, job: Job, kind: Kind) -> dict[Host, float]:
+        """The untried hosts that have what its array needs, and from when that is certain."""
+        array = self._arrays.get(submission_of(job.id))
+        if array is None or submission_of(job.id) == job.id:
+            return {}
+        tried = self.failed_on(job)
+        hosts = array.starts if kind is Kind.START else {}
+        if kind is Kind.EXIT and array.good.isdisjoint(tried) and array.has_rare_needs:
+            hosts = dict.fromkeys(array.good, -inf)
+        lately = self._clock.now - self._tuning.cheap_rerun_seconds
+        return {
+            host: at
+            for host, at in hosts.items()
+            if host not in tried and job.could_run_on(host) and not (host.drained or host.is_revoked)
+            if host.takes_more or host.since > lately
+        }
+
+    def _needs_more_hosts(self, job: Job, host: Host, kind: Kind, outcome: Outcome) -> bool:
         seen = [*self._recorded(job, kind), host]
         if self.labs_to_return_to(job) and len({each.lab for each in seen}) == len(seen) < PERSISTENT:
             return True  # until one lab has seen it fail twice
@@ -319,7 +359,7 @@ class Health:
         if kind is Kind.EXIT and outcome.cause is not Cause.KILLED:
             # A plain exit is seldom a host's fault, so it gets only a second opinion, from one lab.
             if len(seen) == 1:
-                return self._jobs[job.id].recent_exits <= 1
+                return self._wants_second_lab(job, host, eligible)
             closed = self._closed_labs(job)
             eligible = [each for each in eligible if each is host or each.lab not in closed]
         elif len(seen) >= PERSISTENT:  # the hosts that it has still not got to may be of no use to it
@@ -329,6 +369,15 @@ class Health:
             }
             return len(labs) < min(2, len(labs | {each.lab for each in eligible} - broken))
         return not self._are_enough(failed_hosts, LABS_TO_BLAME[kind], eligible)
+
+    def _wants_second_lab(self, job: Job, host: Host, eligible: list[Host]) -> bool:
+        """While the other labs are drained or off, its retries come first, and their word last."""
+        others = [each for each in eligible if each.lab is not host.lab]
+        exits = (each for each in self._failures(job) if each.kind is Kind.EXIT)
+        if not others or any(each.host.lab is not host.lab for each in exits):
+            return self._jobs[job.id].recent_exits <= 1
+        has_retries = job.record.failures < job.spec.retries
+        return not has_retries or any(each.in_touch and not each.drained for each in others)
 
     def cannot_be_set_up(self, job: Job) -> bool:
         """Whether the job is to blame, and not the hosts."""
@@ -544,7 +593,7 @@ class Health:
             self._convict_lab(host, failure.at)
         if known_job := self._jobs.get(job.id):
             known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
-            known_job.recent_exits = 0
+            known_job.recent_exits = known_job.reprieved_epoch = 0
 
     def _convict_lab(self, host: Host, failed_at: float) -> None:
         lab = host.lab
