@@ -303,12 +303,61 @@ def trial(also):
 with Executor() as pool:
     assert pool.submit(trial, other.draw).result() == trial(other.draw)
 """
-IN_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="5610: caches arrive empty")
 
 
-@pytest.mark.parametrize("changed", ["settings", pytest.param("cached()", marks=IN_A_CACHE)])
+@pytest.mark.parametrize("changed", ["settings", "cached()"])
 def test_what_modules_share_at_home_they_share_in_the_job(python, tmp_path, changed):
     write(tmp_path, {"common.py": COMMON, "other.py": b"from common import rng\ndraw = lambda: rng.random()"})
     (tmp_path / "main.py").write_text(SHARING % changed)
+    (script := python("main.py")).communicate()
+    assert script.returncode == 0
+
+
+HIDDEN = b"""
+import abc, enum, functools, importlib, math, socket, types
+class Colour(enum.Enum):
+    RED = 1
+class Shape(abc.ABC): pass
+TABLE, MISSING, KEY = {"a": 1}, [math.nan], object()
+VIEW, KEYS = types.MappingProxyType(TABLE), TABLE.keys()
+class Defaults:
+    @staticmethod
+    def has(key=KEY): return key is KEY
+class Borg:
+    state = {"n": 0}
+    def __init__(self): self.__dict__ = self.state
+borg = Borg()
+@functools.lru_cache(3, typed=True)
+def box(*args, **kwargs): return []
+connection = functools.cache(lambda: socket.socket())
+def load(name): return importlib.import_module(name).N
+"""
+HIDING = """
+import functools, sys, hidden, other, pytest
+from tidepool.client import Executor
+class Base: pass
+class Derived(Base): pass
+RATE, other.N, hidden.Colour.RED.weight = 3, 7, 5
+hidden.Shape.register(int), sys.argv.append("--big"), hidden.connection()
+hidden.box(1).append("a"), hidden.box(1.0).append("b"), hidden.box((1, 2), k=3).append("c")
+own = functools.cache(lambda name: [])
+own("x").append(1)
+def call():
+    hidden.TABLE["b"], hidden.Borg().n = 2, 1
+    return %s
+with Executor() as pool:
+    got = pool.submit(call).result()
+    assert pool.submit(lambda: sys._getframe().f_globals["@RATE".lstrip("@")]).result() == RATE
+assert got == call(), got
+"""
+STATES = """(hidden.box(1), hidden.box(1.0), hidden.box((1, 2), k=3), hidden.connection().type, own("x"),
+hidden.Colour.RED.weight, isinstance(1, hidden.Shape), sys.argv[1:], hidden.load("ot" + "her".lower()),
+globals().get("RATE"), len(Base.__subclasses__()), dict(hidden.VIEW), list(hidden.KEYS),
+hidden.Defaults.has(), hidden.math.nan in hidden.MISSING, hidden.borg.n)"""
+
+
+def test_a_call_has_the_state_that_no_variable_holds(python, tmp_path):
+    write(tmp_path, {"hidden.py": HIDDEN, "other.py": b"N = 1"})
+    (tmp_path / "main.py").write_text(HIDING % STATES)
     (script := python("main.py")).communicate()
     assert script.returncode == 0

@@ -15,10 +15,12 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.machinery import ModuleSpec
-from types import ModuleType
+from importlib.util import find_spec
+from types import MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 _NAME_AT_HOME = "tidepool.client.executor.arrival"
+REGISTERED = "_abc_impl"  # in the state of an abstract class, its virtual subclasses
 _USES = """call getitem setitem iter len bool contains eq lt gt le ge str format int float index fspath enter
 add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck"""
 
@@ -66,8 +68,10 @@ class _Unpickler(pickle.Unpickler):
         super().__init__(file)
         self._states = states
 
-    def persistent_load(self, place: tuple[int, int]) -> Any:
-        return self._states[place[0]][place[1]]
+    def persistent_load(self, place: tuple[Any, Any]) -> Any:
+        if isinstance(place[0], int):
+            return self._states[place[0]][place[1]]
+        return attribute_of(*place) if find_spec(place[0]) else float(place[1])
 
     def find_class(self, module: str, name: str) -> Any:
         if module == _NAME_AT_HOME:
@@ -82,6 +86,27 @@ def _if_possible(get: Callable[[], object]) -> Any:
         if not _Loading.is_on:
             raise
         return _lacking(f"{error}. Installed packages must be in `software` or `container`.")
+
+
+def begin_optional() -> bool:
+    was_on, _Loading.is_on = _Loading.is_on, True
+    return was_on
+
+
+def end_optional(was_on: bool, value: object) -> object:
+    _Loading.is_on = was_on
+    return value
+
+
+def adopt(instance: object, attributes: dict[str, object]) -> None:
+    attributes.update(vars(instance) | attributes)  # `__new__` may have set some
+    vars(instance).update(attributes)
+    with suppress(AttributeError, TypeError):  # a type that cannot be given one shares none
+        object.__setattr__(instance, "__dict__", attributes)
+
+
+def view_of(mapping: Any, kind: str) -> object:
+    return MappingProxyType(mapping) if kind == "proxy" else getattr(mapping, kind)()
 
 
 def loads(pickled: bytes) -> Any:
@@ -103,8 +128,21 @@ def attribute_of(module: str, name: str) -> Any:
     return _if_possible(lambda: getattr(module_named(module), name))
 
 
+_remembered: list[object] = []  # a cache can only be filled by calling it
+
+
 def cached(function: Callable[..., object], options: dict[str, Any]) -> object:
-    return functools.lru_cache(**options)(function)
+    def call(*args: object, **kwargs: object) -> object:
+        return _remembered.pop() if _remembered else function(*args, **kwargs)
+
+    return functools.update_wrapper(functools.lru_cache(**options)(call), function)
+
+
+def fill_cache(cache: Any, entries: list[tuple[tuple[object, ...], dict[str, object], object]]) -> None:
+    for args, kwargs, result in entries:
+        _remembered[:] = [result]
+        cache(*args, **kwargs)
+    _remembered.clear()
 
 
 def register_all(generic: Any, registry: dict[type, Any]) -> None:
@@ -131,6 +169,7 @@ class Modules:
     def unpack(self, packed: bytes, earlier: list[dict[int, Any]]) -> Any:
         """`earlier` has the objects in the states of the call's other parcels, and gets this one's."""
         parcel: Parcel = loads(packed)
+        _Loading.is_on = False  # the call before may have failed within an optional value
         self._sources |= parcel.sources
         self._imported |= parcel.imported
         for name in parcel.imported:
@@ -218,12 +257,14 @@ def _bound_by(node: ast.AST) -> set[str]:
     return set[str]().union(*map(_bound_by, ast.iter_child_nodes(node)))
 
 
-def _set_state(owner: Any, values: dict[str, object], kinds: dict[str, str]) -> None:
+def _set_state(owner: Any, values: dict[str, Any], kinds: dict[str, str]) -> None:
     """`kinds` has the types of what could not be pickled, such as locks, for which the job's own will do."""
-    own = dict(vars(owner))
+    own, called = dict(vars(owner)), getattr(owner, "__name__", owner)
+    for registered in values.pop(REGISTERED, ()):
+        type(owner).register(owner, registered)
     for name, kind in kinds.items():
         if type(own.get(name)).__name__ not in (kind, "Lacks"):
-            values[name] = _lacking(f"{owner.__name__}.{name} is a {kind}, which cannot be pickled.")
+            values[name] = _lacking(f"{called}.{name} is a {kind}, which cannot be pickled.")
     if isinstance(owner, ModuleType):
         for name in own.keys() - values.keys() - kinds.keys():
             if not (name.startswith("__") or isinstance(own[name], ModuleType)):

@@ -15,6 +15,7 @@ from types import CodeType
 
 from tidepool.client.executor.arrival import Source
 
+_IMPORTERS, _ALL_IMPORTED = {"import_module", "__import__"}, "*"
 _NEVER = ("__main__", "__mp_main__", "tidepool", "cloudpickle")
 
 
@@ -40,7 +41,9 @@ class OwnModules:
         """
         found, waiting = {}, list(names)
         for name in waiting:
-            if name.endswith(".*"):
+            if name == _ALL_IMPORTED:
+                waiting += (each for each in list(sys.modules) if each in self and each not in found)
+            elif name.endswith(".*"):
                 if (name := name.removesuffix(".*")) in self:
                     inside = pkgutil.iter_modules(self._place(name)[1], f"{name}.")
                     waiting += (each for each in (name, *(x.name for x in inside)) if each not in found)
@@ -67,14 +70,28 @@ class OwnModules:
 
 @functools.cache
 def imports_in(code: CodeType) -> tuple[str, ...]:
-    """With its texts if it imports by name, as `import_module` does."""
+    """With its texts and all that is imported if it imports by name, as `import_module` does."""
     names = [each.argval for each in dis.get_instructions(code) if each.opname == "IMPORT_NAME"]
     for each in code.co_consts:
         if isinstance(each, CodeType):
             names += imports_in(each)
-        elif isinstance(each, str) and {"import_module", "__import__"}.intersection(code.co_names):
+        elif isinstance(each, str) and _IMPORTERS.intersection(code.co_names):
             names.append(each.rstrip(".") + ".*")
+    if _IMPORTERS.intersection(code.co_names) or {"sys", "modules"} <= set(code.co_names):
+        names.append(_ALL_IMPORTED)
     return tuple(names)
+
+
+@functools.cache
+def names_in(code: CodeType, operation: str = "LOAD_") -> frozenset[str]:
+    own = (each.argval for each in dis.get_instructions(code) if each.opname.startswith(operation))
+    inner = (names_in(each, operation) for each in code.co_consts if isinstance(each, CodeType))
+    return frozenset(name for name in own if isinstance(name, str)).union(*inner)
+
+
+def texts_in(code: CodeType) -> str:
+    inner = (texts_in(each) if isinstance(each, CodeType) else each for each in code.co_consts)
+    return " ".join(each for each in inner if isinstance(each, str))
 
 
 @functools.cache

@@ -3,13 +3,18 @@
 The script itself cannot be imported, since it would submit again, so what it defines goes piece by piece.
 """
 
+import abc
+import copyreg
 import decimal
 import functools
+import gc
 import io
 import marshal
 import pickle
+import re
 import sys
 import threading
+from collections.abc import Callable
 from enum import EnumMeta
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -18,13 +23,16 @@ from weakref import WeakSet
 import cloudpickle
 
 from tidepool.client.executor import arrival
-from tidepool.client.executor.own_modules import OwnModules, imports_in
+from tidepool.client.executor.caches import entries_of
+from tidepool.client.executor.own_modules import OwnModules, imports_in, names_in, texts_in
 
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
 _CACHED = type(functools.cache(print))
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
 _UNCHANGING = (str, bytes, tuple, type, CodeType, FunctionType, ModuleType)
+_VIEWS = {type(arrival.view_of({}, kind)): kind for kind in ("proxy", "keys", "values", "items")}
+_BY_NAME = {"globals", "eval", "exec"}  # which reach any of the script's variables
 sent_classes: WeakSet[type] = WeakSet()
 
 
@@ -88,12 +96,17 @@ class Packing:
                 states.dump((owner, *self._state_of(owner)))
 
     def _state_of(self, owner: Any) -> tuple[dict[str, object], dict[str, str]]:
-        values, kinds, is_class = {}, {}, isinstance(owner, type)
+        values: dict[str, object] = {}
+        kinds, is_class = {}, isinstance(owner, type)
+        module = owner.__name__ if isinstance(owner, ModuleType) else ""
         for name, value in list(vars(owner).items()):
             is_machinery = name.startswith("__") and name.endswith("__")
             is_machinery |= is_class and hasattr(type(value), "__get__")
-            is_machinery |= isinstance(value, ModuleType) and value.__name__ == f"{owner.__name__}.{name}"
-            if is_machinery and not isinstance(value, FunctionType):
+            is_machinery |= isinstance(value, ModuleType) and value.__name__ == f"{module}.{name}"
+            if is_class and name == arrival.REGISTERED:
+                values[name] = [kind() for kind in abc._get_dump(owner)[0]]  # type: ignore[attr-defined]
+                continue
+            if is_machinery and not isinstance(getattr(value, "__func__", value), FunctionType | property):
                 continue
             try:
                 (trial := _Pickler(self.own, None, is_state=True)).dump(value)
@@ -101,8 +114,8 @@ class Packing:
                 kinds[name] = type(value).__name__
                 continue
             values[name] = value
-            if not is_class and not isinstance(value, FunctionType) and trial.file.tell() < SMALL_BYTES:
-                self._small.setdefault(owner.__name__, {})[name] = trial.file.getvalue()
+            if module and not isinstance(value, FunctionType) and trial.file.tell() < SMALL_BYTES:
+                self._small.setdefault(module, {})[name] = trial.file.getvalue()
         return values, kinds
 
 
@@ -125,18 +138,26 @@ def _has_its_name(value: Any) -> bool:
     return found is value
 
 
-class _Globals:
-    def __init__(self, module: str) -> None:
-        self._module = module
+class _Call(NamedTuple):
+    function: Callable[..., object]
+    arguments: tuple[object, ...] = ()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return arrival.globals_of, (self._module,)
+        return self.function, self.arguments
+
+
+def _optional(value: object) -> _Call:
+    """A package that it needs and the job lacks fails only a call that uses it."""
+    return _Call(arrival.end_optional, (_Call(arrival.begin_optional), value))
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """In a module's state its functions go whole, with their defaults and closures. Elsewhere, by name."""
 
-    def __init__(self, own: OwnModules, before: "_Pickler | None", *, is_state: bool = False) -> None:
+    def __init__(
+        self, own: OwnModules, before: "_Pickler | None", *, is_state: bool = False, is_trial: bool = False
+    ) -> None:
+        self.is_trial = is_trial
         self.file = io.BytesIO()
         super().__init__(self.file)
         self._own, self._is_state = own, is_state
@@ -144,12 +165,17 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._sent: set[object] = set()  # the script's classes, and the names of its globals
         self._shared: dict[type, dict[int, tuple[str, str]]] = {}
         self.modules: dict[str, None] = {}
-        self.classes: list[type] = []
+        self.classes: list[object] = []  # and members of enums
         self.defined: dict[str, object] = {}  # by the script. `multiprocessing` looks them up by name.
         self.known: dict[int, _Place] = {}
         self.places: dict[int, _Place] = {}  # those of them that are named, and not copied
 
-    def persistent_id(self, value: object) -> tuple[int, int] | None:
+    def persistent_id(self, value: object) -> tuple[int, int] | tuple[str, str] | None:
+        if type(value) is float and value != value:  # which only `is` and `in` can find
+            return next(
+                ((m, "nan") for m in ("math", "numpy") if value is getattr(sys.modules.get(m), "nan", 0)),
+                None,
+            )
         return place[:2] if (place := self.places.get(id(value))) else None
 
     def reducer_override(self, value: Any) -> Any:
@@ -161,6 +187,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return arrival.module_named, (value.__name__,)
         if isinstance(value, type | FunctionType | _CACHED):
             return self._code(value)
+        if (kind := _VIEWS.get(type(value))) and type(viewed := gc.get_referents(value)[0]) is dict:
+            return arrival.view_of, (viewed, kind)
         if isinstance(value, functools.cached_property):  # which holds a lock
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
         if self._is_state and type(value) in _LOCKS:  # or all that holds one would be as on import
@@ -169,7 +197,19 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return decimal.getcontext, ()
         if place := self._in_libraries(type(value)).get(id(value)):
             return arrival.attribute_of, place
-        return NotImplemented
+        return self._instance(value)
+
+    def _instance(self, value: Any) -> Any:
+        """`pickle` would copy the attributes into a new dictionary, and so part those who share one."""
+        kind = type(value)
+        if hasattr(kind, "__setstate__") or kind in copyreg.dispatch_table or not kind.__dictoffset__:
+            return NotImplemented
+        if kind.__module__ != "__main__" and kind.__module__ not in self._own:
+            return NotImplemented
+        reduced = value.__reduce_ex__(self.proto)
+        if isinstance(reduced, tuple) and 2 < len(reduced) < 6 and reduced[2] is vars(value):
+            return (*(*reduced, None, None)[:5], arrival.adopt)
+        return reduced
 
     def _in_libraries(self, kind: type) -> dict[int, tuple[str, str]]:
         """A library's own instances, such as the generator behind `random.gauss`, are not copied."""
@@ -192,15 +232,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif has_name and "." not in value.__qualname__ and value.__qualname__ not in self._had:
             self.defined[value.__qualname__] = value
         if isinstance(value, type):
-            self.classes += [value] * (is_own and has_name and not isinstance(value, EnumMeta))
+            if is_own and has_name:
+                self.classes += value.__members__.values() if isinstance(value, EnumMeta) else [value]
             return self._class(value)
         goes_whole = is_scripts or (is_own and (self._is_state or not has_name))
         if not isinstance(value, FunctionType):
-            return (
-                (arrival.cached, (value.__wrapped__, value.cache_parameters()))
-                if goes_whole
-                else NotImplemented
-            )
+            return self._cache(value) if goes_whole else NotImplemented
         if not goes_whole and super().reducer_override(value) is NotImplemented:
             return NotImplemented
         if value.__code__ is _GENERIC:
@@ -208,20 +245,58 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return functools.singledispatch, (print,), registry, None, None, arrival.register_all
         return self._function(value)
 
+    def _cache(self, cache: Any) -> Any:
+        """What cannot travel, such as a connection, is made again in the job."""
+        entries = list(entries_of(cache))
+        if not self._can_send(entries):
+            entries = list(filter(self._can_send, entries))
+        return (
+            arrival.cached,
+            (cache.__wrapped__, cache.cache_parameters()),
+            _optional(entries),
+            None,
+            None,
+            arrival.fill_cache,
+        )
+
+    def _can_send(self, value: object) -> bool:
+        """Of what a call may never use. A trial leaves all such values out, so that cycles end."""
+        if self.is_trial:
+            return False
+        try:
+            _Pickler(self._own, None, is_state=self._is_state, is_trial=True).dump(value)
+        except Exception:
+            return False
+        return True
+
     def _function(self, function: FunctionType) -> Any:
         """It shares its module's one dictionary in the job, where cloudpickle would give it a copy."""
         make, (code, scope, *others), (attributes, slots), *rest = self._dynamic_function_reduce(function)
         module = function.__globals__.get("__name__", "")
         if function.__globals__ is getattr(sys.modules.get(module), "__dict__", None):
             if module == "__main__":
+                slots["__globals__"] = self._reached_by_name(function) | slots["__globals__"]
                 used = {name: each for name, each in slots["__globals__"].items() if name not in self._had}
                 self._sent.update(used)
                 self.places |= {key: self.known[key] for key in map(id, used.values()) if key in self.known}
-                scope, slots["__globals__"] = _Globals(module), used
+                scope, slots["__globals__"] = _Call(arrival.globals_of, (module,)), used
             elif module in self._own:
                 self.modules[module] = None
-                scope, slots["__globals__"] = _Globals(module), {}
+                scope, slots["__globals__"] = _Call(arrival.globals_of, (module,)), {}
+        if "__subclasses__" in names_in(function.__code__):  # nothing need name those that the script defines
+            script = list(vars(sys.modules["__main__"]).values())
+            kinds = (each for each in script if isinstance(each, type) and each.__module__ == "__main__")
+            attributes = attributes | {
+                "_classes_of_the_script": _optional(list(filter(self._can_send, kinds)))
+            }
         return make, (code, scope, *others), (attributes, slots), *rest
+
+    def _reached_by_name(self, function: FunctionType) -> dict[str, object]:
+        """The script's variables that it may look up, as pandas does for `@name` in a query."""
+        code, scope = function.__code__, dict(function.__globals__)
+        names = scope if _BY_NAME & names_in(code, "LOAD_GLOBAL") else re.findall(r"@(\w+)", texts_in(code))
+        known = (name for name in names if name in scope and not name.startswith("__"))
+        return {name: _optional(scope[name]) for name in known if self._can_send(scope[name])}
 
     def _class(self, kind: type) -> Any:
         sent_classes.add(kind)

@@ -8,6 +8,7 @@ from typing import Any
 _OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 # For each module, how to read a setting from `it`, and the statement that sets that `value` in a job.
 _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
+    ("sys", lambda it: it.argv, "it.argv[:] = value"),
     ("sys", lambda it: it.getrecursionlimit(), "it.setrecursionlimit(value)"),
     ("sys", lambda it: it.get_int_max_str_digits(), "it.set_int_max_str_digits(value)"),
     (
