@@ -16,7 +16,10 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from drills.real.answers import WrongAnswer
+from drills.real.backlog import DAILY_WRITES, Backlog
 from drills.real.version import PATIENCE_SECONDS, Version
 from drills.scenario import MB, JobClass
 from tidepool.local import processes
@@ -27,6 +30,7 @@ from tidepool.node.renewal import LAST_RETRY_SECONDS, expiry_of
 LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
 SHORT_SECONDS = 2.0
+QUEUED_SECONDS = 8
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
 KIND = JobClass("upgrade", (1.0,), memory=256 * MB, disk=256 * MB, checkpoint_every=2.0, input_size=MB)
 
@@ -37,11 +41,22 @@ class Drill:
         self.old = Version(old, folder / "old", self.pool / "client.toml")
         self.new = Version(new, folder / "new", self.pool / "client.toml")
         self._folder = folder
+        self._backlog = Backlog(folder, self.old, self.new)
         self._upgraded = threading.Event()
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
         self._right: list[str] = []
 
+    def bring_up(self, brokers: int) -> None:
+        limits = {"daily_writes": DAILY_WRITES} if self.old.has_drafts else {}
+        campuses = [
+            {"name": name, "lab": [{"name": f"{name}-{n}", "hosts": 1, "slots": 2} for n in "123"], **limits}
+            for name in ("north", "south")
+        ]
+        (fleet := self._folder / "fleet.toml").write_bytes(msgspec.toml.encode({"campus": campuses}))
+        self.old("local", "up", self.pool, "--fleet", fleet, "--brokers", brokers)
+
     def run(self, length: float, *, hosts_first: bool) -> None:
+        print(f"The pool holds {self._backlog.lay_down(pause=QUEUED_SECONDS)}.")
         with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
             jobs = [self.old.submit(f"long-{number}", KIND, length) for number in range(LONG_JOBS)]
             work = [users.submit(self._see_through, job, length) for job in jobs]
@@ -149,6 +164,7 @@ class Drill:
         self._right.append(job)
 
     def _check_the_end(self, long_jobs: list[str]) -> None:
+        print(f"All {self._backlog.check()} jobs of the backlog were right.")
         if self.new.json("pool")["jobs"] != {"succeeded": len(self._right)}:
             raise WrongAnswer("the pool has other jobs than those that were submitted")
         deadline = time.monotonic() + LAST_RETRY_SECONDS  # a host may have asked while the brokers were old
@@ -184,7 +200,7 @@ def main() -> None:
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tidepool-upgrade-"))
     folder.mkdir(exist_ok=True)
     drill = Drill(folder.absolute(), options.old, options.new)
-    drill.old("local", "up", drill.pool, "--campuses", 2, "--labs", 3, "--brokers", options.brokers)
+    drill.bring_up(options.brokers)
     try:
         drill.run(options.length, hosts_first=options.hosts_first)
     except WrongAnswer as error:

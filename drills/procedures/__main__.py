@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 from subprocess import TimeoutExpired
 
-from drills.procedures.machines import Machines
+from drills.procedures.machines import READER_LABEL, Machines
 from drills.procedures.manual import PROCEDURES
 from drills.procedures.reading_back import read_back
 from drills.procedures.users import Users
@@ -30,6 +30,7 @@ def passes(name: str, folder: Path, options: argparse.Namespace) -> bool:
     users = Users(machines, options.length)
     try:
         machines.bring_up(procedure.brokers, options.uplink)
+        machines.say("the pool holds " + machines.backlog.lay_down(f"--label={READER_LABEL}"))
         with users.at_work():
             procedure.follow(machines, users)
             users.await_progress()

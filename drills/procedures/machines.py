@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from drills.real.answers import WrongAnswer
+from drills.real.backlog import DAILY_WRITES, Backlog
 from drills.real.folders import remove
 from drills.real.version import Refused, Version
 from drills.record import Json
@@ -41,6 +42,7 @@ class Machines:
         self.client_file = folder / "pool" / "client.toml"
         self.new = Version(None, folder, self.client_file)
         self.old = Version(old, folder / "old", self.client_file) if old else self.new
+        self.backlog = Backlog(folder, self.old, self.new)
         self.chance = Random(seed)
         self.brokers: list[str] = []
         self._began = time.monotonic()
@@ -65,6 +67,8 @@ class Machines:
         labs = {name: [{"name": lab, "hosts": 1, "slots": 2} for lab in LABS[name]] for name in LABS}
         labs["east"] = [{"name": "readers", "hosts": 1, "slots": 4, "labels": [READER_LABEL]}]
         campuses = [{"name": name, "uplink": uplink, "lab": labs[name]} for name in CAMPUSES]
+        if self.old.has_drafts:
+            campuses = [each | {"daily_writes": DAILY_WRITES} for each in campuses]
         (file := self.folder / "fleet.toml").write_bytes(msgspec.toml.encode({"campus": campuses}))
         return file
 

@@ -9,7 +9,7 @@ from functools import partial
 from drills.procedures.machines import CAMPUSES, LABS, Machines
 from drills.procedures.users import Users
 
-RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de", "0.4.0": "e6ae0a1"}
+RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de", "0.4.0": "e6ae0a1", "0.5.0": "4a366ebd"}
 NEEDS_RECOVERY = "No controller knows of them all"
 
 
@@ -175,6 +175,7 @@ def restore(pool: Machines, users: Users, *, salvages: bool, saves_return: bool 
             pool.wait_for_brokers()
             for job in json.loads(pool.step("status", "--state", "held", "--json")):
                 pool.step("release", job["id"])
+            pool.insist(pool.backlog.release)
         pool.wait_for_brokers()
         add_brokers(pool, 2)
     if pool.old is not pool.new:
@@ -264,5 +265,5 @@ for release, commit in RELEASES.items():
     follow = partial(restore, salvages=True, saves_return=release != "0.3.0")
     PROCEDURES[f"restore-{release}"] = Procedure(follow, 3, commit)
     PROCEDURES[f"upgrade-{release}"] = Procedure(
-        upgrade if release == "0.4.0" else upgrade_stopped, 3, commit
+        upgrade if release in ("0.4.0", "0.5.0") else upgrade_stopped, 3, commit
     )

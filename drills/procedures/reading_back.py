@@ -30,6 +30,7 @@ def read_back(machines: Machines, jobs: list[Job]) -> Counter[str]:
         fates = Counter(threads.map(partial(_fate, machines, client), (j for j in jobs if j.id in listed)))
     machines.step("backup", "take", machines.dir(machines.leader()), machines.folder / "last-backup")
     machines.step("backup", "verify", machines.folder / "last-backup")
+    fates["right in the backlog"] = machines.backlog.check()
     machines.check_nodes()
     return fates + Counter({"gone with the ledger": len(jobs) - len(listed)})
 

@@ -1,5 +1,6 @@
 """The `tidepool` command of one commit, and what a user does with it."""
 
+import copy
 import json
 import math
 import os
@@ -35,6 +36,14 @@ class Version:
             archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=root)
             subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
             self._environment["PYTHONPATH"] = str(folder / "src")
+            if (folder / "src/tidepool/engine").exists():
+                engine = [sys.executable, "-m", "tidepool.engine"]
+                subprocess.run(engine, env=self._environment, stdout=subprocess.DEVNULL, check=True)
+
+    def for_user(self, client_file: Path) -> "Version":
+        other = copy.copy(self)
+        other._environment = self._environment | {"TIDEPOOL_CONFIG": str(client_file)}
+        return other
 
     def __call__(self, *arguments: object) -> str:
         command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
@@ -44,6 +53,11 @@ class Version:
         if done.returncode:
             raise Refused(done)
         return done.stdout
+
+    @property
+    def has_drafts(self) -> bool:
+        """They came in one release with snapshots, sweeps and readers."""
+        return "--each" in self("submit", "--help")
 
     def json(self, *arguments: object) -> Any:
         return json.loads(self(*arguments, "--json"))

@@ -23,4 +23,4 @@ An idle ledger does not count for this, since counting is a change, and a ledger
 
 **Tests.** The last two of `tests/server/test_newest_disk.py`.
 
-The expected failure for what is left is in `tests/broker_core/test_core_open_faults.py`.
+**The week is gone.** A merge on the eighth day found the job's checkpoint deleted. Holders now keep such copies for good, as vaults keep the files. That costs the disk of the few jobs that only the given-up broker knew.

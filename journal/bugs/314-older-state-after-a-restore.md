@@ -1,6 +1,6 @@
 # 314: after a restore, a job whose holders were away went on from an older state
 
-State: open, if no old ledger can be read.
+State: fixed.
 
 **Found by.** The manual, which admitted it.
 
@@ -19,10 +19,11 @@ missed at first (950, 951). The list is also written to the controller's disk ev
 But then the owner chooses that, and not the pool. So unless every controller kept running and has a stamp of the lost ledger, all unfinished jobs are held as `later_save_possible` (`core/unheard_hosts.py`). That is every job, as one that was queued at the backup may have run on any campus.
 They go on by themselves once each host that the ledger knows has connected or been revoked. An owner's own hold stays. In a large pool some host is always off, so expect to release them by hand.
 
-Holders that all joined after the backup, and are off, are known to nobody then. That is [not promised](../../docs/guarantees.md#what-is-not-promised).
-
 **Cost.** About 500 bytes for each saved job in each hello, and in a file that is rewritten while saves go on.
 
 **Tests.** `tests/broker_core/test_core_absent_holders.py` and `tests/acceptance/test_restore_without_holders.py`.
 
-**With `--salvage`,** the old ledger now names the save and its holders ([4503](4503-salvage-omits-output.md)). Without one, and with the controller lost, every byte in reach is as if those hosts had never joined. The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+**With `--salvage`,** the old ledger now names the save and its holders ([4503](4503-salvage-omits-output.md)).
+
+**Holders that joined after the backup** were first thought to be known to nobody. But jobs go on by themselves only if some controller has every withdrawal. So a host's joining is now logged as one, and the restored ledger waits for that host too.
+Joins then count towards the 4,000 withdrawals that are kept. The test is `test_jobs_wait_for_hosts_that_joined_since_the_backup_though_their_controller_is_lost`.

@@ -44,4 +44,12 @@ Each broker's report has the last stamp of the generation that it led, and a lea
 
 `tests/server/test_what_no_pool_can_know.py` shows that a client's stamp halts a pool that went back whole, however far it has gone since.
 
-Ids are still used again. A skip after every start of all servers would end that, but would put every id of a small pool past a million after its first power cut, and would bring no job back. The expected failure is in `tests/server/test_ledger_open_bugs.py`.
+## Ids after every server has restarted
+
+**Fix.** If no controller kept running, the ledger notes that as it is believed, and the next submission skips a million ids or more. They count as skipped, and not as removed. The note is no change of substance, so the ledger can still give way.
+
+**Cost.** Ids jump after each power cut, and after `local down` and `up`.
+
+**Tests.** The first two of `tests/broker_core/test_core_two_histories.py`.
+
+**Left.** The jobs are still lost, which the expected failure in `tests/server/test_ledger_open_bugs.py` shows. A controller that ran on but was cut off vouches for too old a ledger.

@@ -8,8 +8,8 @@ State: fixed.
 
 **Fix.** The platform also travels in the MAC's own text, which every release keeps.
 
-**Test.** The last of `tests/broker_core/test_core_absent_holders.py`.
+**Test.** Two in `tests/broker_core/test_core_absent_holders.py`.
 
 **Cost.** A snapshot's record has its platform twice.
 
-**Left.** It does not help a save that a broker of 0.5.0 signed, unless the old ledger is salvaged.
+**A save that 0.5.0 signed** has no such text. Its MAC is tried with each platform that the hosts offer, which also says which one it was.

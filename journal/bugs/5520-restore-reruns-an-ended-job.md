@@ -1,6 +1,6 @@
 # 5520: after a restore, a job that had ended went on from an outlived copy
 
-State: fixed, unless a controller was lost or restarted too.
+State: fixed, unless a controller was lost too.
 
 **Found by** independent testing of restores and merges. A job had succeeded at checkpoint 10. A desktop came back with checkpoint 3, and 211 of 300 committed lines were replaced.
 
@@ -14,4 +14,6 @@ State: fixed, unless a controller was lost or restarted too.
 
 **Cost.** One more write for each saved job after a restore.
 
-**Left.** A restarted controller's list may be two seconds old, so it counts only against a job that was saved at the backup. A lost controller has none. A salvaged ledger closes the second gap for such jobs ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+**A restarted controller's list** may be two seconds old, so at first it counted only against jobs that were saved at the backup. It now carries the time of the latest save that it has ever had, and counts against every save up to then. That compares leaders' clocks, so a difference between them widens the two seconds.
+
+**Left.** A lost controller has no list. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.

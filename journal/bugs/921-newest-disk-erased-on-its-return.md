@@ -39,7 +39,7 @@ Independent testing then showed that removing one old job let the vault delete a
 | The key was used again, or the inputs were removed | The job is held, and says why. |
 | The job is in a volume | It is unpacked into ordinary records. |
 | The other side revoked a server that went on here | That one revocation is ignored. Its other withdrawals are repeated. |
-| Both ledgers know the job | This one's history stands, since its output may have been read. |
+| Both ledgers know the job | Its output here stands, since it may have been read. See below. |
 
 A broker offers a set-aside ledger once the pool's has diverged from it. The leader ends its term, builds a core from the merged records as a check, and writes them before it serves. A submission's own row goes last, so a merge that dies can be repeated.
 Each number that came back is recorded, so a job that is then removed stays removed. A revoked broker is not listened to, and `backup merge` carries its ledger by hand. A merge costs a change of term, which was not timed on a large ledger.
@@ -50,4 +50,7 @@ If the generation that gave way had changed anything while in doubt, its stamps 
 
 **Tests.** `tests/server/test_newest_disk.py`, `tests/server/test_merged_ledgers.py`, and the last of `tests/vault/test_vault_ledger_files.py`. Their first version killed the brokers before the controller had a stamp of the late jobs, so nothing halted.
 
-The expected failure for what is left is in `tests/broker_core/test_core_open_faults.py`.
+**A job that both know.** Its success on the given-up side was dropped, and it ran again. The merge now takes that record and its history, if the job is not over here and its output here is empty, or equal, or from an instance that went on there.
+Its results then stand for its readers. That costs a look at each unfinished job in a merge. The tests are in `tests/broker_core/test_core_two_histories.py`.
+
+**Left.** If both sides committed different output, either choice takes back some that may have been read. A failure is not taken over, since its checkpoint would not come with it. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import SIGNER, Pool
+from tests.broker_core.harness import OFFER, SIGNER, Pool
 from tests.broker_core.test_core_trust import Witnessed, give_back, lose_saves
 from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.core.trust import review_of
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 from tidepool.model.job import CommittedSave
@@ -116,3 +117,46 @@ def test_a_holder_of_0_4_gives_back_a_snapshot_though_it_did_not_note_the_platfo
     pool.connect("north", "south")
     noted = CommittedSave(replace(record.saved, platform=None), record.output)
     assert give_back(pool, job, noted).saved == record.saved
+
+
+@pytest.mark.parametrize("os", ["debian-12", ""], ids=["plain", "with its own root"])
+def test_so_it_does_if_a_broker_of_0_5_signed_the_save(os):
+    pool, platform = Pool(), Platform("debian-12", Cpu(b"\xff\x01", "2@576+2688"))
+    job = pool.running()
+    pool.report("north", "north-a1", offer=replace(OFFER, platform=platform))
+    [save] = lose_saves(pool, job, 1)
+    bound = replace(platform, os=os)
+    mac = SIGNER.save(job, save.saved.checkpoint, None, save.output, bound).partition("/")[0]
+    noted = replace(save, saved=replace(save.saved, mac=mac))
+    assert give_back(pool, job, noted).saved == replace(noted.saved, platform=bound)
+
+
+def test_jobs_wait_for_hosts_that_joined_since_the_backup_though_their_controller_is_lost():
+    pool = Witnessed()
+    backup = list(pool.ledger.items())
+    pool.core.members.enrol("join", "north-a3", "key")
+    pool.flush()
+    stamp, pool.ledger = pool.core.stamp(), dict(_recovered(backup, [], 0))
+    pool.restart()
+    pool.core.members.revoke("north-site")
+    pool.connect("south", stamp=stamp)
+    for _ in range(3):
+        pool.wait(60)
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *hosts)
+    assert pool.status(pool.wanted).reason_code == Reason.LATER_SAVE_POSSIBLE
+    pool.report("north", "north-a3")
+    assert pool.record(pool.wanted).state == "queued"
+
+
+def test_after_a_restore_of_0_3_no_job_goes_on_unless_its_owner_releases_it():
+    pool = Witnessed()
+    stamp, backup = pool.core.stamp(), list(pool.ledger.items())
+    pool.ledger = dict(_recovered(backup, [], 0)) | review_of(backup, is_logged=False)
+    pool.restart()
+    pool.connect("north", "south", stamp=stamp)
+    pool.core.trust.accept()
+    pool.connect("north", "south", stamp=stamp)
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *hosts)
+    assert pool.status(pool.wanted).state == "held" and "later save" in pool.status(pool.wanted).reason

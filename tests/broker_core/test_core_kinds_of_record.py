@@ -1,4 +1,4 @@
-"""Each kind of record has a decision for a restore and for a merge. A new kind needs both."""
+"""Each kind of record has a decision for an upgrade, a restore, a salvage and a merge."""
 
 import pytest
 
@@ -8,12 +8,13 @@ from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.core import merging
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.broker.vault.namespace import Section
+from tidepool.model.job import JobRecord
 from tidepool.model.views import UserRequest
 from tidepool.model.withdrawals import Withdrawn
 
 KEPT = "as in the backup"
 OURS = "as in the pool that went on"
-WITH_ITS_JOB = "comes back with a job that only the other ledger has"
+WITH_ITS_JOB = "comes back with a job that only the other ledger has, or that succeeded only there"
 
 # Names: what a restore does, and what a merge does.
 TABLES = {
@@ -29,7 +30,7 @@ TABLES = {
     "join unused": ("servers' are revoked if no controller vouches for them", OURS),
     "member barred": ("other brokers are retired, and later nodes let in", OURS),
     "audit": ("notes the restore", "the other's entries are added"),
-    "tab usage group caller offer plan drain posting attendance given-up": (KEPT, OURS),
+    "tab usage group caller offer plan drain posting attendance given-up unvouched": (KEPT, OURS),
     "submission history volume": (KEPT, WITH_ITS_JOB),
     "job": ("stopped, with any later save, and held if it has ended", WITH_ITS_JOB),
     "inputs kept": ("exported checkpoints are salvaged", WITH_ITS_JOB),
@@ -53,24 +54,82 @@ SUBMISSIONS = {
     "reruns": (KEPT, "linked, unless the pool has rerun or removed those jobs"),
     "is_waiting gathered since_epoch left_out": ("a reader of lost results is held", "it waits again"),
 }
+JOBS = {
+    "id user needs time_limit failures exit_code results use footprint": (KEPT, WITH_ITS_JOB),
+    "faults faults_until failed_starts failed_restores signal_after export": (KEPT, WITH_ITS_JOB),
+    "version epoch last_epoch": ("later ones are of the new era", "raised to the pool's floors"),
+    "state reason reason_code campus ran_seconds": ("it waits for a host, or is held", "likewise"),
+    "runner trial lost_at draft drafted_at draft_proposal save_request": ("closed", "likewise"),
+    "saved holders former_holders output gaps": ("a later signed save is taken back", WITH_ITS_JOB),
+    "listed_in has_lost_end": ("set by the controllers' lists", WITH_ITS_JOB),
+    "lost_reads_epoch": (KEPT, "set if it read results that the pool lacks"),
+}
+KINDS = {
+    "tables": (Table, TABLES),
+    "sections": (Section, SECTIONS),
+    "withdrawals": (Withdrawn, WITHDRAWALS),
+    "submissions": (Submission.__struct_fields__, SUBMISSIONS),
+    "jobs": (JobRecord.__struct_fields__, JOBS),
+}
+
+AS_STORED = "read as it was stored; a missing one means none"
+NOT_READ = "not read from an old folder"
+UPGRADE = {
+    "tables": {
+        "term floors halt doubt counter skipped merged withdrawal owed unheard unvouched user": AS_STORED,
+        "token issued demoted join unused member barred audit tab usage group caller plan drain": AS_STORED,
+        "posting attendance given-up submission history job inputs kept": AS_STORED,
+        "offer": "replaced when its host reports",
+        "volume": "its queued jobs' demands are worked out again",
+    },
+    "sections": {"jobs inputs ledger": AS_STORED},
+    "withdrawals": {"job join tokens admin member": "earlier controllers keep these kinds, and no other"},
+    "submissions": {
+        "user spec at only limits sweep lender contents sources rerun_of removed_mend key": AS_STORED,
+        "removed_inputs origins resumes_nothing rest rest_hold held_for may_lack_ends reruns": AS_STORED,
+        "is_waiting gathered since_epoch left_out": AS_STORED,
+    },
+    "jobs": {
+        "id user needs time_limit failures exit_code results use footprint faults faults_until": AS_STORED,
+        "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
+        "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
+        "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
+        "lost_reads_epoch": AS_STORED,
+    },
+}
+SALVAGE = {
+    "tables": {
+        "floors halt doubt counter skipped merged owed unheard unvouched user token issued": NOT_READ,
+        "demoted join unused barred audit tab usage group caller offer plan drain posting": NOT_READ,
+        "attendance given-up submission history inputs kept": NOT_READ,
+        "term": "tells which old ledger went furthest",
+        "job volume": "for the jobs that the backup has as unfinished",
+        "member": "those jobs' holders are let in",
+        "withdrawal": "repeated",
+    },
+    "sections": {"jobs": "later output", "inputs": "exported checkpoints", "ledger": "read with its ledger"},
+    "withdrawals": {"job join tokens admin member": "repeated"},
+    "submissions": {" ".join(UPGRADE["submissions"]): NOT_READ},
+    "jobs": {
+        "id user failures exit_code results use footprint faults faults_until failed_starts": NOT_READ,
+        "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
+        "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
+        "former_holders gaps listed_in has_lost_end lost_reads_epoch": NOT_READ,
+        "saved holders campus needs time_limit": "a later save is taken back",
+        "state output": "a job that has ended is held, with all its output",
+    },
+}
 
 
 def names(decisions, wanted=lambda restore, merge: True):
     return [name for group, decision in decisions.items() if wanted(*decision) for name in group.split()]
 
 
-@pytest.mark.parametrize(
-    ("kinds", "decisions"),
-    [
-        (Table, TABLES),
-        (Section, SECTIONS),
-        (Withdrawn, WITHDRAWALS),
-        (Submission.__struct_fields__, SUBMISSIONS),
-    ],
-    ids=["tables", "sections", "withdrawals", "submissions"],
-)
-def test_every_kind_has_one_decision(kinds, decisions):
-    assert sorted(kinds) == sorted(names(decisions))
+@pytest.mark.parametrize("family", KINDS)
+def test_every_kind_has_one_decision_for_each_procedure(family):
+    kinds, restore_and_merge = KINDS[family]
+    for decisions in (UPGRADE[family], SALVAGE[family], restore_and_merge):
+        assert sorted(kinds) == sorted(" ".join(decisions).split())
 
 
 def test_a_table_that_is_to_stay_as_it_is_does():

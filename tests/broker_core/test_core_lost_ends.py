@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import Pool
+from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
 from tidepool.broker.backup.old_ledgers import learn_from
 from tidepool.broker.backup.restore import _recovered
@@ -12,12 +13,12 @@ from tidepool.model import site_messages as site
 from tidepool.model.reasons import Reason
 
 
-def restore(pool, backup, *listed, was_away=False):
+def restore(pool, backup, *listed, **more):
     stamp, pool.ledger = pool.core.stamp(), dict(_recovered(backup, [], 0))
     for campus in ("north", "south"):
         pool.restart()
         saves = listed if campus == "north" else ()
-        hello = replace(hello_of(campus, stamp, []), saves=saves, was_away=was_away)
+        hello = replace(hello_of(campus, stamp, []), saves=saves, **more)
         pool.core.sites.connect(f"{campus}-site", hello)
         pool.flush()
     pool.core.trust.hear_administrator(stamp, 0)
@@ -39,6 +40,19 @@ def test_a_job_that_has_ended_does_not_go_on_from_a_copy_on_a_host_that_was_off(
     assert not pool.save(job) and not pool.end(job)
     restore(pool, backup, was_away=was_away)
     assert give_back(pool, job, outlived).state == "held" and pool.status(job).may_lack_end
+
+
+@pytest.mark.parametrize("is_list_older", [False, True])
+def test_a_restarted_controllers_list_counts_against_the_saves_that_it_would_have_had(is_list_older):
+    pool = Pool()
+    job = pool.running()
+    pool.wait(10)
+    backup, copy = list(pool.ledger.items()), save(pool, job)
+    restore(pool, backup, was_away=True, listed_until=copy.saved.at - is_list_older)
+    give_back(pool, job, copy)
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *hosts)
+    assert (pool.record(job).state == "held") == pool.status(job).may_lack_end == (not is_list_older)
 
 
 def test_a_job_that_its_controller_still_has_goes_on():

@@ -46,6 +46,12 @@ def succeed(pool, job):
     assert pool.record(job).state == "succeeded"
 
 
+def commit_other_output(pool, job):
+    [made], series = pool.proposal(job, written=7).receipts, pool.core.storage.series
+    pool.save(job, written=7, receipts=(SIGNER.segment(job, made.stream, made.before, made.after, series),))
+    assert pool.record(job).output.stdout == made.after
+
+
 def give_up(pool, old):
     lost = go_back(pool, old)
     pool.restart()
@@ -150,7 +156,9 @@ def test_a_merged_reader_waits_for_the_results_that_this_ledger_lacks(is_saved):
     child = pool.submit(**reading(parent))
     if is_saved:
         assert not pool.save(start(pool, child))
-    merge(pool, give_up(pool, old))
+    lost = give_up(pool, old)
+    commit_other_output(pool, parent)  # so its success there cannot come back
+    merge(pool, lost)
     pool.report("north", "north-a2")
     assert pool.open("north", 1) == [] and pool.status(child).reason_code == Reason.WAITING_FOR_JOBS
     succeed(pool, parent)

@@ -1,17 +1,14 @@
 """What a pool still gets wrong when neither an old ledger nor a running controller can tell it."""
 
-import msgspec
 import pytest
 
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_access import revoke_unheard_and_restore
 from tests.broker_core.test_core_lost_ends import restore, save
-from tests.broker_core.test_core_lost_writes import give_up
+from tests.broker_core.test_core_lost_writes import commit_other_output, give_up
 from tests.broker_core.test_core_trust import give_back, restart_a_running_pool
 from tests.server.test_merged_ledgers import merge
-from tidepool.broker.core.schema import Table
-from tidepool.broker.core.storage import HOUR_COUNTER
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 
@@ -26,17 +23,6 @@ def hear_hosts(pool, but=()):
     pool.wait(5)
 
 
-@is_open(reason="314: nobody knows of holders that joined after the backup and are off")
-def test_a_job_waits_for_holders_that_only_a_lost_controller_knew():
-    pool, holders = Pool(), ("north-b1", "north-c1")
-    job = pool.running()
-    backup = [row for row in pool.ledger.items() if not row[0].endswith(holders)]
-    save(pool, job)
-    restore(pool, backup, was_away=True)
-    hear_hosts(pool, but=holders)
-    assert pool.record(job).state == "held"
-
-
 @is_open(reason="701, 854: a copy whose commit nobody noted looks like one that was only proposed")
 def test_a_job_does_not_go_on_from_before_a_copy_that_has_no_signed_record():
     pool = Pool()
@@ -49,13 +35,13 @@ def test_a_job_does_not_go_on_from_before_a_copy_that_has_no_signed_record():
     assert pool.record(job).state == "held" or pool.record(job).checkpoint == latest
 
 
-@is_open(reason="5520: a restarted controller's list may lack a job that was first saved after the backup")
-def test_a_job_that_has_ended_stays_held_though_its_controller_was_restarted():
+@is_open(reason="5520: only a controller's list tells an ended job from one that was running")
+def test_a_job_that_has_ended_stays_held_though_its_controller_has_lost_its_list():
     pool = Pool()
     job = pool.running()
     backup, outlived = list(pool.ledger.items()), save(pool, job)
     pool.end(job)
-    restore(pool, backup, was_away=True)
+    restore(pool, backup, was_away=True, lacks_list=True)
     give_back(pool, job, outlived)
     hear_hosts(pool)
     assert pool.record(job).state == "held"
@@ -84,20 +70,12 @@ def test_an_old_disk_commits_no_save():
     assert pool.record(job).saved is None
 
 
-@is_open(reason="921: a job that both ledgers know stays as the pool has it")
-def test_a_merge_brings_back_the_end_of_a_job_that_both_ledgers_know():
+@is_open(reason="921: one id cannot have two outputs")
+def test_a_merge_keeps_the_end_of_a_job_that_both_sides_ran_on():
     pool = Pool()
     job, old = pool.running(), pool.ledger.copy()
     pool.end(job)
-    merge(pool, give_up(pool, old))
+    lost = give_up(pool, old)
+    commit_other_output(pool, job)
+    merge(pool, lost)
     assert pool.record(job).state == "succeeded"
-
-
-@pytest.mark.parametrize("days", [6, pytest.param(8, marks=is_open(reason="2552: they are kept for a week"))])
-def test_holders_keep_the_copies_of_a_given_up_brokers_jobs(days):
-    pool = Pool()
-    old, job = pool.ledger.copy(), pool.running()
-    give_up(pool, old)
-    pool.ledger[Table.COUNTER.key(HOUR_COUNTER)] = msgspec.msgpack.encode(24 * days)
-    pool.restart()
-    assert pool.core.storage.may_return(job)

@@ -29,7 +29,7 @@ def test_a_pool_takes_jobs_after_a_power_cut_with_one_host_back_in_each_lab():
 
 
 @open_bug("bug 315: a rollback that no node can prove goes unnoticed")
-def test_no_id_is_given_twice_after_a_rollback_of_every_disk():
+def test_a_pool_does_not_go_on_without_a_job_after_a_rollback_of_every_disk():
     pool = Pool()
     earlier = pool.ledger.copy()
     lost = pool.submit()
@@ -39,4 +39,4 @@ def test_no_id_is_given_twice_after_a_rollback_of_every_disk():
     for campus in ("north", "south"):
         pool.report(campus, *(f"{campus}-{lab}{number}" for lab in "abc" for number in "12"))
     pool.wait(5)
-    assert accepted(pool.submit) != lost
+    assert pool.record(lost) or not accepted(pool.submit)

@@ -267,7 +267,7 @@ def test_a_believed_ledger_has_no_file_deleted_that_a_given_up_broker_numbered()
     assert [each.gone for each in verdicts] == [True, False, False]
 
 
-def test_hosts_keep_the_copies_of_such_a_job_for_a_week_after_the_pool_has_gone_on():
+def test_hosts_keep_the_copies_of_such_a_job_however_long_the_pool_goes_on():
     pool = Pool()
     founded_from(pool)
 
@@ -283,7 +283,7 @@ def test_hosts_keep_the_copies_of_such_a_job_for_a_week_after_the_pool_has_gone_
 
     assert is_kept_after(200)
     pool.submit()
-    assert is_kept_after(167) and not is_kept_after(2)
+    assert is_kept_after(167) and is_kept_after(2000)
 
 
 def test_a_saved_job_is_stopped_while_its_broker_is_given_up_and_then_resumes(brokers):

@@ -19,7 +19,7 @@ def test_after_a_power_cut_a_minority_of_hosts_admits_nothing_and_the_pool_says_
     assert "broker recover" in refused(Code.UNAVAILABLE, pool.submit)
     pool.report("north", "north-a2") if ends_with == "most hosts" else pool.core.trust.accept()
     pool.wait(5)
-    assert (int(pool.submit()) > int(earlier) + LEAST_SKIP) == (ends_with != "most hosts")
+    assert int(pool.submit()) > int(earlier) + LEAST_SKIP
 
 
 def test_a_rollback_of_every_disk_halts_the_pool_once_a_client_shows_a_lost_write():

@@ -45,6 +45,18 @@ async def test_changes_are_appended_until_they_are_as_long_as_the_rest(saving, t
     assert lines.count(1) > 1
 
 
+async def test_it_says_how_late_it_is_though_its_latest_job_has_ended(saving, tmp_path):
+    pool, core, eager, _ = saving
+    file = SavesFile(tmp_path)
+    pool.until_saved(eager)
+    await file.update(core)
+    latest = max(each.save.saved.at for each in known(core).values())
+    pool.call(lambda broker: broker.control.cancel("ada", eager))
+    pool.until(lambda: eager not in known(core))
+    await file.update(core)
+    assert eager not in read(tmp_path) and SavesFile(tmp_path).listed_until >= latest > 0
+
+
 async def test_a_torn_line_costs_only_what_it_said(saving, tmp_path):
     pool, core, eager, _ = saving
     file, path = SavesFile(tmp_path), tmp_path / "saves.json"

@@ -238,6 +238,7 @@ class SiteHello(Message, frozen=True):
     inside: Address | None = None  # see `Member`
     is_forwarded: bool = False  # its address is a NAT's
     lacks_list: bool = False  # `saves` is from a file that was missing or damaged
+    listed_until: float = 0.0  # the latest `Saved.at` that it has ever listed, so `saves` is no older
 
 
 class FromCampus(Message, frozen=True):

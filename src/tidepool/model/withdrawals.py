@@ -12,7 +12,8 @@ class Withdrawn(StrEnum):
 
     JOB = "job"  # named USER/ID, and then as in `broker/core/cancellations.py`
     MEMBER = "member"  # NAME; or NAME ENROLMENT CAMPUS LAB, for a host's keys from before that enrolment
-    TOKEN = "join"  # any one, by its hash; or the CAMPUS/NAME of the controller that has used one up
+    # Any one, by its hash; or who has joined by one: a controller's CAMPUS/NAME, or a host's NAME CAMPUS LAB.
+    TOKEN = "join"
     USER_TOKENS = "tokens"
     ADMIN_ROLE = "admin"
 

@@ -30,12 +30,14 @@ log = logging.getLogger(__name__)
 class _Line(Struct, frozen=True):
     latest: tuple[KnownSave, ...]
     gone: tuple[JobId, ...] = ()
+    until: float = 0.0
 
 
 class SavesFile:
     def __init__(self, data: Path) -> None:
         self._path = data / "saves.json"
         self.was_whole = self._path.exists()
+        self.listed_until = 0.0  # as in `SiteHello`
         self.stored = self._read()  # by an earlier run
         self._records: dict[JobId, JobRecord] = {}
         self._encoded: dict[JobId, Raw] = {}
@@ -53,6 +55,7 @@ class SavesFile:
     async def update(self, core: ControllerCore) -> None:
         before, self._records = self._records, core.records()
         changed = core.known_saves(each for job, each in self._records.items() if before.get(job) is not each)
+        self.listed_until = max([self.listed_until, *(each.save.saved.at for each in changed)])
         fresh = {each.job: Raw(msgspec.json.encode(each)) for each in changed}
         fresh = {job: each for job, each in fresh.items() if self._encoded.get(job) != each}
         gone = [job for job in self._encoded if not (job in self._records and self._records[job].saved)]
@@ -61,7 +64,9 @@ class SavesFile:
         self._encoded.update(fresh)
         for job in gone:
             del self._encoded[job]
-        line = b"\n" + encode_checked({"latest": list(fresh.values()), "gone": gone})
+        line = b"\n" + encode_checked(
+            {"latest": list(fresh.values()), "gone": gone, "until": self.listed_until}
+        )
         try:
             if self._is_current and len(line) < self._room:
                 await asyncio.to_thread(self._append, line)
@@ -81,7 +86,8 @@ class SavesFile:
         self._room -= len(line)
 
     def _rewrite(self, saves: list[Raw]) -> None:
-        write_file(self._path, content := encode_checked({"latest": saves}), 0o600)
+        content = encode_checked({"latest": saves, "until": self.listed_until})
+        write_file(self._path, content, 0o600)
         self._room = len(content) if len(content) > SMALL_BYTES else 0
 
     def _read(self) -> tuple[KnownSave, ...]:
@@ -99,6 +105,7 @@ class SavesFile:
                 log.warning("%s is damaged, and will be written afresh.", self._path)
                 self.was_whole = False
                 continue
+            self.listed_until = max(self.listed_until, line.until)
             saves.update((each.job, each) for each in line.latest)
             for job in line.gone:
                 saves.pop(job, None)

@@ -337,6 +337,7 @@ class Controller:
         )
         if not self._core.stamp:
             hello = replace(hello, saves=self._saves_file.stored, lacks_list=not self._saves_file.was_whole)
+        hello = replace(hello, listed_until=self._saves_file.listed_until)
         channel.send(hello)
         log.info("Connected to broker %s", channel.peer.name)
         try:

@@ -103,7 +103,7 @@ class BrokerCore:
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         unheard = UnheardHosts(snapshot, outbox, members, self.control)
         self.merged = frozenset(snapshot.raw(Table.MERGED))
-        lost_saves = self.lost_saves = LostSaves(outbox, jobs, histories, signer)
+        lost_saves = self.lost_saves = LostSaves(outbox, jobs, histories, directory, signer)
         trust = self.trust = LedgerTrust(
             outbox, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
         )

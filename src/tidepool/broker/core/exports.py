@@ -187,7 +187,7 @@ class Exports:
     def expire(self) -> None:
         while self._clock.now >= self._hour_began + HOUR_SECONDS:
             self._hour_began += HOUR_SECONDS
-            if self._kept or self._storage.is_counting_down():
+            if self._kept:
                 self._outbox.issue(HOUR_COUNTER)
         for _ in range(EXPIRIES_PER_TICK):
             if not self._deadlines or self._deadlines[0][0] >= self._hour:

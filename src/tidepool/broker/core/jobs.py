@@ -178,6 +178,7 @@ class Jobs:
         return "." in job and family.state_of(task_of(job)) is None
 
     def add(self, submission: Submission) -> Family:
+        self._outbox.skip_if_unvouched(SUBMISSION_COUNTER)
         family = Family.of(self._outbox.issue(SUBMISSION_COUNTER), submission)
         self._admit(family)
         self._count_rest(family, +1)

@@ -5,10 +5,12 @@ See journal/trusting-the-ledger.md.
 """
 
 from collections.abc import Collection
+from math import ceil
 
 from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
+from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
@@ -28,6 +30,7 @@ from tidepool.model.job import (
     Output,
     Stream,
 )
+from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
@@ -39,10 +42,14 @@ HAS_ENDED = (
     "`tidepool release` goes on from that, and replaces the later output."
 )
 LISTED_COUNTER = "listed"  # the latest era in which the controllers listed every saved job that was not over
+LISTED_UNTIL_COUNTER = "listed-until"  # or each that was saved by this millisecond, in an era: /ERA follows
 
 
 class LostSaves:
-    def __init__(self, outbox: Outbox, jobs: Jobs, histories: Histories, signer: Signer) -> None:
+    def __init__(
+        self, outbox: Outbox, jobs: Jobs, histories: Histories, directory: Directory, signer: Signer
+    ) -> None:
+        self._directory = directory
         self._outbox = outbox
         self._jobs = jobs
         self._histories = histories
@@ -59,7 +66,7 @@ class LostSaves:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(old, version=old.version + 1, listed_in=self._era))
 
-    def hold_unlisted(self, *, are_current: bool) -> None:
+    def hold_unlisted(self, until: float, *, are_current: bool) -> None:
         """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
         for jobs in list(self._jobs.on_campus.values()):
             for family, old in filter(None, map(self._jobs.find, list(jobs))):
@@ -67,9 +74,32 @@ class LostSaves:
                 if is_old and self._is_unlisted(old) and not old.runner:
                     self._outbox.boundary()
                     self._jobs.put(family, old, _as_ended(old))
-        if are_current:  # a list from a disk may lack a job that had only just been saved
-            self._outbox.boundary()
-            self._outbox.skip(LISTED_COUNTER, self._era - self._outbox.last_issued(LISTED_COUNTER))
+        # A list from a disk may lack a job that had only just been saved.
+        counter, value = (LISTED_COUNTER, self._era) if are_current else (self._until, ceil(until * 1000))
+        self._outbox.boundary()
+        self._outbox.skip(counter, value - self._outbox.last_issued(counter))
+
+    @property
+    def _until(self) -> str:
+        return f"{LISTED_UNTIL_COUNTER}/{self._era}"
+
+    def _would_be_listed(self, save: CommittedSave) -> bool:
+        last = self._outbox.last_issued
+        return last(LISTED_COUNTER) == self._era or 0 < save.saved.at * 1000 <= last(self._until)
+
+    def _as_signed(self, job: JobId, save: CommittedSave) -> CommittedSave | None:
+        """A holder of 0.4.0 notes no platform, and a MAC of 0.5.0 does not spell it out."""
+        if self._signer.made_save(job, save := with_its_platform(save)):
+            return save
+        offered = {offer.platform for offer in self._directory.offers if offer.platform}
+        platforms = [
+            Platform(os, each.cpu, n + 1)
+            for each in offered
+            for os in (each.os, "")
+            for n in range(each.format)
+        ]
+        guesses = (replace(save, saved=replace(save.saved, platform=p)) for p in (ANYWHERE, *platforms))
+        return next((each for each in guesses if self._signer.made_save(job, each)), None)
 
     def _is_unlisted(self, record: JobRecord) -> bool:
         return record.state not in FINAL_STATES and record.listed_in < self._era
@@ -105,11 +135,10 @@ class LostSaves:
             self._outbox.boundary()  # it came from a label, which names no holders
             self._jobs.put(family, old, replace(old, version=old.version + 1, holders=names))
             return
-        if not old.may_have_lost(save.saved.checkpoint):
+        if not (old.may_have_lost(save.saved.checkpoint) and (signed := self._as_signed(job, save))):
             return
-        save = with_its_platform(save)
-        gaps = gaps_up_to(old, save.output, self._made)
-        if not self._signer.made_save(job, save) or any(g.after.length <= g.before.length for g in gaps):
+        save, gaps = signed, gaps_up_to(old, save.output, self._made)
+        if any(gap.after.length <= gap.before.length for gap in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names)
         if kept := save.needs:  # or the work that it saved may be past its old limits
@@ -117,7 +146,7 @@ class LostSaves:
             needs, time_limit = raised(old.needs, old.time_limit, limits)
             new = replace(new, needs=needs, time_limit=time_limit)
         read = submission.spec.read_jobs
-        if self._is_unlisted(old) and self._outbox.last_issued(LISTED_COUNTER) == self._era:
+        if self._is_unlisted(old) and self._would_be_listed(save):
             new = _as_ended(new)
         elif submission.has_read_lost_results(new):
             new = transitions.held(new, transitions.read_lost_results(read), code=Reason.LEDGER_RECOVERED)

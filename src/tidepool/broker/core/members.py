@@ -199,6 +199,8 @@ class Members:
             self._outbox.withdraw(Withdrawn.TOKEN, digest)
         if grant.role is Role.SITE and is_new:  # and its review waits for this controller
             self._outbox.withdraw(Withdrawn.TOKEN, f"{grant.campus}/{name}")
+        if grant.role is Role.HOST and is_new:  # and its jobs for this host, which may have their saves
+            self._outbox.withdraw(Withdrawn.TOKEN, f"{name} {grant.campus} {grant.lab}")
         self._use_up(digest)
         return member
 

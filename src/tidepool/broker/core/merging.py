@@ -33,10 +33,10 @@ from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.broker.core.stored_jobs import StoredJobs
 from tidepool.broker.signer import Signer
 from tidepool.model.ids import UserName
-from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.job import FINAL_STATES, Head, JobRecord, JobState, Stream
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle
-from tidepool.model.views import Member, Role
+from tidepool.model.views import InstanceView, Member, Role
 from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
 Writes: TypeAlias = dict[str, bytes | None]
@@ -70,6 +70,7 @@ class _Merger:
         self._our_jobs, self._their_jobs = StoredJobs(ours), StoredJobs(theirs)
         self._outcome = outcome
         self._removed_there = cache(self._their_jobs.removed_tasks)
+        self._unpacked: set[str] = set()
         self._floors = ours.floors()
         self._skipped = SkippedNumbers(ours)
         self._keys = {
@@ -93,6 +94,8 @@ class _Merger:
         yield from self._links_to_reruns(set(lost))
         for number in lost:
             yield from self._submission(number, self._their_jobs.rows(number))
+        for number in sorted(set(self._their_jobs.numbers()).difference(lost)):
+            yield from self._successes(number)
         for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):
             if self._skipped.has(WITHDRAWAL_COUNTER, withdrawal.number) and not self._is_of_a_server(
                 withdrawal
@@ -101,7 +104,6 @@ class _Merger:
 
     def _links_to_reruns(self, lost: set[int]) -> Iterator[Writes]:
         """A job that both ledgers knew lists the reruns that come back, since those stand for it."""
-        unpacked: set[str] = set()
         for number in self._their_jobs.that_may_have_reruns():
             theirs = self._their_jobs.submission(number)
             reruns = lost.intersection(theirs.reruns if theirs else ())
@@ -114,11 +116,52 @@ class _Merger:
             reruns = {each for each in reruns if taken.isdisjoint(self._their_jobs.tasks_not_failed(each))}
             removed = self._our_jobs.removed_tasks(number)  # a reader may have gone on without them
             reruns = {each for each in reruns if removed.isdisjoint(self._their_jobs.tasks(each))}
-            if (volume := self._our_jobs.volume_of_single(number)) and volume.key not in unpacked:
-                unpacked.add(volume.key)
-                yield {volume.key: None, **dict(rows_in(volume))}
+            yield self._unpack(number)
             linked = replace(ours, reruns=tuple(sorted(reruns.union(ours.reruns))))
             yield {Table.SUBMISSION.key(str(number)): _encode(linked)}
+
+    def _unpack(self, number: int) -> Writes:
+        volume = self._our_jobs.volume_of_single(number)
+        if not volume or volume.key in self._unpacked:
+            return {}
+        self._unpacked.add(volume.key)
+        return {volume.key: None, **dict(rows_in(volume))}
+
+    def _successes(self, number: int) -> Iterator[Writes]:
+        """Of jobs that both ledgers know, unless that would take back what this one has shown."""
+        volume = self._our_jobs.volume_of_single(number)
+        if (volume and volume.state in FINAL_STATES) or self._our_jobs.is_over(number):
+            return
+        ours, theirs = self._our_jobs.submission(number), self._their_jobs.submission(number)
+        if not (ours and theirs and (ours.user, ours.at) == (theirs.user, theirs.at)):
+            return
+        if ours.is_waiting or ours.gathered != theirs.gathered:  # it may not read the same here
+            return
+        records, rows = self._our_jobs.records(number), self._their_jobs.rows(number)
+        for task, later in self._their_jobs.records(number).items():
+            record = records.get(task)
+            state = record.state if record else None if task in records else ours.rest
+            if not (later and later.state is JobState.SUCCEEDED and state and state not in FINAL_STATES):
+                continue
+            history = rows.get(key := Table.HISTORY.key(later.id))
+            if record is None or self._leads_to(record, later, history):
+                version = max(later.version, record.version if record else self._floors.version) + 1
+                ended = replace(later, version=version, export=None)
+                yield self._unpack(number)
+                yield {Table.JOB.key(later.id): _encode(ended), key: history}
+
+    def _leads_to(self, record: JobRecord, later: JobRecord, history: bytes | None) -> bool:
+        """Whether its output so far is the start of the other's: one instance committed both."""
+        if all(record.output.head(each) in (Head(), later.output.head(each)) for each in Stream):
+            return True
+        if not (history and (saved := record.checkpoint)):
+            return False
+        ours = self._ours.row(Table.HISTORY, record.id, list[InstanceView]) or []
+        starts = [(each.epoch, each.host, each.started_at) for each in ours if each.epoch == saved.epoch]
+        return any(
+            (each.epoch, each.host, each.started_at) in starts and each.saved_checkpoint >= saved.number
+            for each in msgspec.msgpack.decode(history, type=list[InstanceView])
+        )
 
     def _as_reader(self, number: int, submission: Submission) -> tuple[Submission, bool]:
         """It waits again unless it would read what it did. Also whether part of an array has gone since."""

@@ -83,6 +83,7 @@ class Outbox:
         self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
         self.last_withdrawal = last_withdrawal_in(snapshot)
         self._has_skipped_withdrawals = False
+        self._is_unvouched = bool(snapshot.raw(Table.UNVOUCHED))
         self.witnesses: set[LinkId] = set()  # the controllers that keep them
         self.is_repeating = False
         # For a change that knows its answer in its first write, and that another leader may finish.
@@ -124,12 +125,24 @@ class Outbox:
         self._counters[counter] = self.last_issued(counter) + count
         self.put(Table.COUNTER.key(counter), self._counters[counter])
 
-    def skip_lost(self, counter: str) -> None:
+    def skip_lost(self, counter: str, *, may_return: bool = False) -> None:
         """Past the numbers that lost writes may have used, even if they skipped too."""
         before = self.last_issued(counter)
         self.skip(counter, LEAST_SKIP + int(self.stamp().mac, 16) % LEAST_SKIP)  # as random as the term
-        for key, row in self.skipped.widen(counter, before, self.last_issued(counter)).items():
+        note = self.skipped.add if may_return else self.skipped.widen
+        for key, row in note(counter, before, self.last_issued(counter)).items():
             self.put_encoded(key, row)
+
+    def note_unvouched(self) -> None:
+        """Ids skip only with the next job, since a ledger that has changed cannot give way."""
+        self._is_unvouched = True
+        self.put(Table.UNVOUCHED.key(ONLY), True)
+
+    def skip_if_unvouched(self, counter: str) -> None:
+        if self._is_unvouched:
+            self._is_unvouched = False
+            self.delete(Table.UNVOUCHED.key(ONLY))
+            self.skip_lost(counter, may_return=True)
 
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""

@@ -40,6 +40,7 @@ class Table(StrEnum):
     MERGED = "merged"  # a set-aside ledger's name, or the counter/number of what came back from one: True
     GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
     UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
+    UNVOUCHED = "unvouched"  # True, if every server has restarted since the last job was taken
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
     ISSUED = "issued"  # the hash of a user's token or a join token: Issued
@@ -98,6 +99,7 @@ class Review(Struct, frozen=True):
     has_new_token: bool = False  # the user admin has been given one
     lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
     lacks_lists: bool = False  # nor even those that it had written to its disk
+    listed_until: float = 0.0  # as in `SiteHello`, of any of them
 
 
 class Attendance(Struct, frozen=True):
@@ -115,6 +117,7 @@ class Doubt(Struct, frozen=True):
     review: Review | None = None
     # While it is unwitnessed:
     restarted: tuple[str, ...] = ()  # controllers that have started from their disks too
+    away: tuple[str, ...] = ()  # or have been stopped or paused, though they may have met hosts since
     missing_controllers: tuple[str, ...] = ()
     missing_hosts: int = 0
 

@@ -26,7 +26,6 @@ from tidepool.model.units import format_size
 
 UPLOAD_COUNTER = "upload"
 HOUR_COUNTER = "hour"
-SKIPPED_UNTIL_COUNTER = "skipped-until"  # the hour until which hosts keep the copies of skipped ids
 SERIES_COUNTER = "series"  # of receipts. It changes when a disk is lost that may have been alone with files.
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
@@ -90,16 +89,8 @@ class Storage:
         return self._jobs.was_removed(job) and self._is_own(SUBMISSION_COUNTER, int(submission_of(job)))
 
     def may_return(self, job: JobId) -> bool:
-        """Whether its copies are still kept for a broker that was given up."""
-        return self._keeps_skipped() and self._skipped.has(SUBMISSION_COUNTER, int(submission_of(job)))
-
-    def is_counting_down(self) -> bool:
-        """Not before it has taken a job. Counting is a change, after which it could not give way."""
-        latest = self._outbox.last_issued(SUBMISSION_COUNTER)
-        return self._keeps_skipped() and self._is_own(SUBMISSION_COUNTER, latest)
-
-    def _keeps_skipped(self) -> bool:
-        return self._outbox.last_issued(HOUR_COUNTER) < self._outbox.last_issued(SKIPPED_UNTIL_COUNTER)
+        """Whether its copies are kept for a ledger that may have issued its id."""
+        return self._skipped.has(SUBMISSION_COUNTER, int(submission_of(job)))
 
     def _is_own(self, counter: str, number: int) -> bool:
         """Files under a number that it skipped belong to a ledger which may yet come back."""

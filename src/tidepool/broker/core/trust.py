@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts import Accounts
 from tidepool.broker.core.control import Control
-from tidepool.broker.core.exports import WEEK_HOURS
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
@@ -26,7 +25,7 @@ from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdra
 from tidepool.broker.core.recovery import NUMBERS_PER_ERA, SEQUENCES_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.storage import HOUR_COUNTER, SERIES_COUNTER, SKIPPED_UNTIL_COUNTER, UPLOAD_COUNTER
+from tidepool.broker.core.storage import SERIES_COUNTER, UPLOAD_COUNTER
 from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
@@ -66,8 +65,7 @@ def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[
 def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str, bytes]:
     """Likewise, if brokers that were given up may have issued the next ones."""
     snapshot, skip = Snapshot(records), LEAST_SKIP + chance % LEAST_SKIP
-    until = (snapshot.row(Table.COUNTER, HOUR_COUNTER, int) or 0) + WEEK_HOURS
-    writes = {Table.COUNTER.key(SKIPPED_UNTIL_COUNTER): msgspec.msgpack.encode(until)}
+    writes = {}
     for counter in _COUNTERS:
         last = snapshot.row(Table.COUNTER, counter, int) or 0
         for key in (Table.COUNTER.key(counter), Table.SKIPPED.key(f"{counter}/{last + 1}")):
@@ -232,6 +230,8 @@ class LedgerTrust:
         doubt = self._outbox.doubt
         if doubt.unwitnessed and hello.is_new:
             doubt = replace(doubt, restarted=tuple(sorted({*doubt.restarted, name})))
+        if doubt.unwitnessed and hello.was_away:
+            doubt = replace(doubt, away=tuple(sorted({*doubt.away, name})))
         if doubt.review:
             review = _reviewed(doubt.review, name, stamp, has_all, hello)
             if name not in doubt.review.heard and (hello.lacks_list or not self._saw_the_end(review, stamp)):
@@ -374,7 +374,7 @@ class LedgerTrust:
 
     def _conclude(self, review: Review) -> None:
         if not review.lacks_lists:
-            self._lost_saves.hold_unlisted(are_current=not review.lacks_saves)
+            self._lost_saves.hold_unlisted(review.listed_until, are_current=not review.lacks_saves)
         if review.lacks_saves:
             self._unheard.hold_jobs()
         if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation
@@ -390,6 +390,8 @@ class LedgerTrust:
             and self._controllers.is_over(controllers, now)
             and (survivors or self._hosts.is_over(self._enrolled(Role.HOST), now))
         ):
+            if self._witnesses.has_served and not survivors.difference(doubt.away) and not self._outbox.halt:
+                self._outbox.note_unvouched()  # a rollback of every disk looks like a power cut
             return Doubt(copied=doubt.copied, review=doubt.review)
         return replace(doubt, missing_controllers=absent, missing_hosts=hosts)
 
@@ -427,6 +429,10 @@ class LedgerTrust:
                 self._members.replace_again(name)
             case Withdrawn.MEMBER:
                 self._members.revoke(name)
+            case Withdrawn.TOKEN if " " in name:
+                name, campus, lab = name.split()
+                if self._members.get(name) is None:
+                    self._members.add(Member(name, Role.HOST, campus, lab))
             case Withdrawn.TOKEN if "/" in name:
                 campus, _, name = name.partition("/")
                 if self._members.get(name) is None:
@@ -447,4 +453,5 @@ def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, hel
     if has_all and was_there:
         wants_admin = hello.was_away and (review.wants_admin or not review.is_covered)
         review = replace(review, is_covered=True, wants_admin=wants_admin)
-    return replace(review, heard=tuple(sorted({*review.heard, name})))
+    listed_until = max(review.listed_until, hello.listed_until)
+    return replace(review, heard=tuple(sorted({*review.heard, name})), listed_until=listed_until)

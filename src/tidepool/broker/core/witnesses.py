@@ -38,6 +38,10 @@ class Witnesses:
         self._recorded = dict(snapshot.rows(Table.ATTENDANCE, Attendance))
         self._low_since: dict[CampusName, float] = {}
 
+    @property
+    def has_served(self) -> bool:
+        return bool(self._recorded)
+
     def record(self, campuses: Iterable[CampusName]) -> None:
         """Of served campuses. An old ledger must not choose its own witnesses, so one in doubt notes none."""
         now = self._clock.now

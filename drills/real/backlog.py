@@ -1,0 +1,124 @@
+"""What a pool in use holds besides its running jobs, as far as its release can. All is one user's."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from drills.real.answers import WrongAnswer
+from drills.real.version import PATIENCE_SECONDS, Version
+
+DAILY_WRITES = "100MB"  # so few that a job which is left to the pool gets drafts
+_USER = "backlog"
+_FINISHED, _QUEUED = 66, 130  # the ledger packs like jobs by the 64
+_SMALL = ("--memory=64MB", "--disk=64MB")
+_DRAFTER = """
+import os, time
+print(os.urandom(8).hex(), flush=True)
+while True:
+    state = os.urandom(100_000)
+    time.sleep(0.2)
+"""
+
+
+class Backlog:
+    def __init__(self, folder: Path, old: Version, new: Version) -> None:
+        self._folder = folder / _USER
+        self._file = self._folder / "client.toml"
+        self._admins = old, new
+        self._old, self._new = old.for_user(self._file), new.for_user(self._file)
+        self._outputs: dict[str, str] = {}
+        self._drafter: tuple[str, str] | None = None
+
+    def lay_down(self, *gate: str, pause: int = 0) -> str:
+        """Queued jobs wait by the flags of `gate`, or behind each other's `pause`. Says what it made."""
+        self._folder.mkdir()
+        self._file.write_text(self._admins[0]("token", "user", _USER))
+        finished = self._submit_many(_FINISHED, (), 0)
+        for job in finished[-4:]:
+            self._old("wait", job)
+        made = [f"{_FINISHED} finished jobs", f"{_QUEUED} queued"]
+        if "rerun" in self._old("--help"):
+            self._rerun_a_failure()
+            made.append("a rerun")
+        if self._old.has_drafts:
+            self._start_drafter()
+            self._mend_sweep(gate)
+            made += ["a snapshot with a draft", "a mended sweep", "two readers"]
+        self._submit_many(_QUEUED, gate, pause)
+        return ", ".join(made)
+
+    def check(self) -> int:
+        """Returns how many jobs were right. It leaves none in the pool."""
+        self._file.write_text(self._admins[1]("token", "user", _USER))
+        with ThreadPoolExecutor(3) as threads:
+            list(threads.map(self._check_output, self._outputs))
+        if self._drafter:
+            job, output = self._drafter
+            self._await(self._new, job, "host")
+            self._new("save", job)
+            if self._new("logs", job) != output:
+                raise WrongAnswer(f"job {job}, which had a draft, started afresh")
+            self._new("cancel", job)
+        for job in sorted((each["id"] for each in self._new.json("status", "--all")), key=int, reverse=True):
+            self._new("remove", job)
+        return len(self._outputs) + bool(self._drafter)
+
+    def release(self) -> None:
+        self._file.write_text(self._admins[1]("token", "user", _USER))
+        for job in self._new.json("status", "--all", "--state", "held"):
+            self._new("release", job["id"])
+
+    def _check_output(self, job: str) -> None:
+        self._new("wait", job)
+        if (output := self._new("logs", job)) != self._outputs[job]:
+            raise WrongAnswer(f"job {job} printed {output!r}, and not {self._outputs[job]!r}")
+
+    def _submit(self, *arguments: str) -> str:
+        return self._old("submit", *_SMALL, *arguments).strip()
+
+    def _submit_many(self, count: int, gate: tuple[str, ...], pause: int) -> list[str]:
+        def submit(number: int) -> str:
+            job = self._submit(*gate, "--", "sh", "-c", f"sleep {pause}; echo {number}")
+            self._outputs[job] = f"{number}\n"
+            return job
+
+        with ThreadPoolExecutor(3) as threads:
+            return list(threads.map(submit, range(count)))
+
+    def _rerun_a_failure(self) -> None:
+        """It fails under the next id, and under no other."""
+        first = max(map(int, self._outputs)) + 1
+        failed = self._submit("--", "sh", "-c", f"[ $TIDEPOOL_JOB != {first} ] && echo again")
+        self._await(self._old, failed, "ended_at")
+        self._outputs[self._old("rerun", failed).strip()] = "again\n"
+
+    def _mend_sweep(self, gate: tuple[str, ...]) -> None:
+        """One reader is held by the row that failed, and the other comes after its rerun."""
+        (table := self._folder / "rows.csv").write_text("name\na\nb\nc\n")
+        for name, text in {"a": "1\n", "b": "", "c": "3\n"}.items():
+            (self._folder / name).write_text(text)
+        each = f"--input={self._folder}/{{name}}"
+        sweep = self._submit(f"--each={table}", each, "--result=out", "--", "sh", "-c", "grep . {name} >out")
+        reader = self._submit(*gate, f"--data=job:{sweep}", "--", "sh", "-c", f"cat /data/{sweep}/*/out")
+        for task in range(3):
+            self._await(self._old, f"{sweep}.{task}", "ended_at")
+        (self._folder / "b").write_text("2\n")
+        self._old("wait", self._old("rerun", sweep, each).strip())
+        self._outputs[reader] = "1\n2\n3\n"
+        self._outputs[self._submit(*gate, f"--input=job:{sweep}.1/out", "--", "cat", "out")] = "2\n"
+
+    def _start_drafter(self) -> None:
+        job = self._submit("--", "python3", "-c", _DRAFTER)
+        self._await(self._old, job, "started_at")
+        for _ in range(3):  # by which the pool learns what a checkpoint costs
+            time.sleep(1)
+            self._old("save", job)
+        self._await(self._old, job, "draft_age_seconds")
+        self._drafter = job, self._old("logs", job)
+
+    def _await(self, version: Version, job: str, field: str) -> None:
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not (view := version.json("status", job))[field]:
+            if time.monotonic() > deadline:
+                raise WrongAnswer(f"job {job} gets no {field}: {view['state']}, {view['reason']}")
+            time.sleep(1)
