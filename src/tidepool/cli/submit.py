@@ -85,7 +85,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--disk", type=SIZE, help="Default: 6GB.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")
 @click.option("--label", "--labels", "labels", multiple=True, help="Run only on hosts with this label.")
-@click.option("--campus", "--campuses", "campuses", multiple=True, help="Keep it and its data on these.")
+@click.option("--campus", "--campuses", "campuses", multiple=True, help="Use only these campuses' hosts.")
 @click.option("--architecture", type=architecture_name, metavar="NAME", help=f"Default: {HOST_ARCHITECTURE}.")
 @click.option("--time-limit", type=DURATION, help="Of running, over all its instances.")
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
