@@ -1,7 +1,6 @@
 """`snakemake --executor tidepool`. Snakemake finds this package by its name."""
 
 import os
-import shlex
 from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -96,13 +95,13 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
             raise WorkflowError(error.message) from None
 
     def get_snakefile(self) -> str:
-        return os.path.relpath(str(self.workflow.main_snakefile))
+        return os.path.relpath(str(self.workflow.main_snakefile), self.workflow.workdir_init)
 
     def get_python_executable(self) -> str:
         return f"python -P {WORK}/{PROGRAM}"
 
     def additional_general_args(self) -> str:
-        return "--directory ."  # the job starts where any `workdir` has led
+        return "--directory ."  # in place of the submitter's
 
     def run_jobs(self, jobs: list[Any]) -> None:
         """Snakemake's objects are touched only in its own threads, and ours do the uploads."""
@@ -155,7 +154,7 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         command = self.format_job_exec(job) + " --notemp" * (not files.dropped)
         spec: dict[str, Any] = {
             "name": " ".join([job.name, *(() if job.is_group() else job.wildcards)]),
-            "command": ("sh", "-c", f"cd ./{shlex.quote(files.working_folder)} && {command}"),
+            "command": ("sh", "-c", command),
             "results": files.outputs.patterns,
             "disk": disk,
             "env": {"XDG_CACHE_HOME": "/tmp/cache", **self._session.spec.env, **self.envvars()},

@@ -15,9 +15,10 @@ from snakemake_executor_plugin_tidepool.outputs import Outputs
 from snakemake_executor_plugin_tidepool.paths import absolute, is_in, outermost
 from snakemake_executor_plugin_tidepool.reads import SnakefileReads
 from snakemake_executor_plugin_tidepool.values import texts_of, values_of
-from tidepool.client import Code, TidepoolError
+from tidepool.client import Code, TidepoolError, sets
 
 MOST_OTHER_NAMES = 5_000  # in folders that nothing was seen to use
+SMALL_BYTES = 256 << 10
 _WORD = re.compile(r"""[^\s'"`;|&<>()=,]+""")
 _QUOTED = re.compile(r"""'([^']+)'|"([^"]+)\"""")
 _NEVER_LISTED = (".snakemake", "__pycache__", ".git")
@@ -37,22 +38,29 @@ class JobFiles:
         self, job: Any, sources: Iterable[str], reads: SnakefileReads, busy: set[Path], room: int
     ) -> None:
         members = members_of(job)
-        self._values = {in_job.identity(each): values_of(each) for each in members}
+        self._folders = (job.dag.workflow.workdir_init, os.getcwd())  # before and after any `workdir`
         products = [file for each in members for file in each.products() if file != os.devnull]
         self._made = made = absolute(products)
+        self._values = {in_job.identity(each): values_of(each, made) for each in members}
         inputs = (file for each in members for file in each.input if "sourcecache_entry" not in file.flags)
         declared = [str(file) for file in inputs if file != os.devnull and not is_in(file, made)]
         self._absolute = [str(file) for file in (*declared, *products) if os.path.isabs(file)]
         updated = absolute(file for file in products if "update" in file.flags and os.path.exists(file))
-        named = {path for each in members for path in _named_in(texts_of(each)) if not is_in(path, made)}
+        words = _words_in(text for each in members for text in texts_of(each))
+        self._outside = sorted(each for each in words if not _is_near(each) and os.path.isfile(each))
+        named = _named_by(words)
+        scripts = absolute(
+            os.path.join(str(each.rule.basedir), each.rule.script) for each in members if each.rule.script
+        )
+        named |= _named_within((named - absolute(declared)) | scripts | set(filter(_is_a_script, named)))
+        named = {path for path in named if not is_in(path, made)}
         shared = busy | {folder for path in absolute(declared) for folder in path.parents}
         others = absolute(filter(os.path.isfile, (*sources, *reads.files))) | _within(room, named - shared)
         self._sent = outermost(absolute(declared) | updated | {p for p in others if not is_in(p, made)})
         self._looked_for = absolute((*reads.names, *job.dag.workflow.checkpoints.created_output)) | named
         self._listed = absolute(tuple(reads.folders)) | set(filter(os.path.isdir, named))
         folders = (path.parent for path in (*self._sent, *made, *self._looked_for))
-        self.root = os.path.commonpath([os.getcwd(), *folders, *self._listed])
-        self.working_folder = self._name(".")
+        self.root = os.path.commonpath([*self._folders, *folders, *self._listed])
         # Snakemake waits here for every output of a single job, even one that it will then delete.
         may_drop = job.is_group() and not job.dag.workflow.storage_settings.notemp
         self.dropped = set(job.dag.get_unneeded_temp_files(job) if may_drop else ())
@@ -73,7 +81,8 @@ class JobFiles:
                 status = path.stat()
                 names.append((self._name(path) + "/" * path.is_dir(), status.st_size, status.st_mtime))
                 unlisted += [self._name(path)] * (path.is_dir() and path not in listed)
-        plan = {"jobs": self._values, "root": self.root, "folder": os.getcwd()}
+        plan = {"jobs": self._values, "root": self.root, "folder": os.getcwd(), "outside": self._outside}
+        plan |= {"folders": list(map(self._name, self._folders)), "sets": Path(sets.__file__).read_text()}
         return {
             in_job.PROGRAM: Path(in_job.__file__).read_bytes(),
             in_job.PLAN: pickle.dumps(plan | {"names": names, "unlisted": unlisted}),
@@ -105,11 +114,38 @@ class JobFiles:
         return os.path.relpath(path, self.root)
 
 
-def _named_in(texts: Iterable[str]) -> set[Path]:
+def _words_in(texts: Iterable[str]) -> set[str]:
     words = set[str]()
     for text in texts:
         words.update((text, *_WORD.findall(text), *map("".join, _QUOTED.findall(text))))
-    near = [w for w in words if w and "\0" not in w and (w[0] != "/" or w.startswith(f"{os.getcwd()}/"))]
+    return {each for each in words if each and "\0" not in each}
+
+
+def _is_near(word: str) -> bool:
+    return word[0] != "/" or word.startswith(f"{os.getcwd()}/")
+
+
+def _is_a_script(path: Path) -> bool:
+    return path.suffix.lower() in (".py", ".r", ".sh", ".pl", ".jl") or os.access(path, os.X_OK)
+
+
+def _is_small(path: str | Path) -> bool:
+    return os.path.isfile(path) and os.path.getsize(path) <= SMALL_BYTES and os.access(path, os.R_OK)
+
+
+def _named_within(scripts: set[Path]) -> set[Path]:
+    """The small files that those name, such as settings, without which a program may go on in silence."""
+    found = sorted(filter(_is_small, scripts))
+    for script in found:
+        if script in scripts or _is_a_script(script):
+            words = list(filter(_is_near, _words_in(os.fsdecode(script.read_bytes()).splitlines())))
+            paths = filter(_is_small, (*words, *(os.path.join(script.parent, each) for each in words)))
+            found += sorted(absolute(paths).difference(found))
+    return set(found)
+
+
+def _named_by(words: set[str]) -> set[Path]:
+    near = list(filter(_is_near, words))
     matches = (path for word in near if re.search(r"\w", word) for path in glob.glob(word))
     paths = absolute(each for each in (*near, *matches) if os.path.isfile(each) or os.path.isdir(each))
     return {path for path in paths if not Path.cwd().is_relative_to(path) and ".snakemake" not in path.parts}

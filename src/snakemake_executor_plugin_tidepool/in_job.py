@@ -4,6 +4,7 @@ A job evaluates the Snakefile again, with other variables, another order of name
 it may come to other values. This file travels alone, and imports nothing of Tidepool's.
 """
 
+import io
 import json
 import os
 import pickle
@@ -13,10 +14,12 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
+from stat import S_IRUSR
 from types import FunctionType
 from typing import Any, NamedTuple
 
 PROGRAM, PLAN, CHANGES = ".tidepool-snakemake.py", ".tidepool-plan", ".tidepool-changes"
+SNAKEFILE = ""  # among the names of modules
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
 
 
@@ -57,9 +60,26 @@ def fixed_facts(job: Any) -> dict[str, object]:
     }
 
 
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, pickled: bytes, scope: dict[str, Any], sets: dict[str, Any]) -> None:
+        super().__init__(io.BytesIO(pickled))
+        self._scope, self._sets = scope, sets
+
+    def persistent_load(self, name: object) -> object:
+        """A class of the Snakefile's, or a set."""
+        return self._scope[name] if isinstance(name, str) else name
+
+    def find_class(self, module: str, name: str) -> Any:
+        return self._sets[name] if module == self._sets["NAME_AT_HOME"] else super().find_class(module, name)
+
+
 class _Submitter:
     def __init__(self, plan: dict[str, Any], root: str) -> None:
         self._jobs, self._root = plan["jobs"], root
+        self._outside: list[str] = plan["outside"]
+        self._scope: dict[str, Any] = {}
+        self._sets: dict[str, Any] = {}
+        exec(plan["sets"], self._sets)
         self._theirs, self._ours = plan["root"], root
         if self._theirs == "/":  # or every path would seem to be the workflow's
             self._theirs, self._ours = plan["folder"], root + plan["folder"]
@@ -81,11 +101,12 @@ class _Submitter:
             names = self._settled(list(map(str, own)), names)
             _fill(own, [known.get(name) or IOFile(name, rule=job.rule) for name in names], places)
         scope = (body := job.rule.run_func).__globals__
-        for name, pickled in told["globals"].items():
-            scope[name] = self._loaded(scope.get(name), pickled)
-        for (module, name), pickled in told["attributes"].items():
-            if pickled is not None and (owner := sys.modules.get(module)):
-                setattr(owner, name, self._loaded(getattr(owner, name, None), pickled))
+        self._scope = scope
+        for module, variables in told["variables"].items():
+            mine = scope if module == SNAKEFILE else getattr(sys.modules.get(module), "__dict__", {})
+            mine |= {name: self._loaded(mine.get(name), pickled) for name, pickled in variables.items()}
+        if job.threads == told["threads"]:
+            job._resources = type(job.resources)(fromdict=dict(job.resources.items()) | told["resources"])
         job._params = None  # they may follow from all those
         values, places = told["params"]
         if job.threads != told["threads"]:
@@ -97,9 +118,19 @@ class _Submitter:
             scope = scope | {"shell": partial(shell, command)}  # which looks at its caller's frame
             job.rule.shellcmd = command
             job.rule.run_func = FunctionType(body.__code__, scope, argdefs=body.__defaults__)
+        for path in self._outside:
+            if (
+                ours := self._settled(None, path)
+            ) in f"{job.shellcmd} {list(job.params)}" and not os.path.exists(ours):
+                raise WorkflowError(
+                    f"The rule {job.rule.name} names {path}, which its job does not have. "
+                    "Name it by a relative path, which may be a link."
+                )
 
     def _loaded(self, own: object, pickled: bytes | None) -> object:
-        return own if pickled is None else self._settled(own, pickle.loads(pickled))
+        if pickled is None:
+            return own
+        return self._settled(own, _Unpickler(pickled, self._scope, self._sets).load())
 
     def _settled(self, own: Any, theirs: Any) -> Any:
         """The submitter's value, but for absolute paths, which each machine knows best itself."""
@@ -109,9 +140,13 @@ class _Submitter:
             if isinstance(own, str | PurePath):
                 return own if str(own) == str(theirs) else type(theirs)(self._with_own_paths(str(own), moved))
             return type(theirs)(moved)
-        if type(theirs) in (list, tuple):
+        if type(theirs) in (list, tuple) or (isinstance(theirs, tuple) and hasattr(theirs, "_make")):
             pairs = chain(own if isinstance(own, list | tuple) else (), repeat(None))
-            return type(theirs)(map(self._settled, pairs, theirs))
+            return getattr(theirs, "_make", type(theirs))(map(self._settled, pairs, theirs))
+        if self._scope.get(type(theirs).__name__) is type(theirs):
+            for name, value in getattr(theirs, "__dict__", {}).items():
+                if isinstance(value, str | PurePath):
+                    vars(theirs)[name] = self._settled(None, value)
         if isinstance(theirs, dict):
             for key, value in theirs.items():
                 theirs[key] = self._settled(own.get(key) if isinstance(own, dict) else None, value)
@@ -149,10 +184,24 @@ def _make_placeholders(root: str, names: list[tuple[str, int, float]], unlisted:
         os.chmod(os.path.join(root, name), 0o300)
 
 
+def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], after: dict[str, Seen]) -> None:
+    """A placeholder cannot be read, but it can be linked, moved or made readable, and it holds only zeros."""
+    made = ((name, before.get(os.path.join(root, name), Seen())) for name in names)
+    blank = {(each.inode, each.size): name for name, each in made if each.size and not each.mode & S_IRUSR}
+    for path, now in after.items():
+        if name := blank.get((now.inode, now.size)):
+            is_taken = (
+                not os.lstat(path).st_blocks if now.mode & S_IRUSR else path != os.path.join(root, name)
+            )
+            if is_taken:
+                sys.exit(f"The job used {name}, which was not sent. Declare it as an input.")
+
+
 def main() -> None:
     """It stands in for `python`, so its arguments begin with `-m snakemake`."""
     from snakemake import cli
     from snakemake.executors.local import Executor
+    from snakemake.workflow import Workflow
 
     root, arguments = os.path.dirname(program := os.path.abspath(sys.argv[0])), sys.argv[3:]
     plan = pickle.loads(Path(root, PLAN).read_bytes())
@@ -164,6 +213,10 @@ def main() -> None:
 
     Executor.run_single_job = run_as_told
     Executor.get_python_executable = lambda _: f"{sys.executable} -P {program}"
+    for folder in (folders := [os.path.join(root, name) for name in plan["folders"]]):
+        os.makedirs(folder, exist_ok=True)
+    os.chdir(folders[0])
+    Workflow.workdir = lambda *_: os.chdir(folders[-1])  # the Snakefile may name it by the submitter's path
     sys.argv[1:] = arguments
     if (changes := Path(root, CHANGES)).exists():  # Snakemake has started this copy, for one rule of a group
         cli.main()
@@ -179,6 +232,7 @@ def main() -> None:
             for path, _ in before.items() ^ after.items()
         }
         changes.write_text(json.dumps(is_in_place))
+        _require_none_taken(root, [name for name, *_ in plan["names"]], before, after)
 
 
 if __name__ == "__main__":

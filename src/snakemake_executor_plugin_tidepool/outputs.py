@@ -55,7 +55,8 @@ class Outputs:
         """With the declared files come what the job changed in `updated` ones, or made behind a link."""
         came = {self._root / os.path.relpath(path, aside): each for path, each in survey(str(aside)).items()}
         updated = declared & self._updated.keys()
-        placed = (declared - updated) & came.keys()
+        added_to = set(filter(Path.is_dir, self._logs))  # Snakemake does not empty a folder of logs
+        placed = (declared - updated - added_to) & came.keys()
         for path in changed:
             if is_in(path, updated):
                 self._require_as_sent(path)

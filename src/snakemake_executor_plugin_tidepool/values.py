@@ -4,45 +4,92 @@ import inspect
 import io
 import pickle
 import re
+import sys
 import sysconfig
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from functools import cache
+from itertools import chain, repeat
 from pathlib import Path, PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from snakemake_executor_plugin_tidepool.in_job import fixed_facts
+from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, fixed_facts
+from snakemake_executor_plugin_tidepool.paths import is_in
+from tidepool.client import sets
 
 _OF_THE_HOST = {"threads", "resources"}
+_RESOURCES_OF_THE_HOST = {"tmpdir", "_cores", "_nodes"}
+_INSTALLED = tuple(f"{folder}/" for folder in sysconfig.get_paths().values())
+_WRAPPERS: tuple[Any, ...] = (FunctionType, staticmethod, classmethod, type(cache(print)))
 
 
-def values_of(job: Any) -> dict[str, Any]:
+def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
+    """What follows from a file that is still to be `made`, as in a group, is left to the job."""
     scope = job.rule.run_func.__globals__
-    functions = [each.__code__ for each in job.rule.params if isinstance(each, FunctionType)]
-    words = {name for word in _words_in_code(job, *functions) for name in re.findall(r"\w+", word)}
-    names, params = words & scope.keys(), list(map(_pickled, job.params))
+    variables: dict[str, dict[str, bytes]] = {}
+    for own, name in _variables_of(job):
+        if not callable(own[name]) and (pickled := _pickled(own[name], scope)):
+            variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = pickled
+    is_early = any(is_in(file, made) for file in job.input)
+    params = [
+        None if is_early and callable(given) else _pickled(value, scope)
+        for value, given in zip(job.params, chain(job.rule.params, repeat(None)), strict=False)
+    ]
     files = {"input": job.input, "output": job.output, "log": job.log}
+    resources = {
+        name: each
+        for name, each in job.resources.items()
+        if name not in _RESOURCES_OF_THE_HOST and type(each) in (int, float, str)
+        if not is_early or (name in job.rule.resources and not job.rule.resources[name].is_evaluable())
+    }
     return {
         **{kind: (list(map(str, each)), dict(each._get_names())) for kind, each in files.items()},
         "facts": fixed_facts(job),
         "params": (params, dict(job.params._get_names())),
-        "globals": {name: _pickled(scope[name]) for name in names if not callable(scope[name])},
-        "attributes": dict(_attributes((scope[name] for name in names), words)),
+        "variables": variables,
+        "resources": resources,
         "threads": job.threads,
         "threaded": [at for at, given in enumerate(job.rule.params) if _asks_the_host(given)],
         "command": job.rule.shellcmd and str(job.rule.shellcmd),
     }
 
 
-def _attributes(values: Iterable[object], words: set[str]) -> Iterator[tuple[tuple[str, str], bytes | None]]:
-    """What the rule names in the workflow's own modules."""
-    for module in values:
-        file = Path(getattr(module, "__file__", None) or "/") if isinstance(module, ModuleType) else Path("/")
-        if file.suffix == ".py" and not any(
-            file.is_relative_to(each) for each in sysconfig.get_paths().values()
-        ):
-            for name in words & vars(module).keys():
-                if not callable(value := getattr(module, name)):
-                    yield (vars(module)["__name__"], name), _pickled(value)
+def _variables_of(job: Any) -> Iterator[tuple[dict[str, Any], str]]:
+    """Those that the rule's code may name, in the Snakefile and in the workflow's own modules."""
+    scope = job.rule.run_func.__globals__
+    scopes, words, seen = {id(scope): scope}, set[str](), set[tuple[int, str]]()
+    reached = [job.rule.run_func, *job.rule.params]
+    while reached:
+        for value in reached:
+            if isinstance(value, ModuleType) and _is_own(vars(value)):
+                scopes[id(vars(value))] = vars(value)
+            for function in _functions_in(value):
+                if function.__globals__ is scope or _is_own(function.__globals__):
+                    scopes[id(function.__globals__)] = function.__globals__
+                    words.update(re.findall(r"\w+", " ".join(_words_in(function.__code__, {}))))
+        new = {
+            (key, name) for key, own in scopes.items() for name in words & own.keys() if name[:2] != "__"
+        } - seen
+        seen |= new
+        reached = [scopes[key][name] for key, name in new]
+    return ((scopes[key], name) for key, name in seen)
+
+
+def _functions_in(value: object) -> Iterator[FunctionType]:
+    """It, what it wraps, or its methods."""
+    kinds = (value if isinstance(value, type) else type(value)).__mro__
+    for each in (value, *(each for kind in kinds for each in vars(kind).values())):
+        if isinstance(each, property):
+            each = each.fget
+        if isinstance(each, FunctionType):
+            yield each
+        if isinstance(each, _WRAPPERS) and isinstance(inner := inspect.unwrap(each), FunctionType):
+            yield inner
+
+
+def _is_own(module: dict[str, Any]) -> bool:
+    file = module.get("__file__")
+    return isinstance(file, str) and file.endswith(".py") and not file.startswith(_INSTALLED)
 
 
 def texts_of(job: Any) -> Iterator[str]:
@@ -50,7 +97,7 @@ def texts_of(job: Any) -> Iterator[str]:
     yield from _texts_in(job.params)
     if job.is_run:
         scope = job.rule.run_func.__globals__
-        for word in _words_in_code(job):
+        for word in _words_in(job.rule.run_func.__code__, scope):
             yield from (word, f"{word}.py")
             if isinstance(scope.get(word), str | PurePath):
                 yield str(scope[word])
@@ -66,9 +113,9 @@ def _texts_in(value: object) -> Iterator[str]:
             yield from _texts_in(each)
 
 
-def _words_in_code(job: Any, *others: CodeType) -> Iterator[str]:
-    """The names and texts in the rule's body, and in those of the Snakefile's functions that it names."""
-    scope, codes = job.rule.run_func.__globals__, [job.rule.run_func.__code__, *others]
+def _words_in(body: CodeType, scope: dict[str, Any]) -> Iterator[str]:
+    """The names and texts in it, and in the functions of that scope which it names."""
+    codes = [body]
     for code in codes:
         for each in (*code.co_names, *code.co_consts):
             if isinstance(each, str):
@@ -83,20 +130,37 @@ def _asks_the_host(given: object) -> bool:
     return callable(given) and not _OF_THE_HOST.isdisjoint(inspect.signature(given).parameters)
 
 
-def _pickled(value: object) -> bytes | None:
+def _pickled(value: object, scope: dict[str, Any]) -> bytes | None:
     """None for code, open files and Snakemake's own state, which the job makes for itself."""
     try:
-        _Pickler(file := io.BytesIO()).dump(value)
+        _Pickler(file := io.BytesIO(), scope).dump(value)
     except (pickle.PicklingError, TypeError, AttributeError):
         return None
     return file.getvalue()
 
 
+def _is_the_snakefiles(kind: type) -> bool:
+    """No module has it, so it goes by its name."""
+    return getattr(sys.modules.get(kind.__module__), kind.__name__, None) is not kind
+
+
 class _Pickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO, scope: dict[str, Any]) -> None:
+        super().__init__(file)
+        self._sets: dict[int, sets.InOrder] = {}
+        kinds = ((name, each) for name, each in scope.items() if isinstance(each, type))
+        self._classes = {id(each): name for name, each in kinds if _is_the_snakefiles(each)}
+
+    def persistent_id(self, value: object) -> object:
+        return self._classes.get(id(value)) or sets.stand_in(value, self._sets)
+
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, Path):  # whose module differs between versions of Python
             return eval, (f"__import__('pathlib').Path({str(value)!r})",)
-        if type(value).__module__.startswith("snakemake") and not isinstance(value, list):
+        is_snakemakes = (
+            type(value).__module__.startswith("snakemake") and id(type(value)) not in self._classes
+        )
+        if is_snakemakes and not isinstance(value, list):
             if isinstance(value, str):
                 return str, ("".join(value),)
             raise pickle.PicklingError

@@ -361,3 +361,39 @@ def test_a_call_has_the_state_that_no_variable_holds(python, tmp_path):
     (tmp_path / "main.py").write_text(HIDING % STATES)
     (script := python("main.py")).communicate()
     assert script.returncode == 0
+
+
+ROD = b"""
+import numpy, pathlib
+DATA, GENES = pathlib.Path(__file__).parent / "data", set("abcdefghij")
+grid = numpy.zeros(4)
+inner = grid[1:-1]
+def seen(given):
+    grid[:] = 2
+    return inner.tolist(), list(GENES), list(given), [each.name for each in DATA.glob("*")]
+"""
+AT_HOME = """
+import glob, os, sys, warnings, pytest, numpy, rod
+from strict import LIMIT
+from tidepool.client import Executor
+given, data = frozenset("klmnopqrst"), os.path.abspath("data")
+with Executor(inputs=["data", *glob.glob(os.path.dirname(numpy.__file__) + "*")]) as pool:
+    assert pool.submit(rod.seen, given).result() == rod.seen(given)
+    assert pool.submit(lambda: [each[0] for each in warnings.filters if each[2] is BytesWarning]).result()
+    warnings.simplefilter("error", UserWarning)
+    assert isinstance(pool.submit(warnings.warn, "late").exception(), UserWarning)
+    assert "The job has no" in str(pool.submit(glob.glob, data + "/*").exception())
+    import style
+    assert "style.json" in str(pool.submit(abs, 1).exception())
+"""
+
+
+def test_a_call_has_the_orders_views_places_and_settings_of_home_or_fails(python, tmp_path):
+    strict = b"import warnings\nwarnings.simplefilter('error', BytesWarning)\nLIMIT = 1"
+    style = b"import json\nfrom os import environ\nenviron.update(json.load(open('style.json')))"
+    write(
+        tmp_path, {"rod.py": ROD, "strict.py": strict, "style.py": style, "style.json": b"{}", "data/a": b""}
+    )
+    (tmp_path / "main.py").write_text(AT_HOME)
+    (script := python("main.py")).communicate()
+    assert script.returncode == 0

@@ -325,15 +325,73 @@ def test_no_value_falls_back_to_its_default_in_the_job(both_ways, monkeypatch):
     both_ways({"Snakefile": FROM_THE_ENVIRONMENT, "settings.py": settings})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="5606: a refused read goes unnoticed")
-def test_a_tool_does_not_go_on_without_settings_that_were_not_sent(snakemake, tmp_path):
-    rule = b'rule a:\n output: "o"\n shell: "sh tool >o"'
-    write(tmp_path, {"Snakefile": rule, "tool": b"cat own.ini || echo default", "own.ini": b"own"})
+UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="5606: a refused read goes unnoticed")
+
+
+@pytest.mark.parametrize("name", [b"own.ini", pytest.param(b"own.$(echo ini)", marks=UNNAMED)])
+def test_a_tool_does_not_go_on_without_settings_that_were_not_sent(snakemake, tmp_path, name):
+    rule, tool = b'rule a:\n output: "o"\n shell: "sh tool >o"', b"cat %s || echo default" % name
+    write(tmp_path, {"Snakefile": rule, "tool": tool, "own.ini": b"own"})
     (process := snakemake(tmp_path)).communicate(timeout=240)
     assert process.returncode or (tmp_path / "o").read_text() == "own"
 
 
 def test_a_file_is_not_sent_for_having_a_namesake_in_the_software(snakemake, tmp_path):
     rule = b'rule a:\n output: "o"\n shell: "sh tool >o"'
-    write(tmp_path, {"Snakefile": rule, "tool": b"test ! -r RECORD", "RECORD": b"private"})
+    write(tmp_path, {"Snakefile": rule, "tool": b"test ! -r REC$(echo ORD)", "RECORD": b"private"})
     ends(snakemake(tmp_path))
+
+
+OWN_CODE = b"""
+from collections import namedtuple
+from helpers import cut
+Sample = namedtuple("Sample", "name path")
+NAMES = set("abcdefgh")
+SAMPLES = [Sample(name, f"data/{name}") for name in NAMES]
+rule last:
+    input: "mid"
+    output: "out"
+    params: lines=lambda wildcards, input: len(open(input[0]).readlines())
+    log: "runs"
+    resources: chunk=int(os.environ.get("CUT", 1))
+    group: "g"
+    shell: "echo '{params.lines}' {resources.chunk} >{output}; mkdir -p {log}; echo new >{log}/new"
+rule first:
+    input: "table"
+    output: "mid"
+    group: "g"
+    shell: "cp {input} {output}"
+rule table:
+    input: [each.path for each in SAMPLES]
+    output: "table"
+    run:
+        rows = [f"{a.name} {b} {open(f).read()} {cut()}\\n" for a, b, f in zip(SAMPLES, NAMES, input)]
+        open(output[0], "w").writelines(sorted(rows))
+"""
+
+
+def test_a_workflows_own_classes_sets_modules_and_logs_are_as_at_home(both_ways, monkeypatch):
+    monkeypatch.setenv("CUT", "9")
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    helpers = b"import os\nCUT = os.environ.get('CUT')\ndef cut(): return CUT"
+    files = {f"data/{name}": name.encode() for name in "abcdefgh"}
+    both_ways(files | {"Snakefile": OWN_CODE, "helpers.py": helpers, "runs/old": b"precious"})
+
+
+def test_files_are_read_where_snakemake_starts_and_written_where_workdir_leads(both_ways):
+    rule = b'rule a:\n output: "o"\n shell: "echo {config[to]} >o"'
+    both_ways({"Snakefile": b'configfile: "c.yaml"\nworkdir: config["to"]\n' + rule, "c.yaml": b"to: run1"})
+
+
+@pytest.mark.parametrize(
+    ("command", "why"),
+    [
+        ("ln $(echo i)mage o", "used image, which was not sent"),
+        ("if test -s %s/mask; then echo masked; fi >o", "mask, which its job does not have"),
+    ],
+)
+def test_a_job_fails_if_it_takes_or_names_a_file_that_it_lacks(snakemake, tmp_path, command, why):
+    rule = f'rule a:\n output: "o"\n shell: "{command.replace("%s", str(tmp_path))}"'
+    write(tmp_path, {"project/Snakefile": rule.encode(), "project/image": b"cat", "mask": b"2"})
+    assert why in ends(snakemake(tmp_path / "project"), 1)
+    assert not (tmp_path / "project" / "o").exists()

@@ -122,6 +122,7 @@ def test_python_waits_for_any_of_many_and_reads_single_results(client, monkeypat
     held, tasks = client.submit(JobSpec(("true",), after=(cancelled,))), [f"{array}.{n}" for n in range(3)]
     assert [view.id for view in client.wait_any([held, cancelled], timeout=0)] == [cancelled]
     views = list(client.as_completed([array, *tasks], timeout=120))
+    assert [view.id for view in client.as_completed(tasks[0])] == [tasks[0]]
     assert sorted(view.id for view in views) == [array, *tasks]
     assert client.read(tasks[2], "last") == (bytes(1 << 20) + b"2\n").ljust(2 << 20, b"\0")
     for job, cause in ((tasks[0], "no file 'absent'"), (cancelled, "did not succeed"), (array, "an array")):

@@ -169,3 +169,8 @@ def test_a_script_takes_the_files_that_it_names_and_what_needs_a_cluster_is_name
     assert job.inputs == ("./source", "./fit.py", "./data", "./seed1.txt")
     assert (job.env["SLURM_SUBMIT_DIR"], job.memory) == ("/work", None)
     assert named == [2, 4, 5, 6, 7, 10, 11, 12]
+
+
+def test_each_task_has_a_whole_number_of_its_own_as_its_id(convert):
+    jobs, _ = convert("#!/bin/sh\n#SBATCH --array=1-3\necho $SLURM_JOB_ID\n")
+    assert len(set(map(int, printed(jobs)))) == 3

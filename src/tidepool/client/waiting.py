@@ -20,7 +20,7 @@ PAUSE_SECONDS = (0.05, 2.0)  # between looks. It grows while nothing ends.
 class Waiting:
     def __init__(self, call: Caller, jobs: Iterable[JobId], timeout: float) -> None:
         self._call, self._deadline = call, time.monotonic() + timeout
-        self._left = dict.fromkeys(jobs)
+        self._left = dict.fromkeys([jobs] if isinstance(jobs, str) else jobs)  # and not its digits
         for job in self._left:
             check_job_id(job)
 

@@ -15,6 +15,9 @@ from tidepool.model.units import exact_size, parse_size
 _TASK = "SLURM_ARRAY_TASK_ID"
 _IDS = dict.fromkeys(("SLURM_JOB_ID", "SLURM_JOBID"), "$TIDEPOOL_JOB")
 _IDS["SLURM_ARRAY_JOB_ID"] = "${TIDEPOOL_JOB%.*}"
+# Scripts take each task's own id for a seed, so it is a whole number of 31 bits.
+_TASKS_ID = "$(((${TIDEPOOL_JOB%.*} * 1000003 + TIDEPOOL_TASK) % 2147483647))"
+_IDS_IN_AN_ARRAY = dict.fromkeys(("SLURM_JOB_ID", "SLURM_JOBID"), _TASKS_ID)
 # From these and the job's id, MPI and its like conclude that Slurm has started their processes.
 _SIGNS_OF_SRUN = ("SLURM_NTASKS",)
 _SHORT = {"J": "job-name", "t": "time", "c": "cpus-per-task", "n": "ntasks", "N": "nodes", "a": "array"}
@@ -57,7 +60,8 @@ def convert(conversion: Conversion) -> None:
     named.update(name for name in known if name not in _SIGNS_OF_SRUN)  # programs read them too
     named.update(["SLURM_ARRAY_JOB_ID"] * ("SLURM_ARRAY_TASK_COUNT" in known))
     script.env |= {name: value for name, value in known.items() if name in named}
-    if computed := script.computed | {name: value for name, value in _IDS.items() if name in named}:
+    ids = _IDS | (_IDS_IN_AN_ARRAY if "SLURM_ARRAY_TASK_COUNT" in known else {})
+    if computed := script.computed | {name: value for name, value in ids.items() if name in named}:
         command = ["sh", "-c", " ".join([*map("=".join, computed.items()), "exec", shlex.join(command)])]
     inputs = [conversion.path.name]
     for number, line in body:

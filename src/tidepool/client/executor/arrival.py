@@ -16,11 +16,13 @@ from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.machinery import ModuleSpec
 from importlib.util import find_spec
+from pathlib import PurePath
 from types import MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 _NAME_AT_HOME = "tidepool.client.executor.arrival"
 REGISTERED = "_abc_impl"  # in the state of an abstract class, its virtual subclasses
+_SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _USES = """call getitem setitem iter len bool contains eq lt gt le ge str format int float index fspath enter
 add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck"""
 
@@ -38,6 +40,7 @@ class Parcel(NamedTuple):
     imported: dict[str, dict[str, bytes]]  # those that the caller has imported, with their small values
     states: bytes  # a pickle for each module and class
     value: bytes
+    home: str  # the caller's folder, for which the job's stands
 
 
 class Lacking(ImportError):
@@ -68,7 +71,9 @@ class _Unpickler(pickle.Unpickler):
         super().__init__(file)
         self._states = states
 
-    def persistent_load(self, place: tuple[Any, Any]) -> Any:
+    def persistent_load(self, place: Any) -> Any:
+        if isinstance(place, set | frozenset):
+            return place
         if isinstance(place[0], int):
             return self._states[place[0]][place[1]]
         return attribute_of(*place) if find_spec(place[0]) else float(place[1])
@@ -76,6 +81,8 @@ class _Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         if module == _NAME_AT_HOME:
             return globals()[name]
+        if module == (sets := import_module("_tidepool_sets")).NAME_AT_HOME:
+            return getattr(sets, name)
         return _if_possible(functools.partial(super().find_class, module, name))
 
 
@@ -164,12 +171,39 @@ class Modules:
     def __init__(self) -> None:
         self._sources: dict[str, Source] = {}
         self._imported: dict[str, dict[str, bytes]] = {}
+        self._home = self._here = os.getcwd()
         sys.meta_path.insert(0, self)
+        sys.addaudithook(self._on_event)
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """A search of a folder that only the caller has would find nothing, and raise nothing."""
+        if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
+            path, home = PurePath(arguments[0]), PurePath(self._home)
+            top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
+            is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
+            if path.is_relative_to(home) and home.name and not is_here:
+                raise Lacking(f"The job has no {path}. Put it in `inputs`, and name it by a relative path.")
+
+    def _moved(self, path: str) -> str:
+        is_at_home = PurePath(path).is_relative_to(self._home)
+        return str(self._here / PurePath(path).relative_to(self._home)) if is_at_home else path
+
+    def _keep_own_paths(self, owner: object, values: dict[str, object]) -> None:
+        """Those that a module has worked out from its own place."""
+        for name, own in vars(owner).items():
+            theirs = values.get(name)
+            if (
+                isinstance(theirs, str | PurePath)
+                and type(own) is type(theirs)
+                and str(own) == self._moved(str(theirs))
+            ):
+                values[name] = own
 
     def unpack(self, packed: bytes, earlier: list[dict[int, Any]]) -> Any:
         """`earlier` has the objects in the states of the call's other parcels, and gets this one's."""
         parcel: Parcel = loads(packed)
         _Loading.is_on = False  # the call before may have failed within an optional value
+        self._home = parcel.home
         self._sources |= parcel.sources
         self._imported |= parcel.imported
         for name in parcel.imported:
@@ -181,6 +215,7 @@ class Modules:
                 state = states.load()
             finally:
                 _Loading.is_on = False
+            self._keep_own_paths(*state[:2])
             _set_state(*state)
         earlier.append(states.memo.copy())
         values = _Unpickler(io.BytesIO(parcel.value), earlier)
@@ -191,7 +226,8 @@ class Modules:
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
             return None
-        spec = ModuleSpec(name, self, origin=self._sources[name].file)  # type: ignore[arg-type]
+        file = self._sources[name].file
+        spec = ModuleSpec(name, self, origin=file and self._moved(file))  # type: ignore[arg-type]
         spec.has_location = bool(spec.origin)
         if self._sources[name].is_package:  # its compiled parts may be among the job's inputs
             spec.submodule_search_locations = [os.path.abspath(name.replace(".", "/"))]
@@ -227,8 +263,7 @@ class Modules:
                 self._run(ast.copy_location(ast.Import([alias]), statement), module, flags)
             return None
         acted_on = scope.get(_subject_of(statement))
-        is_a_setting = isinstance(acted_on, ModuleType) and acted_on.__name__ not in self._sources
-        if is_a_setting and not isinstance(error, Lacking):  # no state would bring what it sets in a library
+        if self._is_a_librarys(acted_on) and not isinstance(error, Lacking):  # no state brings what it sets
             raise error
         small = self._imported[module.__name__]
         for name in _bound_by(statement) - scope.keys():
@@ -237,6 +272,18 @@ class Modules:
                 with suppress(ImportError, AttributeError):
                     scope[name] = loads(small[name])
         return None
+
+    def _is_a_librarys(self, value: object) -> bool:
+        if isinstance(value, ModuleType):
+            return value.__name__ not in self._sources
+        module = str(getattr(value, "__module__", ""))
+        if isinstance(value, type) or module in self._sources or module not in sys.modules:
+            return False
+        return any(
+            value is each
+            for name in (module, module.partition(".")[0])
+            for each in vars(sys.modules[name]).values()
+        )
 
 
 def _subject_of(statement: ast.stmt) -> str:

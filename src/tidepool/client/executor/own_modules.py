@@ -89,6 +89,10 @@ def names_in(code: CodeType, operation: str = "LOAD_") -> frozenset[str]:
     return frozenset(name for name in own if isinstance(name, str)).union(*inner)
 
 
+def imports_of_file(file: str | None) -> tuple[str, ...]:
+    return _read(file, os.stat(file).st_mtime_ns, "")[1] if file and os.path.isfile(file) else ()
+
+
 def texts_in(code: CodeType) -> str:
     inner = (texts_in(each) if isinstance(each, CodeType) else each for each in code.co_consts)
     return " ".join(each for each in inner if isinstance(each, str))

@@ -10,6 +10,7 @@ import functools
 import gc
 import io
 import marshal
+import os
 import pickle
 import re
 import sys
@@ -22,11 +23,13 @@ from weakref import WeakSet
 
 import cloudpickle
 
+from tidepool.client import sets
 from tidepool.client.executor import arrival
 from tidepool.client.executor.caches import entries_of
-from tidepool.client.executor.own_modules import OwnModules, imports_in, names_in, texts_in
+from tidepool.client.executor.own_modules import OwnModules, imports_in, imports_of_file, names_in, texts_in
 
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
+_SMALL_ARRAY_BYTES = 1 << 20
 _CACHED = type(functools.cache(print))
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
@@ -61,7 +64,9 @@ class Packing:
             (*set_up, *(name for name in reversed(list(sys.modules)) if name in sources)) if sources else ()
         )
         imported = {name: self._small.get(name, {}) for name in order}
-        self.packed = pickle.dumps(arrival.Parcel(sources, imported, states, self._values.file.getvalue()))
+        self.packed = pickle.dumps(
+            arrival.Parcel(sources, imported, states, self._values.file.getvalue(), os.getcwd())
+        )
 
     def _pickled(self, value: object) -> "_Pickler":
         """Arguments are copies, as with other executors, but a function's globals are never."""
@@ -85,6 +90,7 @@ class Packing:
             )
             if not (new := {id(each): each for each in owners if id(each) not in self._stated}):
                 if memo := states.memo.copy():
+                    memo |= {key: memo[id(each)] for key, each in states.sets.items()}
                     self._places = self._places | {
                         key: _Place(bool(self._before), index, each)
                         for key, (index, each) in memo.items()
@@ -121,7 +127,8 @@ class Packing:
 
 def _imported_by_the_script(own: OwnModules) -> list[str]:
     """A call may never name the one that sets a library up."""
-    names = (_module_of(each) for each in list(vars(sys.modules["__main__"]).values()))
+    script = vars(sys.modules["__main__"])
+    names = [*imports_of_file(script.get("__file__")), *map(_module_of, list(script.values()))]
     return [name for name in dict.fromkeys(names) if name in sys.modules and name in own]
 
 
@@ -160,23 +167,25 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.is_trial = is_trial
         self.file = io.BytesIO()
         super().__init__(self.file)
-        self._own, self._is_state = own, is_state
+        self._own, self._is_state, self._is_arguments = own, is_state, bool(before and not is_state)
+        self.wanted: set[int] = set()  # the ids of the script's variables that go
         self._had: set[object] = before._sent if before else set()
         self._sent: set[object] = set()  # the script's classes, and the names of its globals
         self._shared: dict[type, dict[int, tuple[str, str]]] = {}
         self.modules: dict[str, None] = {}
+        self.sets: dict[int, sets.InOrder] = {}
         self.classes: list[object] = []  # and members of enums
         self.defined: dict[str, object] = {}  # by the script. `multiprocessing` looks them up by name.
         self.known: dict[int, _Place] = {}
         self.places: dict[int, _Place] = {}  # those of them that are named, and not copied
 
-    def persistent_id(self, value: object) -> tuple[int, int] | tuple[str, str] | None:
+    def persistent_id(self, value: object) -> object:
         if type(value) is float and value != value:  # which only `is` and `in` can find
             return next(
                 ((m, "nan") for m in ("math", "numpy") if value is getattr(sys.modules.get(m), "nan", 0)),
                 None,
             )
-        return place[:2] if (place := self.places.get(id(value))) else None
+        return place[:2] if (place := self.places.get(id(value))) else sets.stand_in(value, self.sets)
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, CodeType):  # cloudpickle would drop the name of its file
@@ -195,9 +204,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _LOCKS[type(value)], ()
         if isinstance(value, decimal.Context) and value is decimal.getcontext():
             return decimal.getcontext, ()
-        if place := self._in_libraries(type(value)).get(id(value)):
+        if not self._is_arguments and (place := self._in_libraries(type(value)).get(id(value))):
             return arrival.attribute_of, place
-        return self._instance(value)
+        return self._view(value) or self._instance(value)
+
+    def _view(self, array: Any) -> Any:
+        """An array that is part of another stays so. A script's small part of a large one is only copied."""
+        kind = getattr(sys.modules.get("numpy"), "ndarray", None)
+        if self._is_arguments or type(array) is not kind or type(whole := array.base) is not kind:
+            return None
+        is_dear = whole.nbytes > max(2 * array.nbytes, _SMALL_ARRAY_BYTES) and id(whole) not in self.wanted
+        if (
+            (is_dear and not self._is_state)
+            or whole.dtype.kind not in "biufc"
+            or not (whole.flags.forc and array.size)
+        ):
+            return None
+        return kind, (array.shape, array.dtype, whole, array.ctypes.data - whole.ctypes.data, array.strides)
 
     def _instance(self, value: Any) -> Any:
         """`pickle` would copy the attributes into a new dictionary, and so part those who share one."""
@@ -278,6 +301,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 slots["__globals__"] = self._reached_by_name(function) | slots["__globals__"]
                 used = {name: each for name, each in slots["__globals__"].items() if name not in self._had}
                 self._sent.update(used)
+                self.wanted.update(map(id, used.values()))
                 self.places |= {key: self.known[key] for key in map(id, used.values()) if key in self.known}
                 scope, slots["__globals__"] = _Call(arrival.globals_of, (module,)), used
             elif module in self._own:

@@ -6,6 +6,13 @@ from collections.abc import Callable
 from typing import Any
 
 _OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+_SET_FILTERS = """
+import sys
+it.resetwarnings()
+for action, text, module, name, *place in value:
+    if kind := getattr(sys.modules.get(module), name, None):
+        it.filters.append((action, text, kind, *place))
+"""
 # For each module, how to read a setting from `it`, and the statement that sets that `value` in a job.
 _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
     ("sys", lambda it: it.argv, "it.argv[:] = value"),
@@ -23,6 +30,11 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
         "random",
         lambda it: it.getstate(),
         "it.setstate(value); number and it.seed(it.getrandbits(128) + number)",
+    ),
+    (
+        "warnings",
+        lambda it: [(*each[:2], each[2].__module__, each[2].__name__, *each[3:]) for each in it.filters],
+        _SET_FILTERS,
     ),
     ("numpy", lambda it: it.geterr(), "it.seterr(**value)"),
     (
