@@ -12,10 +12,11 @@ from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
 from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
 from snakemake_interface_executor_plugins.settings import CommonSettings, ExecutorSettingsBase
+from snakemake_interface_executor_plugins.utils import encode_target_jobs_cli_args, format_cli_arg
 
 from snakemake_executor_plugin_tidepool.environment import own_environment
 from snakemake_executor_plugin_tidepool.files import JobFiles, members_of
-from snakemake_executor_plugin_tidepool.in_job import PROGRAM
+from snakemake_executor_plugin_tidepool.in_job import PROGRAM, targets_as_words
 from snakemake_executor_plugin_tidepool.paths import absolute
 from snakemake_executor_plugin_tidepool.reads import SnakefileReads
 from tidepool.client import Client, JobState, JobView, TidepoolError
@@ -99,6 +100,14 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
 
     def get_python_executable(self) -> str:
         return f"python -P {WORK}/{PROGRAM}"
+
+    def get_job_args(self, job: Any) -> str:
+        specs = job.get_target_spec()
+        theirs, ours = (
+            format_cli_arg("--target-jobs", way(specs))
+            for way in (encode_target_jobs_cli_args, targets_as_words)
+        )
+        return str(super().get_job_args(job)).replace(theirs, ours, 1)
 
     def additional_general_args(self) -> str:
         return "--directory ."  # in place of the submitter's

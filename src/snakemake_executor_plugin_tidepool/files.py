@@ -47,6 +47,8 @@ class JobFiles:
         self._absolute = [str(file) for file in (*declared, *products) if os.path.isabs(file)]
         updated = absolute(file for file in products if "update" in file.flags and os.path.exists(file))
         words = _words_in(text for each in members for text in texts_of(each))
+        project = (f"{job.dag.workflow.workdir_init}/", f"{job.dag.workflow.basedir}/")
+        words = {os.path.relpath(each) if each.startswith(project) else each for each in words}
         self._outside = sorted(each for each in words if not _is_near(each) and os.path.isfile(each))
         named = _named_by(words)
         scripts = absolute(

@@ -17,6 +17,7 @@ from pathlib import Path, PurePath
 from stat import S_IRUSR
 from types import FunctionType
 from typing import Any, NamedTuple
+from urllib.parse import quote, unquote
 
 PROGRAM, PLAN, CHANGES = ".tidepool-snakemake.py", ".tidepool-plan", ".tidepool-changes"
 SNAKEFILE = ""  # among the names of modules
@@ -197,6 +198,25 @@ def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], af
                 sys.exit(f"The job used {name}, which was not sent. Declare it as an input.")
 
 
+def targets_as_words(specs: list[Any]) -> list[str]:
+    """Snakemake's own way to name a job on a command line fails at a comma, and lets a shell see `$`."""
+    named = (
+        (each.rulename, {name: str(value) for name, value in each.wildcards_dict.items()}) for each in specs
+    )
+    return [quote(json.dumps(each), safe="") for each in named]
+
+
+def _pass_targets_as_words() -> None:
+    from snakemake import cli
+    from snakemake_interface_executor_plugins.executors import real
+    from snakemake_interface_executor_plugins.utils import TargetSpec
+
+    real.encode_target_jobs_cli_args = targets_as_words
+    cli.parse_target_jobs_cli_args = lambda words: (
+        words and [TargetSpec(*json.loads(unquote(w))) for w in words]
+    )
+
+
 def main() -> None:
     """It stands in for `python`, so its arguments begin with `-m snakemake`."""
     from snakemake import cli
@@ -211,6 +231,7 @@ def main() -> None:
         submitter.instruct(job)
         return run(executor, job)
 
+    _pass_targets_as_words()
     Executor.run_single_job = run_as_told
     Executor.get_python_executable = lambda _: f"{sys.executable} -P {program}"
     for folder in (folders := [os.path.join(root, name) for name in plan["folders"]]):

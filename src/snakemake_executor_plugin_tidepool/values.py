@@ -94,7 +94,9 @@ def _is_own(module: dict[str, Any]) -> bool:
 
 def texts_of(job: Any) -> Iterator[str]:
     """All in a job's command or code, and in its parameters, that may name a file."""
-    yield from _texts_in(job.params)
+    from snakemake.shell import shell
+
+    yield from _texts_in([job.params, shell._process_prefix, shell._process_suffix])
     if job.is_run:
         scope = job.rule.run_func.__globals__
         for word in _words_in(job.rule.run_func.__code__, scope):

@@ -368,9 +368,12 @@ import numpy, pathlib
 DATA, GENES = pathlib.Path(__file__).parent / "data", set("abcdefghij")
 grid = numpy.zeros(4)
 inner = grid[1:-1]
+class Signal(numpy.ndarray): pass
+signal = numpy.zeros(2).view(Signal)
+signal.rate = 50
 def seen(given):
     grid[:] = 2
-    return inner.tolist(), list(GENES), list(given), [each.name for each in DATA.glob("*")]
+    return signal.rate, inner.tolist(), list(GENES), list(given), [each.name for each in DATA.glob("*")]
 """
 AT_HOME = """
 import glob, os, sys, warnings, pytest, numpy, rod
@@ -397,3 +400,21 @@ def test_a_call_has_the_orders_views_places_and_settings_of_home_or_fails(python
     (tmp_path / "main.py").write_text(AT_HOME)
     (script := python("main.py")).communicate()
     assert script.returncode == 0
+
+
+def test_a_call_has_the_inputs_as_they_were_when_it_was_made(client, new_jobs, tmp_path):
+    (file := tmp_path / "step").write_text("0")
+    with Executor(client, inputs=[file], **SMALL) as pool:
+        calls = []
+        for step in "123":
+            calls.append(pool.submit(Path("step").read_text))
+            file.write_text(step)
+        assert [each.result() for each in calls] == ["0", "1", "2"]
+    assert not new_jobs()
+
+
+def test_a_call_logs_as_its_script_has_set_up(python):
+    script = """import logging, sys, tidepool.client
+logging.basicConfig(stream=sys.stdout, level="INFO", format="<%(message)s>")
+tidepool.client.Executor().submit(logging.getLogger("own").info, "said").result()"""
+    assert python("-c", script).communicate()[0] == "<said>\n"

@@ -395,3 +395,18 @@ def test_a_job_fails_if_it_takes_or_names_a_file_that_it_lacks(snakemake, tmp_pa
     write(tmp_path, {"project/Snakefile": rule.encode(), "project/image": b"cat", "mask": b"2"})
     assert why in ends(snakemake(tmp_path / "project"), 1)
     assert not (tmp_path / "project" / "o").exists()
+
+
+ODD_NAMES = b"""
+shell.prefix("source env.sh; ")
+workdir: "run"
+rule all:
+    input: expand("out/{name}", name=["a=1,b=2", "5'UTR $x"])
+rule one:
+    output: "out/{name}"
+    shell: "sh {workflow.basedir}/tool {wildcards.name:q} $K >{output:q}"
+"""
+
+
+def test_wildcards_stay_text_and_a_prefix_and_a_tool_beside_the_snakefile_are_sent(both_ways):
+    both_ways({"Snakefile": ODD_NAMES, "run/env.sh": b"K=3", "tool": b'echo "$@"'})

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from copy import copy
 from threading import Event
 from typing import Any, TypeVar
 
@@ -49,13 +50,23 @@ class Session:
             if key not in files
         }
         spec = JobSpec(("true",), **fields)
-        self._keeper = client.submit(replace(spec, name=f"uploads of {owner}"), **files)
+        self._name = f"uploads of {owner}"
+        self._keeper = client.submit(replace(spec, name=self._name), **files)
         client.cancel(self._keeper)
         complete = client.spec(self._keeper)
         self.spec = replace(spec, **{key: getattr(complete, key) for key in _COMPLETED})
         self._has_default = bool(complete.container and not spec.container)
         if not self._has_default:  # which is only lent, so a job cannot name it once it has been replaced
             self.spec = replace(self.spec, container=complete.container or NO_CONTAINER)
+
+    def with_inputs(self, inputs: Inputs) -> "Session":
+        """Another, which shares this one's other uploads."""
+        other, spec = copy(self), replace(self.spec, name=self._name, inputs=None, excerpts=())
+        other._keeper = self.client.submit(spec, inputs=inputs)
+        self.client.cancel(other._keeper)
+        complete = self.client.spec(other._keeper)
+        other.spec = replace(self.spec, inputs=complete.inputs, excerpts=complete.excerpts)
+        return other
 
     def close(self) -> None:
         self.discard(self._keeper)

@@ -112,6 +112,11 @@ def adopt(instance: object, attributes: dict[str, object]) -> None:
         object.__setattr__(instance, "__dict__", attributes)
 
 
+def finish_array(array: Any, state: tuple[object, dict[str, object]]) -> None:
+    array.__setstate__(state[0])
+    vars(array).update(state[1])
+
+
 def view_of(mapping: Any, kind: str) -> object:
     return MappingProxyType(mapping) if kind == "proxy" else getattr(mapping, kind)()
 

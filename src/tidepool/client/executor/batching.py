@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
+from tidepool.client.session import Session
+
 BATCH_SECONDS = 2.0  # about what a job costs to start and end
 OVERRUN_SECONDS = 30.0
 MAX_BATCH_CALLS = 1_000
@@ -24,6 +26,7 @@ class Call:
     name: str
     function: bytes
     arguments: bytes
+    session: Session | None = None  # with its inputs, if they are not the first
     number: int = field(default_factory=count().__next__)  # among all of this process
     future: Future[Any] = field(default_factory=Future)
     largest_batch: int = MAX_BATCH_CALLS
@@ -59,7 +62,7 @@ class Backlog:
                 if call.function != batch[-1].function:
                     taken += len(call.function) / MAX_BATCH_BYTES
                 is_full = taken > 1 or len(batch) >= min(call.largest_batch, batch[0].largest_batch)
-                if is_full or call.kind != batch[0].kind:
+                if is_full or (call.kind, call.session) != (batch[0].kind, batch[0].session):
                     break
             batch.append(self.calls.popleft())
         return batch

@@ -39,6 +39,7 @@ class Dispatcher:
         self._backlog, self._jobs = Backlog(), dict[JobId, _Job]()
         self._lock, self._woken = threading.RLock(), threading.Event()
         self._unfinished: set[Call] = set()
+        self._later: dict[Session, None] = {}  # with inputs that had changed, the latest last
         self._is_closed = False
         self._error: BaseException | None = None
 
@@ -52,6 +53,8 @@ class Dispatcher:
         with self._lock:
             self.require_open()
             self._unfinished.add(call)
+            if call.session:
+                self._later[call.session] = None
             unfinished = [
                 call
             ]  # emptied, so that a future which the caller keeps does not keep its arguments
@@ -77,6 +80,7 @@ class Dispatcher:
             while not self._error and (not self._is_closed or self._unfinished):
                 self._woken.clear()
                 pause = shortest if self._collect() + self._send() else min(1.3 * pause, longest)
+                self._drop_old_inputs()
                 time.sleep(shortest * (1 + len(self._jobs) / 100))
                 self._woken.wait(pause - shortest)
         except BaseException as error:
@@ -87,7 +91,16 @@ class Dispatcher:
             call.future.set_exception(self._error)
         with suppress(TidepoolError):
             list(ahead(self._session.discard, self._jobs))
-            self._session.close()
+            for session in (*self._later, self._session):
+                session.close()
+
+    def _drop_old_inputs(self) -> None:
+        with self._lock:
+            old = set(list(self._later)[:-1])
+            old = old and old - {call.session for call in self._unfinished}
+            self._later = {each: None for each in self._later if each not in old}
+        for session in old:
+            session.close()
 
     def _forget(self, call: Call) -> None:
         with self._lock:
@@ -110,7 +123,7 @@ class Dispatcher:
         return len(batches)
 
     def _submit(self, calls: list[Call]) -> JobId | TidepoolError:
-        session = self._session
+        session = calls[0].session or self._session
         try:
             with tempfile.TemporaryDirectory(prefix="tidepool-calls-") as scratch:
                 file = Path(scratch, entry_name(PROGRAM))

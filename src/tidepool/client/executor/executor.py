@@ -13,9 +13,11 @@ from tidepool.client.client import Client
 from tidepool.client.config import ClientConfig
 from tidepool.client.executor.batching import Call
 from tidepool.client.executor.dispatcher import Dispatcher
+from tidepool.client.executor.inputs import CurrentInputs
 from tidepool.client.executor.own_modules import OwnModules
 from tidepool.client.executor.parcels import Packing
 from tidepool.client.executor.settings import library_settings
+from tidepool.client.inputs import as_inputs
 from tidepool.client.session import Session
 
 Arguments = ParamSpec("Arguments")
@@ -48,8 +50,10 @@ class Executor(futures.Executor):
         self._software = Path(spec["software"]).resolve() if spec.get("software") else None
         self._client = config if isinstance(config, Client) else Client(config)
         self._owns_client = self._client is not config
-        session = Session(self._client, "an Executor", spec)
-        self._dispatcher = Dispatcher(session, python, max_workers or sys.maxsize)
+        spec["inputs"] = as_inputs(spec.get("inputs") or ())
+        self._inputs, self._adding = CurrentInputs(spec["inputs"]), threading.Lock()
+        self._session = Session(self._client, "an Executor", spec)
+        self._dispatcher = Dispatcher(self._session, python, max_workers or sys.maxsize)
         self._has_ended = threading.Event()
         self._process = os.getpid()  # a forked child has no dispatcher to wait for
         _open.add(self)
@@ -67,7 +71,11 @@ class Executor(futures.Executor):
         except Exception as error:
             (failed := futures.Future[Result]()).set_exception(error)
             return failed
-        self._dispatcher.add(call)
+        with self._adding:  # or its inputs could be dropped as old before it is added
+            if not function.has_inputs:
+                self._inputs.send_if_changed(self._session)
+            call.session, function.has_inputs = self._inputs.latest, True
+            self._dispatcher.add(call)
         return call.future
 
     def map(self, fn: Callable[..., Result], *iterables: Iterable[Any], **options: Any) -> Iterator[Result]:
@@ -111,6 +119,7 @@ class _Function:
 
     def __init__(self, function: Callable[..., Any], software: Path | None) -> None:
         self._function, self._software = function, software
+        self.has_inputs = False
         inner = function.func if isinstance(function, partial) else function
         self.name: str = getattr(inner, "__name__", type(inner).__name__)
         self.kind = self.name, getattr(inner, "__code__", None)

@@ -225,12 +225,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _instance(self, value: Any) -> Any:
         """`pickle` would copy the attributes into a new dictionary, and so part those who share one."""
         kind = type(value)
-        if hasattr(kind, "__setstate__") or kind in copyreg.dispatch_table or not kind.__dictoffset__:
+        is_own = kind.__module__ == "__main__" or kind.__module__ in self._own
+        if not (is_own and kind.__dictoffset__) or kind in copyreg.dispatch_table:
             return NotImplemented
-        if kind.__module__ != "__main__" and kind.__module__ not in self._own:
-            return NotImplemented
-        reduced = value.__reduce_ex__(self.proto)
-        if isinstance(reduced, tuple) and 2 < len(reduced) < 6 and reduced[2] is vars(value):
+        reduced, restore = value.__reduce_ex__(self.proto), getattr(kind, "__setstate__", None)
+        if getattr(restore, "__qualname__", "") == "ndarray.__setstate__":  # which drops attributes
+            return *reduced[:2], (reduced[2], vars(value)), None, None, arrival.finish_array
+        if not restore and isinstance(reduced, tuple) and 2 < len(reduced) < 6 and reduced[2] is vars(value):
             return (*(*reduced, None, None)[:5], arrival.adopt)
         return reduced
 

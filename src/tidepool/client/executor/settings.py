@@ -13,6 +13,30 @@ for action, text, module, name, *place in value:
     if kind := getattr(sys.modules.get(module), name, None):
         it.filters.append((action, text, kind, *place))
 """
+_SET_LOGGING = """
+import sys
+for name, level in value["levels"].items():
+    it.getLogger(name).setLevel(level)
+for stream, level, formatter in value["streams"] * (not it.root.handlers):
+    it.root.addHandler(handler := it.StreamHandler(getattr(sys, stream)))
+    handler.setLevel(level), handler.setFormatter(formatter)
+"""
+
+
+def _of_logging(it: Any) -> object:
+    loggers = {"root": it.root} | it.root.manager.loggerDict
+    streams = [
+        (name, each.level, each.formatter if type(each.formatter) is it.Formatter else None)
+        for each in it.root.handlers
+        for name in ("stdout", "stderr")
+        if getattr(each, "stream", None) is getattr(sys, name)
+    ]
+    return {
+        "levels": {n: each.level for n, each in loggers.items() if getattr(each, "level", 0)},
+        "streams": streams,
+    }
+
+
 # For each module, how to read a setting from `it`, and the statement that sets that `value` in a job.
 _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
     ("sys", lambda it: it.argv, "it.argv[:] = value"),
@@ -42,6 +66,14 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
         lambda it: tuple(getattr(each, "tolist", lambda each=each: each)() for each in it.get_state()),
         "it.set_state(value); number and it.seed([*it.bytes(16), number])",
     ),
+    (
+        "matplotlib",
+        lambda it: {
+            k: v for k, v in dict.items(it.rcParams) if k != "backend" and v != it.rcParamsDefault[k]
+        },
+        "it.rcParams.update(value)",
+    ),
+    ("logging", _of_logging, _SET_LOGGING),
     ("mpmath", lambda it: it.mp.prec, "it.mp.prec = value"),
 ]
 
