@@ -14,8 +14,8 @@ size. Packing stays well within that, since a short part needs an entry in the i
 the size would change every stored bundle's size. Checking in `parse_manifest` would make one padded manifest that is already stored stop
 every backup.
 
-**Cost.** A user can still keep about three times what is charged, in manifests alone.
+That still let a user keep three times what was charged. So an upload is also charged for its manifest beyond 512 bytes and a hundredth of the bundle. Results and checkpoints are packed by hosts, and are not.
 
-**Test.** `tests/files/test_manifest_size.py`.
+**Cost.** One more field for each upload.
 
-The expected failure for what is left is in `tests/files/test_manifest_size.py`.
+**Tests.** `tests/files/test_manifest_size.py` and `tests/vault/test_vault_fair_use.py`.

@@ -12,10 +12,9 @@ State: fixed.
 
 **Twins.** `logs` of a gap failed as unavailable while a broker was down. The collector deleted all of a gap's sound segments once one was missing. Both are fixed.
 
-**Limit.** If the only broker with salvaged output is down before the others have caught up, a backup lacks that output, and names the job.
-
 **Cost.** A new optional field in a backup. A namespace with a broken chain is not trimmed.
 
 **Tests.** `test_verify_refuses_salvaged_output_that_has_rotted` in `tests/server/test_backup_losses.py`, and the two tests of gaps in `tests/vault/test_vault_damage.py`.
 
-The expected failure for what is left is in `tests/vault/test_vault_damage.py`.
+**Salvaged output whose only broker was down** was left out of a backup, on the word of a majority that had not caught up. The pool's keys now name the broker that a restore salvaged to, and a backup needs that broker's word on each gap.
+So while it is down and not revoked, a pool with such gaps takes no backup. The test is the last but one of `tests/vault/test_vault_damage.py`.

@@ -10,6 +10,8 @@ State: fixed as far as it can be.
 
 **Test.** `tests/broker_core/test_core_access.py`.
 
-**Cost.** None.
+A client's stamp now has a MAC that covers the count too, so only a true witness can open a review (`tests/broker_core/test_core_late_changes.py`).
 
-**Left.** Such a token can still do it once for each restore, until it is revoked. A true count from a released client's file looks the same.
+**Cost.** During an upgrade, a leader of 0.5.0 takes such a stamp for none.
+
+**Left.** A stamp that an earlier release gave out covers no count, and must still be heard. Its holder can stop the pool once for each restore, until the token is revoked. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

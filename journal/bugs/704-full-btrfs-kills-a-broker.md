@@ -12,8 +12,8 @@ State: fixed.
 
 **Failed attempts.** Setting the flag only when the file was new changed nothing, twice: a crash leaves the old index, and the flag takes only on an empty file. A starting broker now removes an index that no process is using.
 
-**Limit.** A snapshot of the volume makes btrfs copy each page once more.
+**After a snapshot of the volume,** btrfs copies each page once more, and the SIGBUS came back. On a nearly full disk, each commit and scrub now first has the kernel make the mapped pages writable, which fails with an error (`ledger/index_pages.py`). That needs Linux 5.14.
 
-**Cost.** None.
+**Cost.** One `statvfs` a commit.
 
-**Test.** `test_the_file_that_sqlite_maps_needs_no_new_space_on_btrfs` in `tests/server/test_ledger_disks.py`, which needs root.
+**Test.** `test_the_file_that_sqlite_maps_needs_no_new_space_on_btrfs` and the last one in `tests/server/test_ledger_disks.py`, which needs root.

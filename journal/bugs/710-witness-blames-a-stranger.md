@@ -13,6 +13,8 @@ killed in a loop, 18 of 84 jobs that forked 1,500 times were lost so.
 **Wrong guesses.** The spool's turn, of [104](104-output-overtakes-capture.md), was suspected first. Counting what was left in the table after a run found
 nothing, since the next thread at each address clears it as it ends. A first test, which killed strangers after the job's children had ended, passed without the fix.
 
+**A full table** left a new thread unwatched, in silence. The witness now notes that, and the instance ends as a fault of its host.
+
 **What remains.** If births can go unreported as deaths do, a signal to such a process would be missed. That was not measured.
 
 **Cost.** One more operation on a table at each fork of the machine.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.broker.vault.questions import OpenCheckpoint
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import Cause, JobState, Outcome
@@ -243,3 +244,16 @@ def test_a_release_gives_a_vm_no_more_memory(pool):
     family = SimpleNamespace(submission=SimpleNamespace(spec=JobSpec(("true",), runtime=VM, memory=1 << 29)))
     check, request = pool.core.control._check_limits, ReleaseRequest(memory=1 << 30)
     assert "keeps its memory" in refused(Code.INVALID, check, family, None, request)
+
+
+def test_an_export_needs_no_room_beside_the_one_that_it_replaces(pool):
+    pool.core.accounts.set_user(UserRequest("ada", quota=1500))
+    job = saved(pool)
+    for files in (FILES, Bundle("d" * 64, 1200)):
+        assert not pool.save(job, written=0)
+        pool.core.exports.ask("ada", job)
+        pool.say("north", site.Invite("north-b1", job))
+        refused(Code.OVER_QUOTA, OpenCheckpoint("north-b1", job, Bundle("e" * 64, 1600)).put_to, pool.core)
+        OpenCheckpoint("north-b1", job, files).put_to(pool.core)
+        export(pool, job, files)
+        assert pool.core.storage.used("ada") == files.size

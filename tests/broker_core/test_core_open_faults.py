@@ -79,3 +79,10 @@ def test_a_merge_keeps_the_end_of_a_job_that_both_sides_ran_on():
     commit_other_output(pool, job)
     merge(pool, lost)
     assert pool.record(job).state == "succeeded"
+
+
+@is_open(reason="5528: a stamp of 0.5.0 covers no count")
+def test_a_demoted_token_cannot_stop_the_pool_with_a_stamp_of_an_earlier_release():
+    pool, (stamp, last) = revoke_unheard_and_restore(was_away=False)
+    pool.core.trust.hear_client("bob-token", stamp, last + 1000)
+    assert not pool.core.trust.explain()

@@ -33,10 +33,3 @@ def test_the_longest_manifests_that_packing_makes_are_taken(tmp_path, files):
             file.write(b"%d." % number)
     packed = contents_of(tmp_path)
     assert _offered_manifest(packed.bundle.digest, packed.blob(packed.bundle.digest)) == packed.manifest
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="108: twice its bundle's size is free")
-def test_a_manifest_carries_no_padding_as_large_as_its_bundle():
-    manifest = {"format": 1, "index": [], "data": [["a" * 64, 100_000]], "note": os.urandom(190_000)}
-    with pytest.raises(TidepoolError, match="far longer"):
-        _offered_manifest(*blobs.encode(msgspec.msgpack.encode(manifest)))

@@ -185,3 +185,36 @@ def test_a_leader_whose_vault_takes_no_writes_says_so_and_gives_way(brokers):
     pool.check_nothing_is_lost()
     users.with_name("out of reach").rename(users)
     pool.wait_until_ready()
+
+
+FILLED_AFTER_A_SNAPSHOT = """
+import asyncio, os, subprocess, sys
+from contextlib import suppress
+from pathlib import Path
+from tidepool.broker.ledger import spare
+from tidepool.broker.ledger.interface import TermLost
+from tidepool.broker.ledger.sqlite import SqliteLedger
+
+async def main(disk):
+    term = await SqliteLedger(disk / "ledger.sqlite").take()
+    await term.write({"a": b"1"})
+    subprocess.run(["btrfs", "subvolume", "snapshot", disk, disk / "snapshot"], check=True)
+    for number, block in enumerate(["1M", "4k", "4k"]):
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/{number}", f"bs={block}"], capture_output=True)
+        subprocess.run(["sync", "-f", disk])
+    with suppress(Exception):
+        spare.is_damaged(disk / "ledger.sqlite", 0)
+    with suppress(TermLost):
+        await term.write({"a": b"2"})
+    os.unlink(disk / "0")
+    subprocess.run(["sync", "-f", disk])
+    await term.write({"a": b"3"})
+
+asyncio.run(main(Path(sys.argv[1])))
+"""
+
+
+@pytest.mark.skipif(not shutil.which("btrfs"), reason="needs btrfs")
+def test_a_full_btrfs_disk_kills_no_broker_after_a_snapshot_of_it(make_disk, tmp_path):
+    disk = make_disk("btrfs", tmp_path / "btrfs", 128 << 20)
+    assert subprocess.run([sys.executable, "-c", FILLED_AFTER_A_SNAPSHOT, disk]).returncode == 0

@@ -280,14 +280,13 @@ async def test_a_scrub_finds_and_mends(one, what, then):
     assert not replicas.disk.has_shrunk(FIRST)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="306: in a gap, a majority's word is enough")
 async def test_a_backup_does_not_go_without_salvaged_output_whose_only_broker_is_down(three, tmp_path):
     head, blob = segments.extend(Head(), b"salvaged")
     disk = three.running["b3"].replicas.disk
     await three.stop("b3")
     disk.put(FIRST, head.digest, blob)
     need = Need(FIRST, Output(head), None, (Gap(Stream.STDOUT, Head(), head),))
-    reader = Reader(tmp_path / "backup", three.session(Role.BROKER, "b1"), three.members, three.members)
+    reader = Reader(tmp_path / "backup", three.session(Role.BROKER, "b1"), three.members, three.members, "b3")
     failed = await reader.read([need])
     await reader.aclose()
     assert failed or not reader.found[need].in_gaps

@@ -61,6 +61,15 @@ class Signer:
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))
 
+    def counted(self, stamp: Stamp, last_withdrawal: int) -> Stamp:
+        """A client's, whose MAC covers that count too."""
+        return replace(stamp, mac=self._mac("stamp", stamp.sequence, stamp.term, last_withdrawal))
+
+    def without_count(self, shown: Stamp, last_withdrawal: int) -> Stamp:
+        """One that is false, or from an earlier release, stays as it is."""
+        is_ours = _same(shown.mac, self.counted(shown, last_withdrawal).mac)
+        return self.stamp(shown.sequence, shown.term) if is_ours else shown
+
     def withdrawal(self, number: int, kind: Withdrawn, name: str, after: int) -> Withdrawal:
         return Withdrawal(number, kind, name, self._withdrawal_mac(number, kind, name, str(after)))
 

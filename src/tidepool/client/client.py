@@ -513,10 +513,10 @@ class Client:
         Any limit that is given replaces theirs, and so does an input of the same name.
         With `resume`, start from the latest saved checkpoints instead.
         """
-        key = _new_key() if key is None else key
+        may_repeat, key = key is not None, _new_key() if key is None else key
         request = RerunRequest(key, resume, time_limit, memory, disk)
         if inputs := as_inputs(inputs):
-            request = self._with_inputs(job, request, inputs, progress)
+            request = self._with_inputs(job, request, inputs, progress, may_repeat)
         for tries_left in reversed(range(RESUME_TRIES)):
             try:
                 views = exported(self._call, job, to_resume=True) if resume else []
@@ -534,13 +534,18 @@ class Client:
         raise AssertionError("the last try raises")
 
     def _with_inputs(
-        self, job: JobId, request: RerunRequest, inputs: Inputs, progress: Progress
+        self, job: JobId, request: RerunRequest, inputs: Inputs, progress: Progress, may_repeat: bool
     ) -> RerunRequest:
         from tidepool.client.arrays import table_of
         from tidepool.client.submission import uploading
 
-        table = None
-        if self.spec(job).each:
+        table, is_sweep = None, False
+        try:
+            is_sweep = bool(self.spec(job).each)
+        except TidepoolError as error:  # the key may name a rerun from before it was removed
+            if error.code is not Code.NOT_FOUND or not may_repeat:
+                raise
+        if is_sweep:
             failed = list(self.tasks(job, state=None if "." in job else JobState.FAILED))
             if not (failed := failed or list(self.tasks(job, state=JobState.CANCELLED))):
                 raise TidepoolError(Code.CONFLICT, f"Nothing in {job} has failed.")

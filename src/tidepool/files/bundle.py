@@ -101,6 +101,11 @@ def require_paid_for(manifest: BundleManifest, blob: bytes) -> None:
         raise _malformed("its manifest is far longer than its files call for")
 
 
+def excess_of(bundle: Bundle, manifest: bytes) -> int:
+    """What a manifest takes beyond a hundredth of its bundle, which is more than ordinary files need."""
+    return max(0, len(manifest) - FREE_MANIFEST_BYTES - bundle.size // 100)
+
+
 def read_manifest(bundle: Bundle, source: BlobSource) -> BundleManifest:
     manifest = parse_manifest(bundle.digest, source(bundle.digest))
     if manifest.size != bundle.size:

@@ -56,6 +56,7 @@ class PoolKeys(msgspec.Struct, frozen=True):
     retired: tuple[str, ...] = ()  # brokers from before a restore, whose ledgers must never be heard of
     restored_at: float = 0.0  # tells those that joined after the backup from those that joined since
     restored_token: str = ""  # that the last restore gave the user admin
+    salvaged_to: str = ""  # the broker that a restore gave later output, which others may still lack
 
     @property
     def admin_token(self) -> str:

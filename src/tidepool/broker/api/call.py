@@ -104,10 +104,10 @@ class Call:
         )
 
     def _user(self, core: BrokerCore) -> UserName:
-        if self.stamp:
-            core.trust.refuse_other_recovery(self.stamp)
-            core.sites.witness(self.stamp)
+        if stamp := self.stamp and core.signer.without_count(self.stamp, self.last_withdrawal):
+            core.trust.refuse_other_recovery(stamp)
+            core.sites.witness(stamp)
             core.require_running()
         if core.trust.has_recovered:
-            core.trust.hear_client(self.token, self.stamp, self.last_withdrawal)
+            core.trust.hear_client(self.token, stamp, self.last_withdrawal)
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import nullcontext, suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 from aiohttp import web
@@ -25,11 +26,13 @@ from tidepool.broker.api.requests import (
 )
 from tidepool.broker.api.signs_of_life import SignsOfLife
 from tidepool.broker.api.throttle import Throttle
+from tidepool.broker.core import BrokerCore
 from tidepool.broker.departures import Departures
 from tidepool.broker.echo import Echo
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Stamp
 from tidepool.model.routes import ROUTES, STAMP_HEADER, Route
 from tidepool.net.calls import Reach
 from tidepool.net.http import bearer_token, json_response
@@ -82,8 +85,8 @@ def api_routes(
             response.headers.update(call.answer_headers)
             if route.method != "GET" and response.status == 200 and (stamp := leadership.stamp):
                 with suppress(TidepoolError):
-                    last = leadership.commit_loop().apply(lambda core: core.trust.last_withdrawal)
-                    response.headers[STAMP_HEADER] = f"{stamp.sequence}/{stamp.term}/{stamp.mac}/{last}"
+                    shown_as = partial(_for_client, stamp)
+                    response.headers[STAMP_HEADER] = leadership.commit_loop().apply(shown_as)
             return response
 
         return web.route(route.method, route.path, handle)
@@ -92,3 +95,8 @@ def api_routes(
         return json_response(description)
 
     return [*map(mount, ROUTES.values()), web.get("/v1/openapi.json", openapi)]
+
+
+def _for_client(stamp: Stamp, core: BrokerCore) -> str:
+    last = core.trust.last_withdrawal
+    return f"{stamp.sequence}/{stamp.term}/{core.signer.counted(stamp, last).mac}/{last}"

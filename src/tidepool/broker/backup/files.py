@@ -89,6 +89,7 @@ class Reader:
         session: aiohttp.ClientSession,
         brokers: Mapping[str, Address],
         voters: Mapping[str, Address],
+        salvaged_to: str = "",
     ) -> None:
         self.disk = Disk(directory, reserve=0)
         self.found: dict[Need, Found] = {}
@@ -96,6 +97,7 @@ class Reader:
             self.disk, VaultPeers("", lambda: brokers, Lines(session)), self._not_stored
         )
         self._replicas.peers.named_by_leader = voters
+        self._replicas.salvaged_to = salvaged_to
         self._contents = Contents(self._replicas)
 
     async def read(self, needs: Iterable[Need], copy_to: Disk | None = None) -> dict[Need, TidepoolError]:

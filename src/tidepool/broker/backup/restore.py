@@ -138,6 +138,7 @@ async def _restore(
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
     keys = replace(backup.pool_keys, retired=retired, restored_at=time.time(), restored_token=token)
+    keys = replace(keys, salvaged_to=backup.broker.name if salvage or keys.salvaged_to else "")
     enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
     complete(path, read_toml(layout.settings, NodeFile), keys.authority, enrolled)
     return summary

@@ -73,7 +73,7 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
     its_voters = voters(broker.name, routes, roster.replicated)
     async with (
         client_session(client_context(files), broker.source_ip) as session,
-        aclosing(Reader(target.vault, session, routes, its_voters)) as reader,
+        aclosing(Reader(target.vault, session, routes, its_voters, keys.salvaged_to)) as reader,
     ):
         missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):

@@ -330,7 +330,9 @@ class Admission:
                     f"{whose} has no room for {count:,} more: {_waiting(counts):,} jobs are queued or held, "
                     f"and the limit is {limit:,}. Submit fewer jobs, or try again when some have started.",
                 )
-        kinds = self._queue.kinds(user)
+        kinds, waiting = self._queue.kinds(user), self._jobs.portfolios[user].waiting
+        if len(kinds) + len(waiting) >= limits.MAX_KINDS_PER_USER:
+            kinds = waiting.keys() | kinds
         if len(kinds) >= limits.MAX_KINDS_PER_USER and demand not in kinds:
             raise TidepoolError(
                 Code.OVERLOADED,

@@ -185,8 +185,12 @@ class Changes:
             _check_is_next(record, proposal.checkpoint)
         if runner.host in save.holders:
             raise RefusedError("the runner is not one of the copies")
-        if len({holder.lab for holder in self._holders(save.holders)}) < 2:
+        holders = self._holders(save.holders)
+        if len({holder.lab for holder in holders}) < 2:
             raise RefusedError("the holders are not in two labs")
+        for holder in filter(self._directory.is_drained, holders):
+            if holder.name not in record.holders:  # it may have been called empty
+                raise RefusedError(f"{holder.name} is drained")
         growth = self._check_chain(record, proposal.receipts, proposal.output)
         on_the_way = 0.0 if save.sent_at is None else max(0.0, self._clock.wall - save.sent_at)
         new = replace(

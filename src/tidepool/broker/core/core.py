@@ -64,6 +64,7 @@ class BrokerCore:
         wall: float,
     ) -> None:
         settings = settings or Settings()
+        self.signer = signer
         snapshot = Snapshot(pairs)
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)

@@ -119,6 +119,10 @@ class Exports:
             raise TidepoolError(Code.CONFLICT, f"There is nothing to resume from. {why}")
         return origins
 
+    def kept_files(self, job: JobId) -> Bundle | None:
+        kept = self._kept.get(job)
+        return kept.origin.bundle if kept and kept.origin else None
+
     def resumed(self, subject: JobId) -> None:
         self._resumes.end(subject)
 

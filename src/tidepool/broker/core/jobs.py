@@ -51,6 +51,7 @@ class Portfolio:
     counts: Counter[JobState] = field(default_factory=Counter)
     inputs: Counter[Digest] = field(default_factory=Counter)  # how many submissions name each bundle
     stored_bytes: int = 0  # of output and results
+    waiting: dict[Demand, set[int]] = field(default_factory=dict)  # submissions that will join the queue
 
 
 def looked_after_by(record: JobRecord) -> CampusName | None:
@@ -412,8 +413,17 @@ class Jobs:
         family.stored_bytes += change
         self.portfolios[family.submission.user].stored_bytes += change
 
+    def _note_waiting(self, family: Family, demand: Demand, change: int) -> None:
+        waiting = self.portfolios[family.submission.user].waiting
+        numbers = waiting.setdefault(demand, set())
+        (numbers.add if change > 0 else numbers.discard)(family.number)
+        if not numbers:
+            del waiting[demand]
+
     def _line_up(self, family: Family, demand: Demand, task: int, change: int) -> None:
         if family.submission.is_waiting:
+            if task == REST:
+                self._note_waiting(family, demand, change)
             return
         # One that reads other jobs' results is not packed, or a new leader would not know to keep those.
         if task == REST and not (family.is_array or family.submission.gathered):

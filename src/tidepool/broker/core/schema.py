@@ -202,6 +202,11 @@ class Inputs(Struct, frozen=True):
     # Its submission was refused. It is not charged, and gives way to other uploads.
     is_uncharged: bool = field(default=False, name="is_spare")
     is_default_container: bool = False
+    excess: int = 0  # bytes of its manifest that are charged too
+
+    @property
+    def charge(self) -> int:
+        return self.bundle.size + self.excess
 
     @property
     def is_default(self) -> bool:

@@ -143,13 +143,15 @@ class Storage:
             raise TidepoolError(Code.CONFLICT, f"No controller has yet named {host} for job {job}.")
         return record
 
-    def open_export(self, record: JobRecord, bundle: Bundle) -> int:
+    def open_export(self, record: JobRecord, bundle: Bundle, replaces: Bundle | None = None) -> int:
         """As `open_inputs`. One that nobody waits for leaves room for the output of the user's other jobs."""
+        is_freed = replaces and self._jobs.portfolios[record.user].inputs[replaces.digest] == 1
+        freed = replaces.size if replaces and is_freed else 0
         if self.inputs_number(record.user, bundle.digest) is None:
             is_asked = record.export is not None and record.export.asked > 0
             headroom = 0 if is_asked else int(self._accounts.get(record.user).quota * HEADROOM_SHARE_OF_QUOTA)
-            self._require_room(record.user, bundle.size, "The checkpoint's files take", headroom)
-        number = self.open_inputs(record.user, bundle)
+            self._require_room(record.user, bundle.size - freed, "The checkpoint's files take", headroom)
+        number = self.open_inputs(record.user, bundle, freed=freed)
         self._exporting.setdefault(record.id, set()).add((record.user, bundle.digest))
         return number
 
@@ -164,7 +166,7 @@ class Storage:
         others = [each for each in self._jobs.invited.get(job, ()) if each != host]
         self._jobs.invited[job] = (*others, host)[-MAX_INVITATIONS:]
 
-    def open_inputs(self, user: UserName, bundle: Bundle) -> int:
+    def open_inputs(self, user: UserName, bundle: Bundle, excess: int = 0, freed: int = 0) -> int:
         """Begins or resumes an upload, pins it for a while, and returns its number."""
         limits.check_bundle(bundle)
         known = self._inputs.get((user, bundle.digest))
@@ -175,9 +177,11 @@ class Storage:
         if known and known.is_uncharged:
             self.charge_again(user, [known.bundle])
         if known is None or known.bundle != bundle:
-            self._require_room(user, bundle.size - (known.bundle.size if known else 0))
+            self._require_room(user, bundle.size + excess - freed - (known.charge if known else 0))
             self._outbox.boundary()
-            self._store(user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle))
+            self._store(
+                user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle, excess=excess)
+            )
             self._drop_uncharged_beyond_quota(user)
         self.pin(user, bundle.digest)
         return self._inputs[user, bundle.digest].number
@@ -220,7 +224,8 @@ class Storage:
 
     def charge_again(self, user: UserName, bundles: Iterable[Bundle]) -> None:
         """Those of them that are not charged yet."""
-        uncharged = {each.digest: each.size for each in bundles if each.digest in self._uncharged[user]}
+        sizes = self._uncharged[user]
+        uncharged = {each.digest: sizes[each.digest] for each in bundles if each.digest in sizes}
         self._require_room(user, sum(uncharged.values()))
         for digest in uncharged:
             self._outbox.boundary()
@@ -339,7 +344,7 @@ class Storage:
         key = Table.INPUTS.key(f"{user}/{digest}")
         self._uncharged[user].pop(digest, None)
         if (old := self._inputs.pop((user, digest), None)) and not old.is_uncharged:
-            self._input_bytes[user] -= old.bundle.size
+            self._input_bytes[user] -= old.charge
         if inputs is None:
             self._outbox.delete(key)
             return
@@ -349,6 +354,6 @@ class Storage:
     def _enter(self, user: UserName, digest: Digest, inputs: Inputs) -> None:
         self._inputs[user, digest] = inputs
         if inputs.is_uncharged:
-            self._uncharged[user][digest] = inputs.bundle.size
+            self._uncharged[user][digest] = inputs.charge
         else:
-            self._input_bytes[user] += inputs.bundle.size
+            self._input_bytes[user] += inputs.charge

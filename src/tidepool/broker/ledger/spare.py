@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tidepool.broker.ledger.checksum import position, verify
+from tidepool.broker.ledger.index_pages import require_writable_index
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.ledger.sqlite import (
     SCHEMA,
@@ -138,6 +139,7 @@ def _read_or_fail(path: Path) -> _Copy:
     if not path.exists():  # releases before 0.4.0 kept one file
         return _Copy([])
     prepare_index(path)
+    require_writable_index(path)
     with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True, isolation_level=None)) as database:
         try:
             database.execute("BEGIN")

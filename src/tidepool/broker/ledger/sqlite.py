@@ -13,6 +13,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+from tidepool.broker.ledger.index_pages import require_writable_index
 from tidepool.broker.ledger.interface import LedgerDamaged, Record, TermLost, Writes, decode_key
 from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
@@ -53,6 +54,7 @@ class SqliteLedger:
     def __init__(self, path: Path) -> None:
         make_directory(path.parent)
         self.latest_term = ""
+        self._path = path
         try:
             self._database = _open_both(path)
         except sqlite3.OperationalError:
@@ -91,6 +93,7 @@ class SqliteLedger:
     def _commit(self, work: Callable[[sqlite3.Connection], T], is_small: bool) -> T:
         with self._in_use:
             began, self._run_ends_at = time.monotonic(), 0.0
+            require_writable_index(self._path)
             with self._database:
                 self._database.execute("BEGIN IMMEDIATE")
                 result = work(self._database)

@@ -149,7 +149,7 @@ class OpenCheckpoint(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_export(self.host, self.job)
-        number = core.storage.open_export(record, self.bundle)
+        number = core.storage.open_export(record, self.bundle, core.exports.kept_files(self.job))
         namespace = Namespace.of_inputs(record.user, self.bundle.digest, number)
         return Answer(Grant(namespace, label=label_for(record, self.root, self.bundle)))
 
@@ -182,10 +182,11 @@ class OpenInputs(_Question, frozen=True):
     token: str
     bundle: Bundle
     as_user: UserName | None = None
+    excess: int = 0  # as in `Inputs`
 
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
-        number = core.storage.open_inputs(user, self.bundle)
+        number = core.storage.open_inputs(user, self.bundle, self.excess)
         return Answer(Grant(Namespace.of_inputs(user, self.bundle.digest, number)))
 
 

@@ -64,6 +64,7 @@ class Replicas:
         self.copier = Copier(peers.me, lambda writes: self.off_loop(disk.put_many, writes), missed)
         self._deliveries: dict[tuple[str, Namespace, Digest], Copy] = {}  # of large blobs
         self._last_source = ""
+        self.salvaged_to = ""  # a broker whose word is needed even on what may be lost
         self.awaited_at = -inf  # when a peer last said that a wanted blob was on its way
         self._leaving: dict[str, float] = {}  # brokers that are being revoked, and until when that holds
         self.answering: set[str] = set()  # other brokers, whose disks work
@@ -381,6 +382,7 @@ class Replicas:
             )
         except TidepoolError as error:
             voters = self.peers.named_by_leader or self.peers.brokers()
+            may_be_lost &= self.salvaged_to not in self.peers.brokers().keys() - without
             if error.code is not Code.NOT_FOUND and not (
                 may_be_lost and len(without & voters.keys()) >= majority(voters)
             ):

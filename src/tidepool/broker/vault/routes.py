@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 from aiohttp import web
@@ -49,6 +50,7 @@ from tidepool.net.pacer import PIECE_BYTES
 
 LARGE_UPLOADS = 64
 DOWNLOADS = 128
+USERS_AT_ONCE = 4  # at least, so that one who is slow cannot take every turn
 TURNS_A_CAMPUS = 64  # of each of those. Its hosts' may be long, and must not hold up users or other campuses.
 RECENT_INPUTS_BYTES = 32 << 20  # kept as they were verified, since an array's jobs all ask for the same
 REASSURE_SECONDS = 1.5
@@ -105,10 +107,20 @@ class _Turns:
     def __init__(self, for_users: int) -> None:
         self._users = asyncio.Semaphore(for_users)
         self._campuses: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(TURNS_A_CAMPUS))
+        self._share = max(1, for_users // USERS_AT_ONCE)
+        self._tokens = WeakValueDictionary[str, asyncio.Semaphore]()
 
-    def of(self, request: web.Request) -> asyncio.Semaphore:
-        member = peer_identity(request)
-        return self._campuses[member.campus] if member else self._users
+    @asynccontextmanager
+    async def of(self, request: web.Request) -> AsyncIterator[None]:
+        if member := peer_identity(request):
+            async with self._campuses[member.campus]:
+                yield
+        else:
+            async with (
+                self._tokens.setdefault(bearer_token(request), asyncio.Semaphore(self._share)),
+                self._users,
+            ):
+                yield
 
 
 class _Public:

@@ -30,7 +30,7 @@ from tidepool.broker.vault.questions import (
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.upkeep import Collector, keep_log_short, keep_mending, scrub
 from tidepool.files import blobs, segments, wire
-from tidepool.files.bundle import BundleManifest, parse_manifest, read_part, require_paid_for
+from tidepool.files.bundle import BundleManifest, excess_of, parse_manifest, read_part, require_paid_for
 from tidepool.files.wire import LARGE_BLOB_BYTES, SMALL_BUNDLE_BYTES, Wanted
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
@@ -302,7 +302,10 @@ class Vault:
     async def offer_inputs(
         self, token: str, digest: Digest, blob: bytes, as_user: UserName | None = None
     ) -> Wanted:
-        return await self._offer_upload(lambda bundle: OpenInputs(token, bundle, as_user), digest, blob)
+        def opening(bundle: Bundle) -> Question:
+            return OpenInputs(token, bundle, as_user, excess_of(bundle, blob))
+
+        return await self._offer_upload(opening, digest, blob)
 
     async def offer_checkpoint(
         self, host: HostName, job: JobId, digest: Digest, blob: bytes, root: Digest = ""

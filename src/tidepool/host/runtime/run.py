@@ -21,7 +21,7 @@ from tidepool.host.runtime.emptied_logs import MOST_LOGS
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.leftovers import Leftovers, has_changed
-from tidepool.host.runtime.signal_watch import SignalWatch
+from tidepool.host.runtime.signal_watch import UNWATCHED, SignalWatch
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SCRATCH_FOLDERS
@@ -90,7 +90,9 @@ class Run(ABC):
 
     def disturbance(self) -> Outcome | None:
         """Why nothing that the job has done since can be believed, as the kernel has noted."""
-        if number := self._signals.strangers_signal():
+        if (number := self._signals.strangers_signal()) == UNWATCHED:
+            return Outcome(Cause.HOST_FAULT, detail="the host could not watch all of its jobs' threads")
+        if number:
             return Outcome(
                 Cause.KILLED, 128 + number, f"one of its processes was sent {_name(number)} from outside"
             )

@@ -19,6 +19,7 @@ log = logging.getLogger(__name__)
 LENT_CAPABILITIES = 1 << 38 | 1 << 39  # CAP_PERFMON and CAP_BPF, as in the service's unit
 MAX_THREADS = 1 << 15  # of all jobs
 MAX_NOTES = 1 << 10
+UNWATCHED = 1 << 16  # in place of a signal's number, once a new thread could not be listed
 _HARMLESS = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH)
 _STOPS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
 _ENROL = signal.SIGURG  # from the agent, which so shows the kernel which thread is a new process 1
@@ -67,6 +68,10 @@ class _Kernel:
         _find_sandbox(code, self._threads, _TASK)
         _take_task(code, 1)
         code.use(self._threads, PUT, _TASK, _SANDBOX)
+        code.jump_if(0, EQUAL, 0, "end")
+        code.set(1, UNWATCHED)
+        code.store(_NUMBER, 1)
+        code.use(self.notes, PUT, _SANDBOX, _NUMBER)
         return code
 
     def _at_signal(self) -> Program:
