@@ -9,8 +9,7 @@ State: fixed.
 **Fix.** When told to overwrite, another mode counts too. The file is replaced and not changed, so a hard link to it from elsewhere keeps its mode. Without `--overwrite` it is kept as before, or
 a fetch could not be repeated on a disk that keeps no modes. A directory that is there keeps its own.
 
-**Looked at with it, and left.** A declared result that is a link into `/data` succeeds, and dangles after `fetch`. That is meant: the vault's format says that no link is followed out of the directory,
-and the data is the user's own upload. The page on jobs now says so too.
+**Links into `/data`.** A declared result that was such a link succeeded, and dangled after `fetch`. The host now packs its target (`tests/cli/test_workflows.py`). Doing that for every link would bring home all the data behind the common `ln -s /data/ref ref`, so a folder must be named without a glob. The copy counts towards the quota. It is still open for a VM, whose drives the host never opens.
 
 **Cost.** On a disk that keeps no modes, `--overwrite` writes such files again.
 

@@ -174,3 +174,14 @@ def test_a_script_takes_the_files_that_it_names_and_what_needs_a_cluster_is_name
 def test_each_task_has_a_whole_number_of_its_own_as_its_id(convert):
     jobs, _ = convert("#!/bin/sh\n#SBATCH --array=1-3\necho $SLURM_JOB_ID\n")
     assert len(set(map(int, printed(jobs)))) == 3
+
+
+def test_a_matched_folder_keeps_its_slash(convert, tmp_path):
+    (tmp_path / "d" / "sub").mkdir(parents=True)
+    jobs, _ = convert("executable = /bin/echo\narguments = $(f)in\nqueue f matching dirs d/*")
+    assert jobs[0].command[-1] == "d/sub/in"
+
+
+def test_a_comment_begins_outside_quotes_and_another_schedulers_directive_is_named(convert):
+    jobs, named = convert('#!/bin/sh\n#SBATCH -J "a #1" --array=1-3#x\n#PBS -l walltime=1\ntrue\n')
+    assert ([job.name for job in jobs], named) == (["a #1"] * 3, [3])

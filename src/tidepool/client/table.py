@@ -3,9 +3,11 @@
 import csv
 import io
 import logging
+import math
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from difflib import get_close_matches
 from itertools import islice, tee
@@ -23,6 +25,7 @@ _AS_DISPLAYED = re.compile(  # 1,5 or 1.234,5 or 1 200 or (3), a typographic min
     r"[-+]?[\d.]+[,\xa0\u202f]\d[\d.,\xa0\u202f]*([eE][-+]?\d+)?|\([\d.,]+\)|\u2212[\d.,]+"
     r"|#(N/A|[A-Z/0]+[!?])"
 )
+_COMMENT = re.compile(r"#(?![0-9a-fA-F]{6,8}$)")  # and not a colour
 TOTAL = re.compile(r"(grand )?totals?:?", re.IGNORECASE)
 
 log = logging.getLogger(__name__)
@@ -107,6 +110,7 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
         if len(columns) > 1 and [cell.strip() for cell in cells] == columns:
             raise _invalid(f"{place} repeats the header. Delete it.")
         table.rows.append({name: cell for name, cell in zip(columns, cells, strict=False) if name})
+    _refuse_rows_that_are_no_jobs(table)
     table.number_rows(templates)
     used = table.require_columns(templates)
     if start > find_header(text, path, lambda _: 0)[1]:
@@ -126,6 +130,23 @@ def find_header(text: str, path: Path | str, score: Callable[[list[str]], int]) 
     )
     _, above, _, separator = max(candidates, key=lambda each: each[:3], default=(0, 0, 0, ","))
     return separator, -above
+
+
+def _refuse_rows_that_are_no_jobs(table: Table) -> None:
+    """To skip one would be a guess too."""
+    firsts = [next(iter(row.values()), "") for row in table.rows]
+    comments = [
+        at for at, cell in enumerate(firsts) if _COMMENT.match(cell) and not _AS_DISPLAYED.match(cell)
+    ]
+    if 0 < len(comments) < len(firsts):
+        advice = "Delete it, or put another column first if it is a job."
+        raise _invalid(f"{table.places[comments[0]]} starts with #, as a comment does. {advice}")
+    if len(firsts) > 2 and TOTAL.fullmatch(firsts[-1]):
+        for name in table.rows[-1]:
+            with suppress(KeyError, ValueError, OverflowError):
+                *parts, total = (float(row[name]) for row in table.rows)
+                if total and math.isclose(math.fsum(parts), total):
+                    raise _invalid(f"{table.places[-1]} is the total of {name!r}. Delete it, or rename it.")
 
 
 def _doubts(table: Table, used: list[str]) -> Iterator[str]:

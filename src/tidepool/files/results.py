@@ -1,17 +1,19 @@
 """Choosing a job's results from its directory, once nothing runs there."""
 
+import os
 import stat
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind
-from tidepool.files.cursor import Cursor
+from tidepool.files.cursor import Cursor, Place
 from tidepool.files.links import Links, is_link
-from tidepool.files.matching import IsGiven, behind_links, choose, with_parents
+from tidepool.files.matching import IsGiven, Matcher, behind_links, choose, with_parents
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
+from tidepool.model.globs import literal
 from tidepool.model.job_paths import WORK
 
 
@@ -25,15 +27,18 @@ def pack_results(
     patterns: Sequence[str] = (),
     inputs: Iterable[Entry] = (),
     is_given: IsGiven = bool,
+    place_of: Callable[[bytes], Place | None] = lambda _: None,
 ) -> Results:
     """Pack what the patterns match, a directory with its contents, and what their links lead to.
 
     With no patterns, or if one is missing, that includes every file that was made or changed.
+    `place_of` finds a path of the job's data or software on this machine.
     """
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
         links = Links.on_disk(cursor, everything, WORK.encode())
         chosen, behind, missing = choose(links, everything, patterns, is_given)
+        linked = dict(_linked_to(cursor, links, everything, patterns, place_of))
         if missing or not patterns:
             before = _by_path(inputs)
             chosen.update(
@@ -45,9 +50,34 @@ def pack_results(
             )
             behind |= behind_links(links, everything, chosen)[0]
         chosen |= behind
-        targets = {path: links.relative_target(path) for path in chosen if is_link(everything[path])}
-    chosen = with_parents(chosen) - {b""}
+        targets = {
+            path: links.relative_target(path)
+            for path in chosen
+            if is_link(everything[path]) and path not in linked
+        }
+    everything, chosen = everything | linked, with_parents(chosen | linked.keys()) - {b""}
     return Results(pack({path: everything[path] for path in chosen}, force=True, targets=targets), missing)
+
+
+def _linked_to(
+    cursor: Cursor,
+    links: Links,
+    everything: dict[bytes, Found],
+    patterns: Sequence[str],
+    place_of: Callable[[bytes], Place | None],
+) -> Iterator[tuple[bytes, Found]]:
+    """What stands for declared links that would dangle. A glob may match one to a folder by chance."""
+    matcher = Matcher(links, everything if patterns and any(map(is_link, everything.values())) else {})
+    for pattern in patterns:
+        for path in filter(links.is_link, matcher.match(pattern).named - {b""}):
+            if (outside := links.way_from(path).outside) and (place := place_of(outside)):
+                with tree.reading(place):
+                    status = (top := place.root / os.fsdecode(place.path)).lstat()
+                if stat.S_ISREG(status.st_mode):
+                    yield path, Found(place, status)
+                elif stat.S_ISDIR(status.st_mode) and literal(pattern) == pattern:
+                    yield path, Found(place, status)
+                    yield from ((path + b"/" + each.place.path, each) for each in tree.walk(cursor, top))
 
 
 def missing_results(directory: Path, patterns: Sequence[str], is_given: IsGiven = bool) -> tuple[str, ...]:

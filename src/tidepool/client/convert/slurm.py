@@ -53,6 +53,8 @@ def convert(conversion: Conversion) -> None:
             script.read_directive(number, line)
         elif re.match(r"\s*#[ !]*SBATCH\s", line, re.IGNORECASE):
             conversion.remark(number, "Slurm ignores it too: #SBATCH must start a line, above any command.")
+        elif re.match(r"#(PBS|BSUB)\s", line):
+            conversion.remark(number, "sbatch may obey it, but only #SBATCH lines are converted.")
     interpreter = conversion.lines[0][2:].split(maxsplit=1) if conversion.lines[0].startswith("#!") else []
     command = [*map(str.strip, interpreter or ["bash"]), f"./{conversion.path.name}"]
     known = script.finish()
@@ -87,7 +89,7 @@ class _Script:
 
     def read_directive(self, number: int, line: str) -> None:
         try:
-            options = list(_options(shlex.split(re.sub(r"\s#.*", "", line.removeprefix("#SBATCH")))))
+            options = list(_options(shlex.split(line.removeprefix("#SBATCH"), comments=True)))
         except ValueError:
             raise self._conversion.refusal(number, "A quote is never closed.") from None
         for name, value in options:

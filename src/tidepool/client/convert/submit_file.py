@@ -142,7 +142,8 @@ def _items(queue: Queue, statement: re.Match[str], lines: Iterator[Statement]) -
         return list(filter(None, items))
     wanted = {"files": os.path.isfile, "dirs": os.path.isdir}.get((statement["only"] or "").lower())
     found = (path for pattern in items for path in sorted(glob.glob(pattern, root_dir=folder)))
-    return [path.rstrip("/") for path in dict.fromkeys(found) if not wanted or wanted(folder / path)]
+    marked = (path.rstrip("/") + "/" * os.path.isdir(folder / path) for path in dict.fromkeys(found))
+    return [path for path in marked if not wanted or wanted(folder / path)]
 
 
 def _applied(function: str, value: str, form: str = "%d") -> str | None:

@@ -10,7 +10,7 @@ from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.retry import with_retries
-from tidepool.host.runtime.shown import is_given
+from tidepool.host.runtime.shown import is_given, place_of
 from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
@@ -31,7 +31,7 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
         async with place.reading:
             files = await lent.enter_async_context(services.runtime.job_files(launch))
             packed, missing = await in_thread(
-                pack_results, files, spec.results, given, partial(is_given, launch)
+                pack_results, files, spec.results, given, partial(is_given, launch), partial(place_of, launch)
             )
         results = await _upload_results(place, order.epoch, packed, output)
     place.require_intact()
