@@ -16,7 +16,11 @@ def tests_in(suite: unittest.TestSuite | unittest.TestCase) -> Iterator[unittest
 
 
 def run(module: str) -> None:
-    tests = list(tests_in(unittest.defaultTestLoader.loadTestsFromName(f"test.test_{module}")))
+    try:
+        tests = list(tests_in(unittest.defaultTestLoader.loadTestsFromName(f"test.test_{module}")))
+    except unittest.SkipTest:
+        Path("/tmp/verdicts").write_text(f"{module} skipped\n")
+        return
     verdicts = {test.id(): "ok" for test in tests}
     result = unittest.TextTestRunner(verbosity=2).run(unittest.TestSuite(tests))
     verdicts |= {test.id(): "skipped" for test, _ in result.skipped}

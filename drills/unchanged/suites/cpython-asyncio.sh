@@ -2,4 +2,4 @@
 #: inputs = ["cpython.py"]
 #: cores = 2
 #: ignore = ["*.log", "__pycache__/*"]
-python3 cpython.py asyncio.test_{events,sock_lowlevel,streams,subprocess,unix_events}
+python3 cpython.py asyncio

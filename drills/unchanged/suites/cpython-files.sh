@@ -8,5 +8,5 @@
 #:   '.*test_chown_without_permission.*',  # depends on /etc/passwd
 #: ]
 unset PYTHONDONTWRITEBYTECODE
-python3 cpython.py os posix shutil pathlib tempfile glob fileio file fcntl mmap stat filecmp \
+python3 cpython.py os posix shutil pathlib tempfile glob fileio file fcntl ioctl mmap stat filecmp \
     tarfile zipfile dbm_dumb sqlite3 mailbox import zipimport importlib py_compile

@@ -2,4 +2,4 @@
 #: inputs = ["cpython.py"]
 #: cores = 2
 #: ignore = ["*.log", "__pycache__/*"]
-python3 cpython.py socket select selectors poll epoll httpservers ssl ftplib
+python3 cpython.py socket select selectors poll epoll socketserver httpservers ssl ftplib
