@@ -42,3 +42,18 @@ Process 1 is stopped too, and by the time it hears of the pause the job's thread
 
 We aimed 450 pauses, made as `local pause` and `local resume` make them, at the dumps of a job of five processes. 378 did no harm and 71 cost the instance. One left a process stopped a second later, with the instance
 not lost, and such a job would never end. CRIU repeats a stop that it has seen, which is the likely cause: see [2631](2631-a-composed-job-never-ended.md).
+
+## A lasting tracer
+
+A traced thread stays stopped after SIGCONT until its tracer lets it go. [An experiment](../../experiments/stop_tracer.py) traces every thread of a job from the agent, and mends its calls as a checkpoint does. The job's processes were stopped for 0.1 s.
+
+| Case | Result |
+|---|---|
+| A write of 1,000,000 bytes; `epoll_wait` | Both right |
+| A program built with `-fsanitize=address`; `strace` | Both fail, as a thread can have only one tracer. |
+| A snapshot | Declined, as the engine cannot trace the job. |
+| A restored job | It hangs, as process 1 cannot trace it to send it into the shim. |
+
+The last two could be mended by handing threads over. The second cannot, and it fails sound jobs with no fault, while the bug costs only unsaved work. So the tracer was left out.
+
+**Not built.** BPF could note each call's result just before a stop. That hook runs at every system call of the machine, the owner's too.

@@ -26,4 +26,10 @@ Looking for its kind found three ways in which an update hurt a job more than on
 
 **Test.** An expected failure in `tests/snapshot/test_host_files.py`, and Java's in `tests/snapshot/test_snapshot_programs.py`.
 
-Independent testing showed it again with a Python package that no system package owns, and of which the job has no file open or mapped when it is saved. Carrying whole packages would not mend that case, and was not built.
+Independent testing showed it again with a Python package that no system package owns, and of which the job has no file open or mapped when it is saved. Carrying whole packages would not mend that case.
+
+## Whole packages
+
+[An experiment](../../experiments/whole_packages.py) asks dpkg for each package of which the job has a file open or mapped, carries its programs and libraries, and mounts those that differ at a restore. For a small Python job that is 623 files and 27 MB.
+
+A job that read a file of such a package, before and after an update, found it the same. One that read a file of `python3-pkg-resources` did not: an interpreter closes a module once it has read it, so nothing shows that the package is in use. That is the case that was seen on a real pool, so the change was left out.

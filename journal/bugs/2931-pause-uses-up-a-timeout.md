@@ -8,7 +8,18 @@ State: partly fixed. It can still fail a sound job, or change its answer.
 
 **Tried.** Linux refuses new offsets for a time namespace that has had a process (EACCES), and a new namespace for a process with threads (EUSERS). So only a restore can set the clock back.
 
-**Not tried.** A job could be restored in place after a long pause. The shim could subtract the pauses from what a program reads, but would also have to shift each absolute deadline that it gives the kernel, and a job has no shim before its first restore.
+**Built, and failed.** [A patch](../../experiments/hidden_pauses.patch) gives every job the shim from its start. The shim takes the pauses from the steady clocks, and adds them to the deadlines of futexes, sleeps and timers. This bug's own test then passed, but:
+
+| Check | Result |
+|---|---|
+| The job of 200 tasks and 400 processes | One task still timed out, after 1.7 s. The likely cause is that the engine stops and frees processes one by one, while their one clock can stand only when all do. |
+| `alarm(2)` and a `poll` of 2 s, through a pause of 2.5 s | Both ended after 0.2 s by the job's clock. No wait ends early without the patch. |
+| 145 tests of snapshots | Nine kinds of wait were wrong in one, and a restore with a timerfd crashed in another. |
+| A reading of the clock in Python | About 500 ns, against 58 |
+
+The early ends could be mended by moving every armed timer in every pause. The first row would remain, and jobs that are never restored would get all of the shim's limits. So the patch was left out.
+
+**Not tried.** A job could be restored in place after a long pause. That needs a second copy of its memory, and the longest pauses are on hosts that have no room.
 
 **Test.** An expected failure in `tests/snapshot/test_letting_go.py`.
 
@@ -24,3 +35,9 @@ A thread that wakes in those microseconds, and is stopped on its way into anothe
 **Test.** `tests/snapshot/test_unharmed_waits.py`.
 
 **Cost.** Four reads of /proc and a change of CPU for each waiting thread, in the pause.
+
+## How late a wait can end
+
+Seven kinds of wait of 6 s were saved after 3.5 s and restored. All ended after 6.4 s, so they lose only the time of the save and the restore.
+
+A `poll` that its own job had stopped and continued after 3 s ended after 9.4 s. The scheduler knows only when a thread last ran, and Linux shows no other record of the call's start or deadline. So a wait that is woken before its first snapshot, and goes back to sleep, loses the time until then. Mending that means catching every timed call as it begins, which needs the shim from the job's start, as above. An expected failure in `tests/snapshot/test_unharmed_waits.py` shows it.

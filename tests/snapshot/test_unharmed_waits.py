@@ -188,3 +188,19 @@ def test_reading_a_locked_file_keeps_its_ctime(tmp_path, mode):
         os.close(each)
     assert list(map(int, saved.split()[1:])) == list(modes.values())
     assert after == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2931: Linux shows only when it last ran")
+async def test_a_wait_that_was_woken_keeps_its_deadline(start):
+    program = """import select
+if not (child := os.fork()): select.poll().poll(600_000)
+while "poll" not in open(f"/proc/{child}/wchan").read(): pass
+time.sleep(2); os.kill(child, 19); os.waitpid(child, os.WUNTRACED)
+print(time.monotonic(), flush=True); os.kill(child, 18)
+while "poll" not in open(f"/proc/{child}/wchan").read(): pass
+move()
+"""
+    job = await start(python=program)
+    await job.at_move()
+    await job.save()
+    assert max(wait.deadline for wait in job.sandbox._calls._waits.values()) < float(job.stdout) + 599

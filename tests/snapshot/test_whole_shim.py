@@ -201,3 +201,10 @@ async def test_an_open_that_can_be_cancelled_is_trapped_only_once(moved, tmp_pat
 def test_a_place_is_not_rewritten_twice(tmp_path):
     built(tmp_path, "gcc", TWICE, "-Os", "-ffreestanding", f"-I{Path(tidepool.engine.__file__).parent}")
     assert subprocess.run(tmp_path / "p").returncode == 0
+
+
+@pytest.mark.skipif(not shutil.which("valgrind"), reason="needs Valgrind")
+async def test_valgrind_starts_after_a_restore(moved):
+    script = "for i in $(seq 60); do ls; done; "
+    script += "for t in none callgrind memcheck; do valgrind -q --tool=$t seq 2; done"
+    assert await moved(f"move(); os.system('{script}')") == "1\n2\n" * 3

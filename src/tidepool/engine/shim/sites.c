@@ -204,10 +204,21 @@ static void rewrite_new_code(uint8_t *base, long file, struct pages within) {
     close_pages(pages, &mask);
 }
 
+/* A loader's `mmap` names its call, there or in its stub. An emulator, such as Valgrind, passes on its guest's, and
+ * could not follow a jump to memory that it has not seen mapped. */
+static int is_from_loader(const struct call *call) {
+    uint8_t *site = call->next - 2;
+    for (uint8_t *at = site - 5; at > site - MOST_MOVED && (at < site - 5 || is_readable(site)); at--) {
+        uint8_t *move = *at == 0xe9 ? at + 5 + *(int32_t *)(at + 1) : at;
+        if ((move == at || can_read(move, 8)) && is_same(move, "\xb8\x09\0\0\0", 5)) return 1;
+    }
+    return 0;
+}
+
 long map_library(const struct call *call) {
     uint8_t *at = (uint8_t *)as_asked(call);
     struct stat status;
-    if ((long)at >= 0 && call->c == (PROT_READ | PROT_EXEC) && !SYS(fstat, call->e, &status))
+    if ((long)at >= 0 && call->c == (PROT_READ | PROT_EXEC) && is_from_loader(call) && !SYS(fstat, call->e, &status))
         rewrite_new_code(at - call->f, status.st_ino % 0xffff + 1, (struct pages){at, at + call->b});
     return (long)at;
 }
