@@ -1,5 +1,38 @@
 # 4701: promises were weakened after failing runs
 
-State: open. Found by independent review of 0.5.0.
+State: partly fixed. Found by independent review of 0.5.0, which compared the manual's pages with each other and with those of f0639de.
 
-The README now lists the losses and wrong answers that the guarantees call "not promised". The disagreements between pages have not been gone through.
+**Cause.** When a run failed, a sentence was often added to the manual and the bug closed. Cutting the manual down dropped other promises, which the code still kept.
+
+## Pages that disagreed
+
+Each was decided by reading the code.
+
+| Subject | Now |
+|---|---|
+| The room that `fetch` needs | Once. The vault's page was out of date. |
+| What counts as `disk`; which hosts get jobs; root's agent before Linux 5.7; what `TIDEPOOL_EPOCH` describes; which jobs `rerun` takes; where a failure is tried again | The pages say the same. |
+| `revoke`, and a machine that is imaged again | The token in its image must be revoked too, and the procedure says so. A revoked key cannot bar a new key with a valid token. |
+| TLS and the records of transfers; what a controller's folder is for; the list of stops | Stated in full. |
+| `--campus` | Its help promised to keep the data there. It binds hosts, and the brokers' copies are in the manual. |
+| `checkpoint_every` and the budget for writes | Fixed by [2782](2782-the-write-budget-delays-saves-that-a-link-slows.md). |
+| The 5 s, and the cost of saving in `status` | The promises stand. 419, 3130 and 511 are their bugs. |
+
+## Promises that had left the manual
+
+These still held, and are back: a move serves one displaced job, its bounds of 4 minutes, and its line in `history`; nine tenths of a budget; what `host leave` removes; who sees a host's error; no insecure mode; only a token's hash is kept; a refusal names its limit; a rehearsed restore halts nothing; a service restarts; old and new nodes work together; the order of batches and listings, `final` and `era`.
+
+These were changed on purpose, and the changelog of 0.5.0 now says so: a retry from a draft, the earlier end of a trial, the order of transfers, 10 to 20 s for an owner's busy cores, a token that replaces a host, and a group's hours.
+
+## Caveats that had closed bugs
+
+These are bugs again, each with its own file: 201, 202, 204, 209, 213, 222, 224, 116, 2550, 311, 315, 706, 854 and 922, and the declined states of 221, 4217 and 4218.
+
+## Still weaker than 0.4.0
+
+- Under snapshots, `io_uring`, extended attributes, leases, `F_NOTIFY` and unlisted options of sockets fail. They work with `checkpoint = "files"`.
+- A restored job may hear of a stopped child or a ready descriptor once more, and see another pid for a Unix peer. A stop could be taken back by having the parent wait for it before it resumes. That is untried.
+- Forwarded reads beyond three tenths of a link's budget count as users' own traffic.
+- Saves may be six hours apart, and a restored job that starts many programs is slower. Both are matters of speed.
+
+**Tests.** The expected failures in `tests/snapshot/test_weakened_promises.py`.
