@@ -208,3 +208,31 @@ async def test_valgrind_starts_after_a_restore(moved):
     script = "for i in $(seq 60); do ls; done; "
     script += "for t in none callgrind memcheck; do valgrind -q --tool=$t seq 2; done"
     assert await moved(f"move(); os.system('{script}')") == "1\n2\n" * 3
+
+
+SAMPLED = """
+#include <execinfo.h>
+#include <signal.h>
+#include <sys/stat.h>
+#include <unistd.h>
+volatile int count, cut;
+void *frames[64];
+void sample(int unused) { count++, cut |= backtrace(frames, 64) < 5; }
+int main(void) {
+    struct stat status;
+    for (backtrace(frames, 64), signal(SIGALRM, sample), ualarm(500, 500); count < 500;) stat(".", &status);
+    return cut;
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6201: no unwinder knows the shim")
+async def test_a_handlers_backtrace_is_whole(moved, tmp_path):
+    assert await moved("move(); print(os.system('./p'))", inputs=built(tmp_path, "gcc", SAMPLED)) == "0\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6201: each process maps the table")
+async def test_a_program_needs_no_more_addresses_after_a_restore(moved):
+    size = "os.system('grep VmSize /proc/self/status')"
+    sizes = (await moved(f"os.system('seq 5000 | xargs touch'); {size}; move(); {size}")).split()
+    assert int(sizes[4]) < int(sizes[1]) + 500
