@@ -41,3 +41,9 @@ offering and the wrapper's `exec`. Three expected failures in `test_known_gaps.p
 **Open.** A job that has offered, and then leaves with 0, makes the same calls as one that is saved in its last step. `check` [now catches it](4309-check-passes-wrong-jobs.md). Sending both back was weighed, but a sound job whose save cannot complete would then never end.
 
 **Tests.** `tests/runtime/test_unsound_safe_points.py`.
+
+## Filters
+
+That fix never saved a job behind `| grep` or `| sed`. Now `safe_points/filters.py` accepts a filter whose arguments show that it keeps nothing from line to line, once glibc's buffer in it is empty.
+If the buffer holds lines, the host sets the flag that `stdbuf -oL` would, so the next offer is taken. The bytes that come out are the same. A shell's loop and `python -u` are accepted once they have printed, and any sums in them are the job's own to save.
+`sort`, `gzip`, `mawk` and filters under musl are still declined. The test is `test_a_job_is_saved_behind_a_filter_that_works_line_by_line`.

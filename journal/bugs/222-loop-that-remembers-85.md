@@ -31,3 +31,13 @@ Unasked, the job does just what it does under HTCondor. Asked, it goes back to i
 Independent testing of jobs' ends met it again. No new way was found: `solve --restart` reads what `solve` wrote, just as a second stage reads half-done work. So the host keeps to the safe side, and its message names `TIDEPOOL_OWN_85`.
 
 **Tests.** `tests/runtime/test_unsound_safe_points.py`.
+
+## A new pipe as stdin
+
+**Found by** independent testing of the fix of [4308](4308-next-case-hides-exit-85.md). `until echo 12 | solve` failed if `solve` resumed without reading a file.
+
+**Cause.** A pipe's content is gone once it is read, so a new start looked like the next case.
+
+**Fix.** Process 1 reads the calling script (`init/scripts.py`). If every step that pipes to the program is repeated until it succeeds, or its code is compared with 85 in a `while` loop, the next run is a new start. A script that it cannot read so keeps to the safe side.
+
+**Test.** `test_a_program_with_piped_input_may_resume_without_reading_a_file`.

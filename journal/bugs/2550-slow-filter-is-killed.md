@@ -46,3 +46,7 @@ A job of files is not saved after its command's end. A restore forgets the name 
 
 **Wrong turn, found by independent testing of this fix.** Any byte counted as work, so a watchdog's `$(date)` kept its job, and so did each waking of an undumpable `gpg-agent`. A write now counts only if the job's files or output have changed,
 and a script's read of a few bytes only from a file or a piped stdin.
+
+**Snapshots of 0.5.0** hold a reaper that leaves with the command, so their leftovers were not saved, and `save` waited for the job's end. After a restore, process 1 now has that reaper execute today's. The job "leftover" of `tests/snapshot/released_jobs.py` shows it.
+
+**Moving files,** as independent testing of the core found, raises no count of bytes, so such a loop was killed as idle. The host now looks for changed files whenever a leftover has run.

@@ -21,3 +21,16 @@ A pipe's access time is too coarse, and a restore loses it. So 0.5.0 failed the 
 **Left.** Such a process may be a sound job's helper. A filter that has read everything, and then does nothing for 10 minutes, is killed and named, and its job succeeds. Both have an expected failure.
 
 **Test.** `tests/runtime/test_leftovers.py`.
+
+## Monitors and daemons
+
+**Found by** independent testing of the fix of 2550. A stray monitor that kept a log failed its job after an hour, and so did a daemon that only polled `/proc`.
+
+**Cause.** Any read or write counted as work that might finish.
+
+**Fix.** Leftovers are killed and named after 10 minutes in which none has computed, copied much, got on in its input, or written while it could end. The command's code then decides. A known monitor cannot end, nor can a script that sleeps in a loop with no way out.
+While the command runs, the host also notes for which process each pipe was the stdin first. Unread input that was meant for another fails no job.
+
+**Left.** A compiled monitor that logs, or a loop with a `break`, still looks like a slow worker. The pipes of a guest, or of a process that lived between two looks, are not known.
+
+**Tests.** The last three of `tests/runtime/test_leftovers.py`.

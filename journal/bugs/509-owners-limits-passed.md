@@ -28,3 +28,9 @@ end `ionice`, and the job with it. Handing `setsid` to process 1 would let a sig
 
 An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administrator allows it. What is open above is left to those that are allowed, and to root's agents outside the service.
 The exception is an ignored SIGCHLD, since every agent counts writes by process.
+
+## After 0.5.0
+
+**Fix.** While a job has a process that is undumpable, or whose children take their counts along, `daily_writes` counts all that the machine writes. Only `setsid` is left.
+
+**Cost.** The owner's own writes count meanwhile, which is the safe side for her disk.

@@ -1,6 +1,6 @@
 # 780: a job that ignored SIGCHLD was taken for the owner's work
 
-State: partly fixed.
+State: fixed.
 
 **Found by.** Independent testing of an operator's desktop. The agent killed every job on an idle machine after 15 s, as "busy with other
 work", and the job went on to do the same on the next.
@@ -20,3 +20,9 @@ While one does, only time at an ordinary priority counts as the owner's, since a
 ## In 0.5.0
 
 An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administrator allows it. What is open above is left to those that are allowed, and to root's agents outside the service.
+
+## After 0.5.0
+
+**Fix.** A child that is collected adds page faults to its parent's count. So a parent whose child has gone without that is treated like one that ignores SIGCHLD (`host/lending/lost_counts.py`).
+
+**Test.** `test_nor_are_those_of_a_job_that_sets_sa_nocldwait`, whose job now has children to be seen.

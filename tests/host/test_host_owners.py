@@ -9,15 +9,18 @@ from datetime import datetime
 
 import pytest
 
+from tidepool import process_tree
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.config.reader import parse_toml
 from tidepool.config.timetable import Timetable
 from tidepool.host.core import idleness
 from tidepool.host.core.events import Lending
 from tidepool.host.core.idleness import Idleness, Look
-from tidepool.host.lending import lending
+from tidepool.host.core.wear import Diary
+from tidepool.host.lending import lending, writes
 from tidepool.host.lending.senses import Senses
 from tidepool.model.errors import TidepoolError
+from tidepool.node.checked_file import write_checked
 
 
 class Machine:
@@ -235,10 +238,22 @@ async def test_hours_follow_a_change_of_the_machines_time_zone(machine, monkeypa
         time.tzset()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 780: procfs does not show SA_NOCLDWAIT")
-def test_nor_are_those_of_a_job_that_sets_sa_nocldwait(machine):
-    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as job:
-        machine.charge(job.pid, 0)  # which is all that shows of it
-        machine.senses.other_cores()
+def test_nor_are_those_of_a_job_that_sets_sa_nocldwait(machine, monkeypatch):
+    loads = []
+    for child in range(2, 6):  # each ends, and its parent's counts stay as they were
+        monkeypatch.setattr(process_tree, "tree", lambda agent, child=child: [agent, 1, child])
+        machine.charge(1, 0)
+        machine.charge(child, 0)
         machine.spend(100)
-        assert machine.senses.other_cores() == 0
+        loads.append(machine.senses.other_cores())
+    assert loads[-1] == 0
+
+
+@pytest.mark.parametrize("wrong_by", [-(10**9), 10**9])
+def test_a_clock_that_is_wrong_at_boot_forgets_none_of_the_days_writes(tmp_path, monkeypatch, wrong_by):
+    write_checked(tmp_path / writes.WRITES_FILE, Diary({int(time.time() // 3600): 2**50}))
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda right=time.time: right() + wrong_by)
+        meter = writes.WriteMeter(tmp_path, None)
+    meter._count(0)
+    assert meter.last_day >= 2**50

@@ -58,3 +58,24 @@ async def test_the_host_is_taken_back_when_the_command_says_so(tmp_path, monkeyp
     assert await told.get() == Lending(False, idleness.SAID_IN_USE)
     watch.cancel()
     await asyncio.wait([watch])
+
+
+async def test_a_slow_command_hides_no_login(tmp_path, monkeypatch):
+    monkeypatch.setattr(lending, "LOOK_SECONDS", 0.01)
+    monkeypatch.setattr(idle_command, "REST_SECONDS", 0)
+    monkeypatch.setattr(idle_command, "ANSWER_SECONDS", 120)
+    monkeypatch.setattr(senses := Senses(tmp_path), "other_cores", lambda: 0.0)
+    monkeypatch.setattr(senses, "in_use", (tmp_path / "slow").exists)
+    command = f"cd {tmp_path}; echo >>asked; [ $(wc -l <asked) = 2 ] && :>slow;"
+    command += " while [ -e slow ]; do sleep 0.1; done"
+    told = asyncio.Queue()
+    lender = lending.Lender(HostSettings(1, 1, 1, 1, idle_command=command), told.put_nowait)
+    lender.allow(True)
+    watch = asyncio.create_task(lender.keep_watch(senses, lambda: True))
+    try:
+        while await asyncio.wait_for(told.get(), 30) != Lending(False, idleness.IN_USE):
+            pass
+    finally:
+        (tmp_path / "slow").unlink()
+        watch.cancel()
+        await asyncio.wait([watch])

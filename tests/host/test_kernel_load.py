@@ -6,6 +6,8 @@ from collections import Counter
 import pytest
 
 from tests.host.test_host_owners import Machine
+from tidepool.host.lending import senses
+from tidepool.host.runtime import usage
 
 
 class Kernel:
@@ -29,7 +31,9 @@ def test_what_they_do_for_the_owner_is_the_owners_load(tmp_path):
     assert [kernel.second(threads=280, owners=40) for _ in range(3)][-1] == 3.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1080: all their work is the owner's")
-def test_what_they_do_for_a_job_is_not(tmp_path):
+@pytest.mark.parametrize(("our_share", "is_ours"), [(1, True), (0.5, False)])
+def test_what_they_do_for_a_job_is_not(tmp_path, monkeypatch, our_share, is_ours):
     kernel = Kernel(Machine(tmp_path))
-    assert [kernel.second(threads=280, ours=40) for _ in range(3)][-1] < 0.75
+    monkeypatch.setattr(senses, "written_by_all", lambda _: kernel.ticks["threads"] << 20)
+    monkeypatch.setattr(usage, "written", lambda _: (kernel.ticks["threads"] << 20) * our_share)
+    assert ([kernel.second(threads=280, ours=40) for _ in range(3)][-1] < 0.75) == is_ours

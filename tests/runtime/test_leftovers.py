@@ -77,6 +77,7 @@ SPIN = "import time\nend = time.monotonic() + {}\nwhile time.monotonic() < end: 
 WORKERS = {
     "computes": SPIN.format(4) + "print(42)",
     "writes": "import time\nfor _ in range(20): open('log', 'a').write('x'); time.sleep(0.2)\nprint(42)",
+    "makes folders": "import os, time\nfor at in range(20): os.mkdir(str(at)); time.sleep(0.2)\nprint(42)",
     "reads": "import time\nfor _ in range(20): open('/etc/passwd').read(); time.sleep(0.2)\nprint(42)",
     "maps": "import mmap, time\nf = open('grid', 'w+'); f.truncate(20); grid = mmap.mmap(f.fileno(), 20)\n"
     "for at in range(20): grid[at] = 1; time.sleep(0.2)\nprint(42)",
@@ -101,9 +102,9 @@ async def test_so_is_one_that_gets_too_little_cpu_to_look_busy(start, monkeypatc
     assert (await job.finish(), job.stdout) == (Outcome(Cause.EXITED, 0), "42\n")
 
 
-async def test_one_that_writes_for_ever_is_ended_and_fails_the_job(start, monkeypatch):
+async def test_one_that_writes_for_too_long_is_ended_and_fails_the_job(start, monkeypatch):
     monkeypatch.setattr(leftovers, "TRICKLE_SECONDS", 1.0)
-    outcome = await (await start("while :; do echo >>log; sleep 0.3; done &")).finish()
+    outcome = await (await start("for n in $(seq 999); do echo >>log; sleep 0.3; done &")).finish()
     assert not outcome.is_success and "still at work" in outcome.detail
 
 
@@ -164,3 +165,46 @@ async def test_a_resting_filter_with_unread_input_fails_the_job(start, monkeypat
 async def test_a_resting_filter_is_told_from_an_idle_helper(start, monkeypatch, script, is_sound):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.0)
     assert (await (await start(["bash", "-c", script])).finish()).is_success == is_sound
+
+
+POLLER = "import time\nwhile open('/proc/self/stat').read(): time.sleep(0.1)"
+LOGGER = "import time\nwhile True:\n    print(1, flush=True)\n    time.sleep(0.3)"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "while :; do date >>log; sleep 0.4; done & for n in 1 2; do echo; done; sleep 0.1",
+        "watch() {\n while true\n do echo 'not done'; sleep 0.4\n done\n}\nwatch | cat & sleep 500 &",
+        'python3 -c "$0" &',
+        'python3 -c "$1" >log &',
+    ],
+)
+async def test_a_stray_monitor_neither_fails_nor_holds_its_job(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 3.0)
+    monkeypatch.setattr(leftovers, "POLLING_SECONDS", 4.0, raising=False)
+    monkeypatch.setattr(leftovers, "TRICKLE_SECONDS", 8.0)
+    outcome = await (await start(["sh", "-c", script, POLLER, LOGGER])).finish()
+    assert outcome.is_success and outcome.detail.startswith("killed")
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "while read n; do sleep 0.4; done <in",
+        "cat in | while read n; do sleep 0.4; done",
+        "for n in $(cat in); do echo >>log; sleep 0.4; done",
+        "while :; do echo >>log; sleep 0.4; [ $((n += 1)) = 15 ] && break; done",
+    ],
+)
+async def test_a_slow_worker_beside_a_monitor_is_not_taken_for_one(start, monkeypatch, loop):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.5)
+    monkeypatch.setattr(leftovers, "POLLING_SECONDS", 3.0, raising=False)
+    job = await start(f"seq 15 >in; while :; do date >>m; sleep 1; done & ({loop}; echo 42) &")
+    assert ((await job.finish()).is_success, job.stdout) == (True, "42\n")
+
+
+async def test_input_that_was_meant_for_another_process_fails_no_job(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
+    source = "import subprocess, time; subprocess.Popen('sleep 500; :', shell=True); time.sleep(4)"
+    assert (await (await start(["sh", "-c", 'seq 100 | python3 -c "$0"', source])).finish()).is_success

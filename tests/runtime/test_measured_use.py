@@ -195,3 +195,13 @@ async def test_killing_a_job_frees_its_files_in_memory(start, in_memory):
         await asyncio.sleep(0.02)
     await job.sandbox.kill()
     assert usage.disk_used(in_memory) == 0
+
+
+async def test_a_file_that_it_once_had_mapped_puts_no_peak_above_its_limit(start):
+    source = "import mmap, time; f = open('f', 'w+'); f.truncate(200 << 20)\n"
+    source += "with mmap.mmap(f.fileno(), 0) as mapped: mapped[::4096]\n"
+    job = await start(["python3", "-c", f"{source}open('done', 'w'); time.sleep(99)"], memory=100 * MIB)
+    while not (job.work / "done").exists():
+        await asyncio.sleep(0.02)
+    usage.note_peaks(job.launch.use.pids(), job.launch)
+    assert job.launch.use.peak_memory <= 100 * MIB

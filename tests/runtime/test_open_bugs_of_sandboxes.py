@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime import autogroups, usage
+from tidepool.host.lending.writes import WriteMeter
+from tidepool.host.runtime import autogroups
 
 MIB = 2**20
 UNCOLLECTED_WRITER = """
@@ -33,11 +34,12 @@ async def test_a_new_session_of_a_job_gives_way_to_the_owner_at_once(start, monk
     assert job.stdout.endswith("nice 19\n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 509: the kernel drops that child's count")
-async def test_the_writes_of_a_child_count_if_its_parent_ignores_sigchld(start):
+async def test_the_writes_of_a_child_count_if_its_parent_ignores_sigchld(start, tmp_path):
+    meter = WriteMeter(tmp_path, 2**40)
     job = await start(["python3", "-c", UNCOLLECTED_WRITER])
     await job.reach_safe_point()
-    assert usage.written(job.launch.use.pids()) >= (job.work / "out").stat().st_size == 8 * MIB
+    meter._count(0)
+    assert meter.last_day >= (job.work / "out").stat().st_size == 8 * MIB
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116: arguments show in ps")

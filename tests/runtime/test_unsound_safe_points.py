@@ -1,5 +1,7 @@
 """Where the host can see that a job of files would lose or repeat work, it takes no safe point or success."""
 
+from contextlib import suppress
+
 import pytest
 
 from tidepool.host.runtime import sandbox
@@ -24,13 +26,35 @@ async def test_it_does_not_succeed_by_leaving_with_0_when_it_is_asked(start, ans
 
 
 @pytest.mark.parametrize("offer", [OFFER, "python3 -c 'from tidepool import guest; guest.safe_point()'"])
-@pytest.mark.parametrize("after", ["sed s/a/b/", "tee -a log | gzip >>log.gz"])
+@pytest.mark.parametrize(
+    "after", ["sed s/a/b/", "tee -a log | gzip >>log.gz", "grep -c l", "sed -n '$p'", "sort"]
+)
 async def test_output_that_a_filter_may_hold_declines_the_offer(start, monkeypatch, offer, after):
     monkeypatch.setattr(sandbox, "REST_SECONDS", 0.1)
     job = await start(f"(echo line; sleep 0.3; {offer}) | {after}")
     await job.reach_safe_point()
     with pytest.raises(Declined, match="output"):
         await job.sandbox.freeze()
+
+
+@pytest.mark.parametrize(
+    "after",
+    [
+        "sed s/a/b/",
+        "grep -v x",
+        "grep --line-buffered l | cut -c1-9 | tr a b",
+        "while read l; do echo $l; done",
+    ],
+)
+async def test_a_job_is_saved_behind_a_filter_that_works_line_by_line(start, monkeypatch, after):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 0.3)
+    job = await start(f"while :; do echo line; {OFFER}; done | {after}")
+    for lines in range(1, 30):
+        await job.reach_safe_point()
+        with suppress(*[Declined] * (lines < 29)):
+            assert (await job.sandbox.freeze()).stdout == lines * len("line\n")
+            return
+        await job.sandbox.resume()
 
 
 async def test_a_tee_is_waited_for(start, monkeypatch):
@@ -85,10 +109,19 @@ async def test_a_script_may_answer_85_with_other_arguments(start):
     assert (await (await start(f"{solve} first || {solve} --restart")).finish()).is_success
 
 
-@still_open("222: it looks like the next case on stdin")
-async def test_a_program_with_piped_input_may_resume_without_reading_a_file(start):
+@pytest.mark.parametrize(
+    ("script", "is_sound"),
+    [
+        ("until echo 12 | {}; do :; done", True),
+        ("while ! {} <<<12\ndo :; done", True),
+        ("while :; do echo 12 | {}; [ $? -eq 85 ] || break; done", True),
+        ("for n in 1 2; do echo $n | {}; [ $? = 85 ] && echo later; done; :", False),
+        ("until :; do :; done; echo 1 | {0}; until echo 2 | {0}; do :; done", False),
+    ],
+)
+async def test_a_program_with_piped_input_may_resume_without_reading_a_file(start, script, is_sound):
     solve = "sh -c 'read n; sleep 0.3; [ -e out ] || { echo $n >out; exit 85; }'"
-    assert (await (await start(f"until echo 12 | {solve}; do :; done")).finish()).is_success
+    assert (await (await start(["bash", "-c", script.format(solve)])).finish()).is_success == is_sound
 
 
 async def test_a_job_that_never_started_again_may_rewrite_its_output(start):

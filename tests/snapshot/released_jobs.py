@@ -101,6 +101,8 @@ assert (os.umask(0), os.getcwd()) == (0o27, "/tmp")
 _PIPELINE = """set -eo pipefail
 slowly() { until [ -e stop ]; do : >ready; sleep 0.05; done; cat; }
 [ "$(seq 200000 | gzip | slowly | gunzip | cksum)" = "$(seq 200000 | cksum)" ] && echo well"""
+_LEFTOVER = """until grep -q /children /run/tidepool-files/reaper; do : >ready; sleep 0.05; done; sleep 2
+(sleep 1; until [ -e stop ]; do : >ready; sleep 0.05; done; echo well) &"""
 
 
 def _python(text):
@@ -112,4 +114,5 @@ JOBS = {name: TRAVELLERS[name] for name in ("mixed", "clocks", "signals", "java"
     "descriptors": _python(_DESCRIPTORS),
     "processes": _python(_PROCESSES),
     "pipeline": Turn(_PIPELINE, {}),
+    "leftover": Turn(_LEFTOVER, {}),
 }

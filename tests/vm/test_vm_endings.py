@@ -318,3 +318,8 @@ async def test_each_start_in_a_guest_has_its_own_process_id_and_host_name(prepar
     lines = [line.split() for launch in launches for line in launch.stdout.read_text().splitlines()]
     pids, names = map(set, zip(*lines, strict=True))
     assert len(names) == 4 and len(pids) >= 3
+
+
+async def test_a_new_start_that_empties_a_result_fails_the_job(prepare):
+    outcome = await finish(await prepare("sh -c '[ -e once ] || { touch once; echo line; exit 85; }' >out"))
+    assert (outcome.exit_code, "a new start emptied 'out'" in outcome.detail) == (1, True)

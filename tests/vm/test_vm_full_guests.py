@@ -7,6 +7,7 @@ import os
 import pytest
 
 from tests.vm.test_vm_endings import MIB, RUNTIME, finish, prepare, pytestmark  # noqa: F401
+from tidepool.host.runtime import own_files
 from tidepool.host.runtime.vm import sandbox
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Resources
@@ -63,3 +64,13 @@ async def test_the_pools_copies_of_its_logs_leave_room_for_a_guests_results(prep
     )
     launch = await prepare(f"[ -e made ] || {{ {write}; }}", memory=256 * MIB, disk=200 * MIB)
     assert await finish(launch) == Outcome(Cause.EXITED, 0)
+
+
+async def test_a_drive_that_was_full_only_between_two_looks_holds_the_job(prepare, monkeypatch):
+    monkeypatch.setattr(sandbox, "DRIVE_TIMES_LIMIT", 0)
+    monkeypatch.setattr(sandbox, "SMALLEST_DRIVE_BYTES", 64 * MIB)
+    read, seldom = own_files.read, (b"QUIET_SECONDS = 0.1, 0.5", b"QUIET_SECONDS = 999, 999")
+    monkeypatch.setattr(own_files, "read", lambda *where: read(*where).replace(*seldom))
+    launch = await prepare("head -c 100M /dev/zero >cut; rm cut")
+    outcome = await finish(dataclasses.replace(launch, limits=Resources(disk=1000 * MIB)))
+    assert outcome.cause is Cause.DISK_LIMIT

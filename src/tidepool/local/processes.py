@@ -1,6 +1,7 @@
 """Remembers which process a node is, and never takes a later one with the same pid for it."""
 
 import functools
+import os
 import signal
 import time
 from pathlib import Path
@@ -23,7 +24,7 @@ class Process(msgspec.Struct, frozen=True):
     @classmethod
     def find(cls, pid: int) -> Self | None:
         fields = _living_fields(pid)
-        return cls(pid, f"{_boot()}/{fields[_STARTED]}") if fields else None
+        return cls(pid, f"{_boot()}/{int(fields[_STARTED]) - _ticks_ahead()}") if fields else None
 
     @classmethod
     def of_node(cls, folder: Path) -> Self | None:
@@ -39,7 +40,10 @@ class Process(msgspec.Struct, frozen=True):
 
     @property
     def is_alive(self) -> bool:
-        return self.find(self.pid) == self
+        """An offset that is no whole tick can round the other way."""
+        (boot, _, tick), found = self.started.partition("/"), self.find(self.pid)
+        near = [f"{boot}/{int(tick) + step}" for step in (-1, 0, 1)] if tick.isdigit() else []
+        return found is not None and found.started in near
 
     @property
     def is_paused(self) -> bool:
@@ -104,6 +108,13 @@ def _living_fields(pid: int) -> list[str]:
         return []
     # A zombie holds its locks and ports until its last thread has gone too.
     return [] if not fields or (fields[_STATE] in "ZX" and int(fields[_THREADS]) <= 1) else fields
+
+
+@functools.cache
+def _ticks_ahead() -> int:
+    """Start times are shown by the clock of the reader's time namespace."""
+    offset = process_tree.read("/proc/self/timens_offsets").partition("boottime")[2].split() or ["0", "0"]
+    return (int(offset[0]) * 10**9 + int(offset[1])) * os.sysconf("SC_CLK_TCK") // 10**9
 
 
 @functools.cache

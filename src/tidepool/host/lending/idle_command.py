@@ -4,6 +4,7 @@ import logging
 import os
 import signal
 import subprocess
+import threading
 import time
 from contextlib import suppress
 
@@ -11,6 +12,7 @@ log = logging.getLogger(__name__)
 
 ANSWER_SECONDS = 5.0
 REST_SECONDS = 2.0
+PATIENCE_SECONDS = 0.1
 _IN_USE_BY_CODE = {0: False, 1: True}
 
 
@@ -21,6 +23,16 @@ class IdleCommand:
         self._trouble = ""
         self._answer: bool | None = None
         self._due_at = 0.0
+        self._asking: threading.Thread | None = None
+
+    def latest(self) -> bool | None:
+        """It waits only for the first answer, so that a slow command hides no login."""
+        is_first = not self._asking
+        if not (self._asking and self._asking.is_alive()):
+            self._asking = threading.Thread(target=self.says_in_use, name="idle-command", daemon=True)
+            self._asking.start()
+            self._asking.join(None if is_first else PATIENCE_SECONDS)
+        return self._answer
 
     def says_in_use(self) -> bool | None:
         """None if it broke or hung. It blocks."""

@@ -45,7 +45,7 @@ class Lender:
 
         def look() -> Look:
             time.tzset()  # or a change of the machine's zone is never seen
-            said = command.says_in_use() if command else False
+            said = command.latest() if command else False
             return Look(
                 datetime.now() in hours, senses.on_battery(), senses.in_use(), senses.other_cores(), said
             )

@@ -1,16 +1,18 @@
 """Signs that a machine is wanted: logind's sessions, the power supply and other load. All of it blocks."""
 
 import os
-import signal
 import subprocess
 import time
 from pathlib import Path
 from typing import NamedTuple
 
 from tidepool import process_tree
-from tidepool.host.runtime import cgroups
+from tidepool.host.lending.lost_counts import LostCounts
+from tidepool.host.runtime import cgroups, usage
 
 LOGIND_SECONDS = 2.0
+MUCH_A_TICK = 100 << 10  # bytes written, which may keep the kernel's threads busy
+NEARLY_ALL = 0.9
 
 
 class _Ticks(NamedTuple):
@@ -19,6 +21,9 @@ class _Ticks(NamedTuple):
     ours: int
     not_niced: int  # others' user time at their ordinary priority, which no job has
     is_short: bool  # a job's processes end without leaving their counts to their parent
+    in_programs: int  # others' time outside the kernel
+    written: int  # by us
+    all_written: int
 
 
 class Senses:
@@ -29,6 +34,7 @@ class Senses:
         self._sessions = str(root / "run/systemd/sessions")
         self._nobody_since: int | None = None  # the time of that folder, while no session is a person's
         self._has_battery = True
+        self._lost_counts = LostCounts()
 
     def is_calm(self) -> bool:
         """Whether `in_use` and `on_battery` are sure to say no again. This alone does not block."""
@@ -87,6 +93,11 @@ class Senses:
         others = now.busy - before.busy - (now.ours - before.ours)
         if now.is_short or before.is_short:
             others = min(others, now.not_niced - before.not_niced)
+        least = max(
+            MUCH_A_TICK * (now.elapsed - before.elapsed), NEARLY_ALL * (now.all_written - before.all_written)
+        )
+        if now.written - before.written > least:  # so what the kernel compresses or encrypts is ours
+            others = min(others, now.in_programs - before.in_programs)
         return max(others, 0) / (now.elapsed - before.elapsed)
 
     def _count_ticks(self) -> _Ticks:
@@ -94,16 +105,32 @@ class Senses:
         total, *cores = (line.split() for line in _read(proc / "stat").split("\n") if line.startswith("cpu"))
         ticks = [int(count) for count in total[1:9]]
         elapsed, busy = sum(ticks) / len(cores), sum(ticks[:3])  # user, nice and system
+        pids = process_tree.tree(os.getpid())
+        writes = usage.written(pids), written_by_all(proc)
         if self._cgroup:
-            microseconds = int(_read(self._cgroup / "cpu.stat").split()[1])
-            return _Ticks(elapsed, busy, microseconds * os.sysconf("SC_CLK_TCK") // 10**6, 0, False)
-        tree = [
-            _read(proc / f"{pid}/stat").rpartition(")")[2].split() for pid in process_tree.tree(os.getpid())
-        ]
-        ours = sum(int(count) for fields in tree for count in fields[11:15])  # with collected children's
-        ignored = (int(mask) for fields in tree[1:] for mask in fields[30:31])
-        is_short = any(mask >> signal.SIGCHLD - 1 & 1 for mask in ignored)
-        return _Ticks(elapsed, busy, ours, ticks[0] - sum(map(int, tree[0][11:12])), is_short)
+            microseconds = _read(self._cgroup / "cpu.stat").split()[1:4:2]
+            ours, *user = (int(each) * os.sysconf("SC_CLK_TCK") // 10**6 for each in microseconds)
+            return _Ticks(elapsed, busy, ours, 0, False, sum(ticks[:2]) - sum(user), *writes)
+        tree = {pid: _read(proc / f"{pid}/stat").rpartition(")")[2].split() for pid in pids}
+        ours = sum(
+            int(count) for fields in tree.values() for count in fields[11:15]
+        )  # with collected children's
+        user = [int(count) for fields in tree.values() for count in fields[11:15:2]]
+        not_niced = ticks[0] - sum(map(int, tree[pids[0]][11:12]))
+        return _Ticks(
+            elapsed,
+            busy,
+            ours,
+            not_niced,
+            self._lost_counts.are_any(tree),
+            sum(ticks[:2]) - sum(user),
+            *writes,
+        )
+
+
+def written_by_all(proc: Path = Path("/proc")) -> int:
+    pages = _read(proc / "vmstat").partition("nr_dirtied ")[2].split()[:1]
+    return sum(map(int, pages)) * os.sysconf("SC_PAGE_SIZE")
 
 
 def _is_at_work(session: list[str]) -> bool:

@@ -10,6 +10,8 @@ from pathlib import Path
 from tidepool import process_tree
 from tidepool.host.core import events
 from tidepool.host.core.wear import Diary
+from tidepool.host.lending.lost_counts import LostCounts
+from tidepool.host.lending.senses import written_by_all
 from tidepool.host.memory import recall
 from tidepool.host.runtime import usage
 from tidepool.host.tasks import Tell, in_thread
@@ -20,6 +22,7 @@ log = logging.getLogger(__name__)
 WRITES_FILE = "written.json"
 COUNT_SECONDS = 1.0
 UNLIMITED_COUNT_SECONDS = 30.0  # the figure is then only for the owner to read
+STEP_SECONDS = 600.0
 FORGETTABLE_FRACTION = 100  # of the limit, which a crash may lose; recording every count would wear the disk
 MOST_FORGETTABLE_BYTES = 64 << 20
 
@@ -34,7 +37,13 @@ class WriteMeter:
         if limit:
             self._forgettable = min(limit // FORGETTABLE_FRACTION, MOST_FORGETTABLE_BYTES)
         self._diary = recall(self._path, Diary, on_damage)
+        self._recalled, self._since_start = (
+            self._diary.hours,
+            Diary(),
+        )  # the second goes by the time since boot
+        self._booted_at = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
         self._diary.add(0, time.time())
+        self._lost_counts, self._by_all = LostCounts() if limit else None, written_by_all()
         self._seen = _written_by_tree()
         self._unrecorded = 0
 
@@ -54,7 +63,10 @@ class WriteMeter:
     def _count(self, forgettable: int) -> None:
         before, self._seen = self._seen, _written_by_tree()
         fresh = max(self._seen - before, 0)  # a process that dies with its sandbox takes its count along
-        self._diary.add(fresh, time.time())
+        before, self._by_all = self._by_all, written_by_all()
+        if self._may_miss_some():
+            fresh = max(fresh, self._by_all - before)
+        self._note(fresh)
         self._unrecorded += fresh
         if self._unrecorded > forgettable:
             try:
@@ -62,6 +74,31 @@ class WriteMeter:
                 self._unrecorded = 0
             except OSError as error:
                 log.warning("Cannot write %s: %s", self._path, error)
+
+    def _note(self, fresh: int) -> None:
+        now, uptime = time.time(), time.clock_gettime(time.CLOCK_BOOTTIME)
+        self._since_start.add(fresh, uptime)
+        if abs(now - uptime - self._booted_at) < STEP_SECONDS:
+            self._diary.add(fresh, now)
+        else:  # the clock has been set, so what it made us forget may count after all
+            self._diary, self._booted_at = Diary(self._recalled), now - uptime
+            self._diary.add(self._since_start.total, now)
+
+    def _may_miss_some(self) -> bool:
+        if not self._lost_counts:
+            return False
+        pids = process_tree.tree(os.getpid())
+        tree = {pid: process_tree.read(f"/proc/{pid}/stat").rpartition(")")[2].split() for pid in pids}
+        jobs = (pid for pid, fields in tree.items() if fields[16:17] == ["19"])  # by their nice
+        return self._lost_counts.are_any(tree) or any(map(_is_undumpable, jobs))
+
+
+def _is_undumpable(pid: int) -> bool:
+    try:
+        process_tree.read(f"/proc/{pid}/io")
+    except PermissionError:
+        return "VmSize" in process_tree.read(f"/proc/{pid}/status")  # or it is only ending
+    return False
 
 
 def _written_by_tree() -> int:

@@ -10,7 +10,6 @@ from pathlib import Path
 from tidepool import linux
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime import container, looks, machine, own_files, stage
-from tidepool.host.runtime.folders import hand_over
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.software_links import lay_links, link_options
 from tidepool.model.job_paths import (
@@ -131,7 +130,7 @@ def prepare(launch: Launch) -> None:
 
 def give_to_jobs(folder: Path) -> None:
     if os.geteuid() == 0:
-        hand_over(folder, JOB_USER)
+        stage.hand_over(folder, JOB_USER)
 
 
 class Command(ExitStack):

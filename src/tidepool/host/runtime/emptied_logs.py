@@ -1,44 +1,28 @@
-"""Notices that a new start has emptied a result in which a program that left off had its output.
+"""Keeps the last lines of a job's logs in its checkpoints. It blocks."""
 
-Nothing is repaired or predicted: each such file's last lines are noted, and looked for later. It blocks.
-"""
-
-import os
-import stat
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from fnmatch import fnmatchcase
 from itertools import islice
 from pathlib import Path, PurePath
-from typing import IO, NamedTuple
 
 import msgspec
 
-from tidepool.host.runtime.folders import open_under, unnoticed, walk
+from tidepool.host.runtime.folders import open_under, unnoticed
+from tidepool.host.runtime.log_tails import MOST_LOGS, Tail, Tails
 from tidepool.model.globs import plain
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import WORK
 
 NAME, FOLDER = ".tidepool-log-tails", "log-tails"  # in the state. Saved checkpoints depend on them.
-TAIL_BYTES, MOST_LOGS = 1024, 256
-MOST_FILES, SEARCHED_BYTES = 10_000, 256 << 20
-_PACKED = (".gz", ".bz2", ".xz", ".zst", ".zip", ".tgz")
 
 
-class _Tail(NamedTuple):
-    content: bytes
-    offset: int
-    written_ns: int
-
-    def is_in(self, file: IO[bytes]) -> bool:
-        return os.pread(file.fileno(), len(self.content), self.offset) == self.content
+def patterns_of(results: Sequence[str]) -> list[str]:
+    return [plain(str(PurePath(each))) for each in results or ["*"]]
 
 
-class Logs:
+class Logs(Tails):
     def __init__(self, state: Path, work: Path, results: Sequence[str]) -> None:
-        self._work, self._results = work, results
+        super().__init__(work, patterns_of(results))
         self._folder = work if state == work else state / FOLDER  # a snapshot's top holds only folders
-        self._tails: dict[bytes, _Tail] = {}  # from before the command's latest start
         self._is_stored = False
 
     def load(self) -> None:
@@ -46,23 +30,14 @@ class Logs:
             suppress(FileNotFoundError, PermissionError, msgspec.DecodeError),
             open_under(self._folder, NAME) as file,
         ):
-            tails = msgspec.msgpack.decode(file.read(4 << 20), type=dict[bytes, _Tail])
+            tails = msgspec.msgpack.decode(file.read(4 << 20), type=dict[bytes, Tail])
             self._tails = {
                 path: tail for path, tail in islice(tails.items(), MOST_LOGS) if 0 <= tail.offset < 2**62
             }
             self._is_stored = True
         self.hide()
 
-    def note(self, paths: Iterable[str], has_exited: bool = False) -> None:
-        """While the job is still. The paths are as it sees them."""
-        tails = self._tails if has_exited else dict(self._tails)  # an offer's matter only to a restore
-        for path in (each.removeprefix(f"{WORK}/") for each in paths):
-            if self._is_result(path) and len(tails) < MOST_LOGS:
-                with suppress(OSError), open_under(self._work, path) as file:
-                    status, known = os.fstat(file.fileno()), self._tails.get(key := os.fsencode(path))
-                    if status.st_size and (not known or known.is_in(file)):
-                        offset = file.seek(max(status.st_size - TAIL_BYTES, 0))
-                        tails[key] = _Tail(file.read(TAIL_BYTES), offset, status.st_mtime_ns)
+    def _store(self, tails: dict[bytes, Tail]) -> None:
         if tails:
             self._folder.mkdir(exist_ok=True)
             with unnoticed(self._folder):
@@ -79,27 +54,4 @@ class Logs:
                 (self._folder / NAME).unlink()
 
     def judge(self, success: Outcome) -> Outcome:
-        for key, tail in self._tails.items():
-            with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-                with open_under(self._work, path := os.fsdecode(key)) as file:
-                    is_whole = tail.is_in(file)
-                if not (is_whole or self._was_kept(tail)):
-                    advice = "Append to it, with `>>` or `tee -a`, or leave it out of `results`"
-                    return Outcome(Cause.EXITED, 1, f"a new start emptied {path[-60:]!r}. {advice}")
-        return success
-
-    def _was_kept(self, tail: _Tail) -> bool:
-        """As by `mv log log.1`, `cat log >>all` or `gzip`."""
-        left = SEARCHED_BYTES
-        for path, status in islice(walk(self._work), MOST_FILES):
-            if stat.S_ISREG(status.st_mode) and status.st_mtime_ns >= tail.written_ns:
-                with suppress(OSError), open_under(self._work, os.path.relpath(path, self._work)) as file:
-                    left -= len(content := file.read(min(left, status.st_size, 32 << 20)))
-                    if tail.content in content or tail.is_in(file) or path.endswith(_PACKED):
-                        return True
-        return False
-
-    def _is_result(self, path: str) -> bool:
-        names = (PurePath(path), *PurePath(path).parents)
-        patterns = [plain(str(PurePath(each))) for each in self._results or ["*"]]
-        return any(fnmatchcase(str(name), pattern) for name in names for pattern in patterns)
+        return Outcome(Cause.EXITED, 1, objection) if (objection := self.objection()) else success

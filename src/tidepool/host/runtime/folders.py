@@ -2,13 +2,10 @@
 
 import os
 import stat
-import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import IO
-
-from tidepool.checkpoint import tree
 
 
 def walk(root: Path) -> Iterator[tuple[str, os.stat_result]]:
@@ -58,12 +55,3 @@ def unnoticed(folder: Path) -> Iterator[None]:
     finally:
         folder.chmod(before.st_mode)
         os.utime(folder, ns=(before.st_atime_ns, before.st_mtime_ns))
-
-
-def hand_over(root: Path, user: int) -> None:
-    """Gives a tree that no job is using to another user, with its modes unchanged."""
-    for depth, parent, name, status in tree.walk(root, sys.maxsize):  # which reaches any depth
-        path, directory = (name, parent) if depth else (os.fsencode(root), None)
-        os.chown(path, user, user, dir_fd=directory, follow_symlinks=False)
-        if status.st_mode & (stat.S_ISUID | stat.S_ISGID):  # chown clears these
-            os.chmod(path, stat.S_IMODE(status.st_mode), dir_fd=directory)

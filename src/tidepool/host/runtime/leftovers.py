@@ -7,6 +7,7 @@ import fcntl
 import os
 import re
 import stat
+import sys
 import termios
 import threading
 import time
@@ -15,11 +16,14 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from tidepool import process_tree
+from tidepool.host.runtime.init.scripts import never_ends
 from tidepool.model.job_paths import SCRATCH, WORK
 
 GRACE_SECONDS = 30.0
 FILTER_SECONDS = 600.0
-TRICKLE_SECONDS = 3600.0  # for those that hardly compute, as a monitor that keeps a log never ends
+POLLING_SECONDS = 600.0  # for those that only look around, or keep a log in a loop without an end
+TRICKLE_SECONDS = 3600.0  # for others that hardly compute
+COPYING_BYTES_A_SECOND = 1 << 20
 IDLE_SHARE = 0.05  # of a core: more than a monitor takes, with the programs that it starts
 OWN_IDLE_SHARE = 0.005  # and more than a thread takes that only wakes
 LONGEST_GAP_SECONDS = 0.1
@@ -27,6 +31,7 @@ LONGEST_STEP_SECONDS = 1.0  # beyond that we were paused, and perhaps the job to
 MOST_NAMED = 5
 TICK_SECONDS = 0.01  # a file's time may lag by that
 LEAST_READ_BYTES = 256  # between two looks: more than a script takes from `$(date)`
+_MONITORS = {"dstat", "free", "iostat", "mpstat", "nvidia-smi", "pidstat", "sar", "top", "vmstat", "watch"}
 _MAPPED_RESULT = re.compile(rf" rw.s .* {WORK}/")
 
 
@@ -44,6 +49,7 @@ class Leftovers:
         is_held: Callable[[], bool],
         on_work: Callable[[], object] = int,
         holds: Callable[[], int] = int,
+        inputs: "Inputs | None" = None,
     ) -> "Leftovers":
         """Blocks. No time counts while the host holds them up, and no work once the command has failed.
 
@@ -51,34 +57,87 @@ class Leftovers:
         `holds` rises with each snapshot, which wakes them.
         """
         activity, gap, looked_at = _Activity(), 0.001, time.monotonic()
-        waited = worked_at = computed_at = 0.0
+        waited = stirred_at = worked_at = computed_at = 0.0
         seen_holds, settled_at = holds(), 0.0
         has_written, searched_at, since = False, 0.0, time.time()
+        monitors: set[int] = set()
         while left := pids() or pids():  # one pass can miss an orphan on its way to a new parent
             before, looked_at = looked_at, time.monotonic()
             if not is_held():
                 waited += min(looked_at - before, LONGEST_STEP_SECONDS)
                 if not has_failed and activity.has_computed(left, waited):
                     computed_at = waited
-                writes, has_woken = activity.stirrings(left, waited)
-                has_written, has_stirred = has_written or writes, False
+                writes, has_woken, has_advanced = activity.stirrings(left, waited)
+                has_written, has_output = has_written or writes, False
                 if has_written and waited - max(searched_at, worked_at) >= GRACE_SECONDS / 5:
                     earlier, since, searched_at = since, time.time() - TICK_SECONDS, waited
-                    has_written, has_stirred = False, not has_failed and has_output_since(earlier)
+                    has_written, has_output = False, not has_failed and has_output_since(earlier)
                 if seen_holds != (seen_holds := holds()) or is_held():
                     settled_at = waited + 2 * gap
-                has_stirred |= has_woken and waited > settled_at
-                if not has_failed and (has_stirred or computed_at == waited):
-                    worked_at = waited
+                counts = waited > settled_at and not has_failed
+                has_written |= activity.has_run(left) and counts  # to move or delete a file writes no byte
+                if has_output or (has_woken and counts):
+                    stirred_at = waited
+                if (
+                    computed_at == waited
+                    or (has_advanced and counts)
+                    or (has_output and _may_finish(left, monitors))
+                ):
+                    stirred_at = worked_at = waited
                     on_work()
-            idle = waited - worked_at
+            idle = waited - (worked_at if waited - worked_at >= POLLING_SECONDS else stirred_at)
             if idle >= GRACE_SECONDS and (idle >= FILTER_SECONDS or not any(map(_may_be_filter, left))):
-                is_cut = any(_may_be_filter(pid) and _has_unread_input(pid) for pid in left)
+                filters = [pid for pid in left if not (inputs and inputs.is_inherited(pid, left))]
+                is_cut = any(_may_be_filter(pid) and _has_unread_input(pid) for pid in filters)
                 return Leftovers(_note(left, f"idle{' with unread input' * is_cut} for {idle:.0f} s"), is_cut)
             if worked_at - computed_at >= TRICKLE_SECONDS or stopped.is_set():
                 return Leftovers(_note(left, f"still at work {waited:.0f} s"), is_output_cut=True)
             stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS, GRACE_SECONDS / 30))
         return Leftovers()
+
+
+class Inputs:
+    """Remembers for which process each pipe was the stdin first, from looks while the command runs."""
+
+    def __init__(self) -> None:
+        self._readers: dict[str, int] = {}
+
+    def look(self, pids: list[int]) -> None:
+        """Parents come first. It blocks."""
+        stdins = {_stdin(pid): pid for pid in reversed(pids)}
+        self._readers = {
+            pipe: self._readers.get(pipe, pid) for pipe, pid in stdins.items() if "pipe:" in pipe
+        }
+
+    def is_inherited(self, pid: int, left: list[int]) -> bool:
+        """Then the input was meant for another, which has ended without wanting the rest."""
+        return self._readers.get(_stdin(pid), pid) not in left
+
+
+def _stdin(pid: int) -> str:
+    with suppress(OSError):
+        return os.readlink(f"/proc/{pid}/fd/0")
+    return ""
+
+
+def _may_finish(pids: list[int], known: set[int]) -> bool:
+    """False if each is a monitor, belongs to one or is fed by one, or has done nothing."""
+    known.intersection_update(pids)
+    monitors: set[int] = set()
+    fed = set()
+    for pid in pids:
+        name = process_tree.read(f"/proc/{pid}/comm").strip()
+        if pid in known or name in _MONITORS or _stdin(pid) in fed or never_ends(str(pid)):
+            known.add(pid)
+            monitors.update(process_tree.tree(pid))
+            with suppress(OSError):
+                fed |= {out} if (out := os.readlink(f"/proc/{pid}/fd/1")).startswith("pipe:") else set()
+    others = (pid for pid in pids if pid not in monitors)
+    return not monitors or any(map(_has_worked, others))
+
+
+def _has_worked(pid: int) -> bool:
+    return _runs_programs(pid) or _count(f"/proc/{pid}", "wchar") not in ("", "0")
 
 
 class _Activity:
@@ -87,11 +146,20 @@ class _Activity:
     def __init__(self) -> None:
         self._since = 0.0  # of this stretch, of which a grace period has several
         self._used: dict[int, float] = {}  # by each process, at its start
+        self._moved: dict[int, int] = {}  # the bytes that each had written by then
+        self._switches: list[int] = []
         self._is_restless = True  # some thread was runnable at each look, though the owner may leave no CPU
         self._written: dict[int, str] = {}  # by each process, with the children that it has collected
         self._positions: dict[int, list[str]] = {}  # of each process, in the files that it reads
         self._read: dict[str, int] = {}  # by each thread that has slept, as any program reads while it loads
         self._ran: dict[str, tuple[float, float]] = {}  # by those: when we noted its CPU time, and that
+
+    def has_run(self, pids: list[int]) -> bool:
+        before = self._switches
+        self._switches = [
+            process_tree.switches(each) for pid in pids for each in process_tree.thread_statuses(pid)
+        ]
+        return bool(before) and before != self._switches
 
     def has_computed(self, pids: list[int], now: float) -> bool:
         states = (each["State"][0] for pid in pids for each in process_tree.thread_statuses(pid))
@@ -100,14 +168,19 @@ class _Activity:
             return False
         used = {pid: process_tree.cpu_seconds(pid) for pid in pids}
         spent = sum(max(used[pid] - self._used.get(pid, used[pid] * (not self._since)), 0) for pid in used)
-        has_computed = self._is_restless or spent > IDLE_SHARE * seconds
+        moved = {pid: int(_count(f"/proc/{pid}", "wchar") or 0) for pid in pids}
+        copied, self._moved = (
+            sum(max(moved[pid] - self._moved.get(pid, moved[pid]), 0) for pid in pids),
+            moved,
+        )
+        has_computed = self._is_restless or max(spent / IDLE_SHARE, copied / COPYING_BYTES_A_SECOND) > seconds
         self._since, self._used, self._is_restless = now, used, True
         return has_computed
 
-    def stirrings(self, pids: list[int], now: float) -> tuple[bool, bool]:
-        """Whether any has written, and whether any has done what a snapshot too may make it do."""
+    def stirrings(self, pids: list[int], now: float) -> tuple[bool, bool, bool]:
+        """Whether any has written, stirred, or got on with its input. A snapshot may cause those two."""
         written = {pid: _count(f"/proc/{pid}", "wchar") for pid in pids}
-        has_stirred = False
+        has_stirred = has_got_on = False
         has_written = any(count not in ("", self._written.get(pid, "0")) for pid, count in written.items())
         read, ran = {}, {}
         positions = {pid: _positions(pid) for pid in pids}
@@ -119,7 +192,9 @@ class _Activity:
             for status in process_tree.thread_statuses(pid):
                 if (thread := f"/proc/{pid}/task/{status['Pid']}") in self._read or status["State"][0] == "S":
                     read[thread] = process_tree.switches(status) if is_unseen else _bytes_read(thread)
-                    has_stirred |= read[thread] - self._read.get(thread, read[thread]) >= least
+                    has_read = read[thread] - self._read.get(thread, read[thread]) >= least
+                    has_stirred |= has_read
+                    has_got_on |= has_read and (is_unseen or has_advanced)
                     used = _own_seconds(thread)
                     then, before = ran[thread] = self._ran.get(thread, (now, used))
                     is_much = used - before > max(OWN_IDLE_SHARE * GRACE_SECONDS, 0.02)  # two ticks
@@ -127,7 +202,7 @@ class _Activity:
                     if is_much or now - then >= GRACE_SECONDS:
                         ran[thread] = now, used
         self._written, self._read, self._ran, self._positions = written, read, ran, positions
-        return has_written, has_stirred
+        return has_written, has_stirred, has_got_on
 
 
 def has_changed(paths: Iterable[str], since: float) -> bool:
@@ -154,11 +229,17 @@ def _bytes_read(thread: str) -> int:
 
 
 def _positions(pid: int) -> list[str]:
+    """In the files that it reads, and in its piped input."""
+    found, folder = [], f"/proc/{process_tree.living_thread(pid)}"
     with suppress(OSError):
-        folder = f"/proc/{process_tree.living_thread(pid)}/fdinfo"
-        files = (process_tree.read_fields(f"{folder}/{number}") for number in os.listdir(folder))
-        return [each["pos"] for each in files if each.get("pos", "0") != "0"]
-    return []
+        for number in os.listdir(f"{folder}/fd"):
+            if _is_piped_input(link := f"{folder}/fd/{number}"):
+                found.append(str(_unread(link)))
+            elif os.lstat(link).st_mode & stat.S_IRUSR and not os.readlink(link).startswith(
+                ("/proc", "/sys")
+            ):
+                found.append(process_tree.read_fields(f"{folder}/fdinfo/{number}").get("pos", "0"))
+    return [each for each in found if each != "0"]
 
 
 def _note(pids: list[int], state: str) -> str:
@@ -203,11 +284,14 @@ def _may_be_filter(pid: int) -> bool:
 def _has_unread_input(pid: int) -> bool:
     folder = f"/proc/{process_tree.living_thread(pid)}/fd"
     with suppress(OSError):
-        for link in filter(_is_piped_input, (f"{folder}/{number}" for number in os.listdir(folder))):
-            with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
-                if any(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4))):
-                    return True
+        links = (f"{folder}/{number}" for number in os.listdir(folder))
+        return any(map(_unread, filter(_is_piped_input, links)))
     return False
+
+
+def _unread(link: str) -> int:
+    with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as pipe:
+        return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
 
 
 def _is_piped_input(link: str) -> bool:

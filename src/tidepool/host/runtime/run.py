@@ -17,10 +17,10 @@ from pathlib import Path
 from tidepool import linux, process_tree
 from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
 from tidepool.host.runtime.cgroups import JobCgroup
-from tidepool.host.runtime.emptied_logs import MOST_LOGS
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.leftovers import Leftovers, has_changed
+from tidepool.host.runtime.leftovers import Inputs, Leftovers, has_changed
+from tidepool.host.runtime.log_tails import MOST_LOGS
 from tidepool.host.runtime.signal_watch import UNWATCHED, SignalWatch
 from tidepool.host.tasks import in_thread
 from tidepool.model.job import Cause, Outcome
@@ -28,6 +28,7 @@ from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 START_SECONDS = 120.0
+LONGEST_GAP_SECONDS = 60.0
 LONGEST_REPORT = 1 << 18
 _SENT_FROM_OUTSIDE = frozenset({"SIGKILL", "SIGTERM", "SIGHUP", "SIGINT", "SIGQUIT"})
 _PROCESS_MRELEASE = 448
@@ -49,6 +50,7 @@ class Run(ABC):
         self._holds = 0  # rises whenever the host has had its hands on the job's processes
         self._code: int | None = None  # the command's, while it lingers
         self.leftovers = Leftovers()
+        self._inputs = Inputs()
         self._signals = SignalWatch()
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
@@ -69,6 +71,7 @@ class Run(ABC):
         """Lets the job start, and returns once the sandbox is empty."""
         report, lowering = "", asyncio.create_task(self._keep_giving_way())
         lowering.add_done_callback(self._end_if_failed)
+        looking = asyncio.create_task(self._note_inputs())
         try:
             with suppress(TimeoutError, ConnectionError):
                 is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
@@ -83,6 +86,7 @@ class Run(ABC):
                     await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
         finally:
             lowering.cancel()
+            looking.cancel()
             self.kill()
             self._signals.close()  # while its sandbox's number is still its own
             complaint = await self._reap()
@@ -127,6 +131,11 @@ class Run(ABC):
 
     def set_session_nice(self, nice: int) -> bool:
         return autogroups.set_nice(self._process.pid, nice)
+
+    async def _note_inputs(self) -> None:
+        gap = 0.25
+        while not await asyncio.sleep(gap := min(1.5 * gap, LONGEST_GAP_SECONDS), self.is_lingering):
+            await asyncio.to_thread(lambda: self._inputs.look(self.pids()[1:]))
 
     async def _keep_giving_way(self) -> None:
         if self._gives_way_by_sessions():
@@ -190,6 +199,7 @@ class Run(ABC):
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
             lambda: self._holds,
+            self._inputs,
         )
         thread.shutdown(wait=False)
         report = asyncio.create_task(self._next_report())  # others come first, as the job is still saved

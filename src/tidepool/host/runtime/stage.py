@@ -2,9 +2,13 @@
 
 import ctypes
 import os
+import stat
+import sys
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from tidepool.checkpoint import tree
 
 STAGE = Path("/mnt")
 _NEW_MOUNTS = 0x20000
@@ -56,3 +60,12 @@ def _mount(source: Path, target: Path, flags: int) -> None:
 def _require(result: int) -> None:
     if result:
         raise OSError(ctypes.get_errno(), f"cannot make its mounts: {os.strerror(ctypes.get_errno())}")
+
+
+def hand_over(root: Path, user: int) -> None:
+    """Gives a tree that no job is using to another user, with its modes unchanged."""
+    for depth, parent, name, status in tree.walk(root, sys.maxsize):  # which reaches any depth
+        path, directory = (name, parent) if depth else (os.fsencode(root), None)
+        os.chown(path, user, user, dir_fd=directory, follow_symlinks=False)
+        if status.st_mode & (stat.S_ISUID | stat.S_ISGID):  # chown clears these
+            os.chmod(path, stat.S_IMODE(status.st_mode), dir_fd=directory)

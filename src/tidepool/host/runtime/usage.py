@@ -64,7 +64,9 @@ def note_peaks(pids: list[int], launch: Launch) -> None:
     """After the checks. The kernel also remembers each process's own peak, however brief."""
     use = launch.use
     own = (_totals([pid], "status", ("VmHWM", "RssFile", "RssShmem")) for pid in pids)
-    use.peak_memory = max(use.peak_memory, use.memory, *((most - sum(files)) << 10 for most, *files in own))
+    # That includes files which it has since unmapped, so only a look can show that it passed its limit.
+    brief = (min((most - sum(files)) << 10, launch.limits.memory) for most, *files in own)
+    use.peak_memory = max(use.peak_memory, use.memory, *brief)
     use.peak_disk = max(use.peak_disk, launch.disk_used.bytes)
 
 

@@ -6,9 +6,8 @@ import termios
 from contextlib import suppress
 
 from tidepool import process_tree
+from tidepool.host.runtime.safe_points.filters import has_passed_all_on
 from tidepool.model.job_paths import OFFER_PATH
-
-_PASS_ON_AT_ONCE = ("cat", "tee")
 
 
 def readers_of_the_path(pids: list[int]) -> set[int]:
@@ -36,7 +35,7 @@ def held_output(offerers: set[int], pids: list[int], own_pipes: list[int]) -> st
             if not (pipe := os.readlink(link)).startswith("pipe:") or pipe in ours:
                 continue
             for reader in set(_filters(pipe, held)) - offerers:
-                if _name(reader) not in _PASS_ON_AT_ONCE:
+                if not has_passed_all_on(reader):
                     return (
                         f"Its output goes through {_name(reader)}, which may hold some. Send it straight on."
                     )

@@ -45,6 +45,12 @@ class SnapshotRun(Run):
         self._holds += 1
         return kind, text
 
+    def tell_of_unparking(self) -> None:
+        """After a restore. Until then the threads' registers were the agent's to put back."""
+        with suppress(OSError):
+            self._reports.send(b"unparked")
+        self._signal_init(REQUEST)
+
     def _is_past_saving(self) -> bool:
         """A retry must not start from a command that has already failed."""
         return self._code is not None and not self._is_success(self._code)

@@ -67,6 +67,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
         if self._restores:
             self._restores = False
             await self._with_calls(Calls.unpark, Cause.CANNOT_RESTORE)
+            if self._run:
+                self._run.tell_of_unparking()
             await asyncio.to_thread(self._memory.release)
             if self._cgroup:
                 await asyncio.to_thread(self._cgroup.allow_more, 0)

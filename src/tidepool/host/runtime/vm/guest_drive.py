@@ -26,6 +26,7 @@ class Drive:
         self._marker = os.open(f"{MOUNT}/marker", os.O_WRONLY | os.O_CREAT, 0o600)
         space = os.statvfs(MOUNT)
         self._free, self._inodes = space.f_bfree * space.f_frsize, space.f_ffree
+        self._room, self._dirtied = space.f_bavail * space.f_frsize, _dirtied()  # at the last look
         self.size = os.lseek(device := os.open("/dev/vdb", os.O_RDONLY), 0, os.SEEK_END)
         os.close(device)
 
@@ -41,7 +42,9 @@ class Drive:
     def look(self, is_last: bool = False, is_full: bool = False) -> None:
         """Once it has been full it stays so, as the job may have gone on from a refused write."""
         with self._lock:
-            space = os.statvfs(MOUNT)
+            dirtied, space = _dirtied(), os.statvfs(MOUNT)
+            self._is_full |= dirtied - self._dirtied > self._room - SPARE_SHARE * self.size / 2  # perhaps
+            self._room, self._dirtied = space.f_bavail * space.f_frsize, dirtied
             used = self._free - space.f_bfree * space.f_frsize
             self._is_full |= is_full or space.f_bavail * space.f_frsize < SPARE_SHARE * self.size
             self._is_full |= space.f_ffree < SPARE_SHARE * self._inodes
@@ -71,3 +74,9 @@ class Drive:
             with suppress(OSError):
                 os.utime(self._marker)
                 os.fsync(self._marker)
+
+
+def _dirtied() -> int:
+    """All that was ever written, even if it was deleted before it reached the drive."""
+    with open("/proc/vmstat", "rb") as counts:
+        return int(counts.read().partition(b"nr_dirtied ")[2].split()[0]) * os.sysconf("SC_PAGE_SIZE")

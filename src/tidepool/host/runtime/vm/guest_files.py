@@ -6,8 +6,8 @@ from tidepool.host.runtime import own_files
 _MODULES = {
     "tidepool": "linux process_tree",
     "tidepool.model": "job_paths",
-    "tidepool.host.runtime": "leftovers",
-    "tidepool.host.runtime.init": "allocations call_offs exits inotify leavings procfs seccomp",
+    "tidepool.host.runtime": "folders leftovers log_tails",
+    "tidepool.host.runtime.init": "allocations call_offs exits inotify leavings procfs scripts seccomp",
     "tidepool.host.runtime.vm": "guest_drive guest_init guest_job",
 }
 _FOR_OLDER_PYTHONS = b"from __future__ import annotations\n"

@@ -21,6 +21,7 @@ from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
 from tidepool.host.runtime.leftovers import Leftovers, has_changed
+from tidepool.host.runtime.log_tails import Tails
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, Drive
 from tidepool.model.job_paths import (
     BACKGROUND_PATH,
@@ -132,6 +133,9 @@ class Job:
         self._success_codes = order.get("success_codes") or [0]
         self._environment = order["environment"]
         self._exits = Exits()
+        self._tails = Tails(Path(WORK), order["results"])
+        self._logs: set[str] = set()
+        self._exits.tell_log = self._logs.add
         self._killed_note = ""
         self._carried: list[str] = []
         self._drive, self._report, self._told_at = drive, report, -TELL_SECONDS
@@ -142,6 +146,7 @@ class Job:
     def run(self) -> News:
         take_new_identity()
         self._exits.forget()
+        self._logs.clear()
         try:
             command = subprocess.Popen(
                 self._command,
@@ -210,8 +215,9 @@ class Job:
         if leftovers.is_output_cut:
             return ["left_off", leftovers.note]
         if code == RESTART_CODE:
+            self._tails.note(list(self._logs), has_exited=True)
             return ["exited", code]
-        if objection := self._exits.objection():
+        if objection := self._exits.objection() or self._tails.objection():
             return ["left_off", objection]
         return ["exited", code, self._killed_note * (code == 0)]  # any other code with a detail is a failure
 

@@ -12,6 +12,7 @@ import msgspec
 
 from tidepool.host.core.residence import QEMU_MEMORY_BYTES
 from tidepool.host.runtime import bubblewrap, own_files
+from tidepool.host.runtime.emptied_logs import patterns_of
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.host.runtime.vm import guest_files, qemu
 from tidepool.model.flavours import Flavour
@@ -96,6 +97,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         "command": launch.spec.command,
         "success_codes": launch.spec.success_codes,
         "environment": _guests_environment(launch),
+        "results": patterns_of(launch.spec.results),
         "drives": targets,
         "links": launch.spec.software_links,
     }

@@ -14,7 +14,7 @@ from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.snapshot.identity import traps
 from tidepool.host.runtime.snapshot.identity.part import Identity
-from tidepool.host.runtime.snapshot.init import confinement, criu, privileges, refusals
+from tidepool.host.runtime.snapshot.init import confinement, criu, old_reaper, privileges, refusals
 from tidepool.host.runtime.snapshot.init.disk_reads import DiskReads
 from tidepool.host.runtime.snapshot.init.job import Job, write
 from tidepool.host.runtime.snapshot.init.part import Decline
@@ -67,7 +67,10 @@ def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
                 return
             init.report("still")
 
-    while select.select([0], [], [], 0)[0] and os.read(0, 64) == b"dump":
+    while select.select([0], [], [], 0)[0] and (request := os.read(0, 64)) in (b"dump", b"unparked"):
+        if request == b"unparked":
+            old_reaper.replace(snapshots.command)
+            continue
         try:
             snapshots.take(hold)
         except criu.Crashed as error:
