@@ -31,7 +31,7 @@ If at the end the file lacks those lines, and no other has them, the job fails. 
 
 **Failed attempt.** The list first lay at the top of a snapshot's state, where a restore allows only folders, and the job was held.
 
-**Cost.** Such a job fails only at its end, with its results. Guests are not watched, nor are a finished stage's log or one that a program opens itself.
+**Cost.** Such a job fails only at its end, with its results. A finished stage's log is not watched, nor is one that a program opens itself.
 
 **Tests.** `tests/acceptance/test_emptied_logs.py` and `tests/runtime/test_due_file.py`.
 

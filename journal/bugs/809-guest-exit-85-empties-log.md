@@ -14,3 +14,11 @@ script has read a file, so the drive is no longer mounted `noatime`.
 **Cost.** See [808](808-guest-kills-filters.md). The copies of logs are on the guest's drive, and so in its checkpoints, but do not count towards `disk`.
 
 **Test.** `tests/vm/test_vm_pipelines.py`.
+
+## After 0.5.0
+
+**Found by** independent testing of the core. The [new guard on logs](213-exit-85-empties-a-log.md) was only in sandboxes, so a guest succeeded with 5 lines of 10.
+
+**Fix.** A guest runs the same code, `host/runtime/log_tails.py`, and fails the job. One that booted under 0.5.0 keeps its old code.
+
+**Test.** `test_a_new_start_that_empties_a_result_fails_the_job` in `tests/vm/test_vm_endings.py`.

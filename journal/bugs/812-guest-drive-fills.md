@@ -18,3 +18,11 @@ Growing the drive was not tried: ext4 cannot grow a mounted file system that has
 **Cost.** A job that would fill the last 15%, at least 600 MB, and free it again between two looks (0.1 s while it writes) is not seen.
 
 **Test.** `tests/vm/test_vm_full_guests.py` and `test_vm_limits.py`.
+
+## After 0.5.0
+
+**Fix.** The guest's kernel counts each page that is made dirty, even if its file is then deleted. The drive counts as full if that count has grown by nearly all the room that the last look found.
+
+**Cost.** A guest that writes over 3 GB between two looks may be held though it never had that much. Many small `fallocate` calls, undone within one gap, would still go unseen.
+
+**Test.** `test_a_drive_that_was_full_only_between_two_looks_holds_the_job`.
