@@ -160,7 +160,7 @@ def test_of_large_software_only_what_was_opened_is_read(tmp_path, monkeypatch, o
     packed = contents_of(source)
     files = unpacked.Unpacked(packed.bundle, packed.blob, tmp_path / "files")
     if opened == "too many to note":
-        with open("/proc/sys/fs/inotify/max_queued_events") as most:
+        with open("/proc/sys/fs/inotify/max_queued_events") as most, files._opened._lock:  # so none is read
             for name in ["b/one", "b/two"] * int(most.read()):
                 (files.folder / name).read_bytes()
     elif opened:

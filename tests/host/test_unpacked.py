@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import time
 
 import pytest
@@ -84,3 +85,78 @@ def test_rot_is_seen_beside_what_its_owner_may_not_read(tmp_path, monkeypatch, n
     (files.folder / "folder/numbers").write_text("9000")
     files.check(time.monotonic())
     assert files.is_damaged
+
+
+@pytest.fixture
+def many(tmp_path, monkeypatch):
+    (tmp_path / "source/lib").mkdir(parents=True)
+    for name in "abc":
+        (tmp_path / "source/lib" / name).write_text(name)
+    monkeypatch.setattr(unpacked, "LARGE_BYTES", 0)
+    monkeypatch.setattr(unpacked, "others_reads", lambda _: None)
+    monkeypatch.setattr(Unpacked, "_stamps_now", lambda _: b"")
+    packed = pack_whole(tmp_path / "source")
+    return Unpacked(packed.bundle, packed.blob, tmp_path / "files")
+
+
+def read_at_a_capture(files):
+    read = []
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(unpacked, "is_cached_as_on_disk", lambda file, _: not read.append(os.pread(file, 1, 0)))
+        files.compare_with_disk(time.monotonic())
+        files.check(time.monotonic(), is_in_use=True)
+    return b"".join(sorted(read))
+
+
+def test_a_capture_reads_only_what_has_been_open_since_the_last(many):
+    (many.folder / "lib/a").read_text()
+    with (many.folder / "lib/b").open():
+        assert [read_at_a_capture(many) for _ in range(2)] == [b"ab", b"b"]
+    assert [read_at_a_capture(many) for _ in range(2)] == [b"b", b""]
+    assert not many.is_damaged
+    (many.folder / "lib/a").write_text("x")
+    assert read_at_a_capture(many) == b"x"
+    assert many.is_damaged
+
+
+@pytest.mark.parametrize(
+    "hold", ["pass", "ctypes.CDLL(None).mmap(None, 1, 1, 1, file, None); os.close(file)"]
+)
+def test_a_held_file_is_read_though_the_kernel_merged_its_two_opens(many, hold):
+    script = f"import ctypes, os; file = os.open('b', 0); open('b').close(); {hold}; print(); os.read(0, 1)"
+    with many._opened._lock:
+        job = subprocess.Popen([sys.executable, "-uc", script], cwd=many.folder / "lib", stdin=-1, stdout=-1)
+        job.stdout.readline()
+    with job:
+        many.pids = lambda: [job.pid]
+        assert all(b"b" in read_at_a_capture(many) for _ in range(2))
+
+
+def test_so_is_one_that_the_job_knows_by_another_name(many, tmp_path):
+    os.link(many.folder / "lib/b", tmp_path / "mounted")
+    with (tmp_path / "mounted").open() as file:
+        job = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+    with job:
+        many.pids = lambda: [job.pid]
+        assert b"b" in read_at_a_capture(many)
+
+
+def open_more_often_than_the_queue_holds(path):
+    for number in range(20_000):
+        path.read_text()
+        os.listdir(path.parent)
+        if number % 200 == 0:
+            time.sleep(0.01)
+
+
+def test_opens_between_two_captures_do_not_overflow_the_queue(many):
+    open_more_often_than_the_queue_holds(many.folder / "lib/a")
+    assert read_at_a_capture(many) == b"a"
+
+
+def test_the_watches_outlive_an_overflow(many):
+    with many._opened._lock:
+        open_more_often_than_the_queue_holds(many.folder / "lib/a")
+        (many.folder / "lib/c").read_text()
+    assert b"c" in read_at_a_capture(many)
+    assert b"c" not in read_at_a_capture(many)

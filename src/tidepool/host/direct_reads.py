@@ -1,6 +1,7 @@
 """Whether a job can have read past the page cache, and seen other bytes. See journal/cached-data.md."""
 
 import errno
+import fcntl
 import mmap
 import os
 import resource
@@ -31,15 +32,17 @@ def is_cached_as_on_disk(file: int, extents: Iterable[tuple[int, int]]) -> bool:
     status = os.fstat(file)
     # The kernel maps every page of the buffer, however short the file is.
     size = min(_PIECE_BYTES, max(1 << status.st_size.bit_length(), status.st_blksize, mmap.PAGESIZE))
-    try:
-        direct = os.open(f"/proc/self/fd/{file}", os.O_RDONLY | os.O_DIRECT)
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
-        return True
-    with open(direct, "rb", buffering=0), mmap.mmap(-1, size) as piece:
+    with mmap.mmap(-1, size) as piece:
         for start, length in extents:
             for at in range(start - start % size, start + length, size):
-                if piece[: os.preadv(direct, [piece], at)] != os.pread(file, size, at):
+                try:
+                    fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)  # another open would count as a job's
+                except OSError as error:
+                    if error.errno != errno.EINVAL:
+                        raise
+                    return True
+                count = os.preadv(file, [piece], at)
+                fcntl.fcntl(file, fcntl.F_SETFL, 0)
+                if piece[:count] != os.pread(file, size, at):
                     return False
     return True

@@ -26,6 +26,7 @@ from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
 from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.opened_files import Pids
 from tidepool.host.own_inputs import OwnInputs
 from tidepool.host.partial_bundles import PartialBundle
 from tidepool.host.retry import with_retries
@@ -176,7 +177,7 @@ class Inputs:
             container = folders[spec.root].folder if spec.root else None
             yield Mounts(software, data, excess, tuple(folders.items()), container)
 
-    async def require_intact(self, job: JobId, mounts: Mounts, *, on_disk: bool) -> None:
+    async def require_intact(self, job: JobId, mounts: Mounts, *, on_disk: bool, pids: Pids = list) -> None:
         """Call after a capture or the job's end, and before believing either.
 
         `on_disk` is for a job that may have read from a disk, and so past the page cache.
@@ -184,6 +185,7 @@ class Inputs:
         asked_at = time.monotonic()
         for _, files in mounts.folders:
             async with self._checking.setdefault(files, asyncio.Lock()):
+                files.pids = pids
                 if not await self._is_intact(job, files, asked_at, is_in_use=True, on_disk=on_disk):
                     raise OSError(errno.EIO, "Its software or data was damaged on this host")
 
@@ -231,6 +233,7 @@ class Inputs:
         return None
 
     def _take_back(self, cached: _Cached, files: Unpacked) -> None:
+        files.pids = list
         if files.is_damaged:
             self._discard(cached, files)
         else:

@@ -1,14 +1,13 @@
 """Fingerprints of large files that were found right. Checking those takes a fraction of the CPU of a hash."""
 
 import os
-from pathlib import Path
 
 from blake3 import blake3
 
 from tidepool.checkpoint.capture.native import Key
 from tidepool.checkpoint.tables.arrays import PAGE, np
-from tidepool.files.bundle import Entry, Kind
-from tidepool.files.cursor import Cursor, Place
+from tidepool.files import tree
+from tidepool.files.bundle import Entry
 
 LEAST_BYTES = 2**20
 _PAGES_AT_ONCE = 2**14
@@ -17,33 +16,20 @@ _PAGES_AT_ONCE = 2**14
 class KnownFiles:
     """All of it blocks."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self) -> None:
         self._key: Key | None = None
         self._right: dict[bytes, bytes] = {}
-        self._seen: dict[bytes, bytes] = {}
 
-    def unknown(self, entries: list[Entry]) -> list[Entry]:
-        """Reads every byte of the large files, and leaves out those that are still as they were confirmed."""
-        self._seen = {}
-        with Cursor() as cursor:
-            known = {entry.path for entry in entries if self._is_as_before(cursor, entry)}
-        return [
-            each
-            for each in entries
-            if (each.target if each.kind is Kind.HARD_LINK else each.path) not in known
-        ]
-
-    def confirm(self) -> None:
-        """Call once all that `unknown` returned has been found right."""
-        self._right |= self._seen
-
-    def _is_as_before(self, cursor: Cursor, entry: Entry) -> bool:
-        if entry.kind is not Kind.FILE or entry.data_bytes < max(LEAST_BYTES, entry.size // 2):
-            return False
-        with cursor.file(Place(self._folder, entry.path)) as file:
-            seen = self._seen[entry.path] = self._print_of(file)
-        return seen == self._right.get(entry.path)
+    def is_right(self, file: int, entry: Entry) -> bool:
+        """Reads every byte."""
+        is_large = entry.data_bytes >= max(LEAST_BYTES, entry.size // 2)
+        seen = self._print_of(file) if is_large else b""
+        if seen == self._right.get(entry.path):
+            return True
+        is_right = os.fstat(file).st_size == entry.size and tree.scan(file).is_that_of(entry)
+        if is_right and is_large:
+            self._right[entry.path] = seen
+        return is_right
 
     def _print_of(self, file: int) -> bytes:
         key = self._key = self._key or Key()

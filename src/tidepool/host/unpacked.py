@@ -3,8 +3,9 @@
 import os
 import stat
 import time
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -19,15 +20,17 @@ from tidepool.files.items import items_of
 from tidepool.files.unpack import Unpacking, survey
 from tidepool.host.direct_reads import is_cached_as_on_disk, others_reads
 from tidepool.host.known_files import KnownFiles
-from tidepool.host.opened_files import OpenedFiles
+from tidepool.host.opened_files import OpenedFiles, Pids
 from tidepool.host.runtime.bubblewrap import give_to_jobs
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import Bundle
 
 BLOCK_BYTES = 4096  # on any file system, so that a job is judged alike on every host
 LONGEST_INLINE_LINK = 59
-LARGE_BYTES = 128 * 2**20  # of such a folder, only the files that have been opened are read
+LARGE_BYTES, MANY_FILES = 128 * 2**20, 1000  # beyond either, only the files that have been open are read
+READERS = 8  # as each read past the cache waits for the disk
 TRUST_LARGE_SECONDS = 60.0
+_FILES = (Kind.FILE, Kind.HARD_LINK)
 
 
 class Unpacked:
@@ -36,15 +39,21 @@ class Unpacked:
     def __init__(self, bundle: Bundle, source: BlobSource, folder: Path) -> None:
         self.folder = folder
         self.is_damaged = False
+        self.pids: Pids = list  # of the job that has it
         self._bundle, self._source = bundle, source
         self._read_at = self._compared_at = time.monotonic()
         remove_tree(folder)  # whatever a broken attempt left
         entries = self._entries()
         Unpacking(items_of(entries, read_manifest(bundle, source).data), folder, bundle.digest).run(source)
         give_to_jobs(folder)
-        self._stamps, self._known = self._stamps_now(), KnownFiles(folder)
+        self._stamps, self._known = self._stamps_now(), KnownFiles()
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
-        self._opened = OpenedFiles(folder, folders) if bundle.size > LARGE_BYTES else None
+        files = [entry.path for entry in entries if entry.kind in _FILES]
+        is_large = bundle.size > LARGE_BYTES or len(files) > MANY_FILES
+        self._opened = OpenedFiles(folder, folders, files) if is_large else None
+        self._ever_used: set[bytes] = set()
+        self._unchecked: set[bytes] = set()
+        self._uncompared: set[bytes] = set()
         self._others_reads = others_reads(folder)
 
     def is_trusted(self, moment: float) -> bool:
@@ -58,6 +67,8 @@ class Unpacked:
         if self.is_damaged or is_read:
             return
         began = time.monotonic()
+        if not is_in_use:  # the next job is likely to want the same files, and is spared a false start
+            self._unchecked |= self._ever_used
         if self._is_intact():
             self._read_at = began
         else:
@@ -67,43 +78,55 @@ class Unpacked:
         """`check` reads the page cache. A job that uses `O_DIRECT` sees the disk's bytes."""
         if self.is_damaged or moment <= self._compared_at:
             return
-        began, opened, reads = time.monotonic(), self._opened, others_reads(self.folder)
+        began, reads = time.monotonic(), others_reads(self.folder)
         if reads and reads == self._others_reads:
             return
         try:
-            entries = self._opened_among(self._entries())
-            with Cursor() as cursor:
-                for entry in (each for each in entries if each.kind is Kind.FILE):
-                    with cursor.file(Place(self.folder, entry.path)) as file:
-                        self.is_damaged |= not is_cached_as_on_disk(file, entry.extents)
+            self._note_use(entries := self._entries())
+            files = _files_named(self._uncompared, entries)
+            self._unchecked |= self._uncompared  # the disk is right only if the cache is
+            self._uncompared = set()
+            with ThreadPoolExecutor(READERS) as readers:
+                shares = [files[first::READERS] for first in range(min(READERS, len(files)))]
+                self.is_damaged |= not all(readers.map(self._are_as_on_disk, shares))
         except (TidepoolError, OSError):
             self.is_damaged = True
-        if opened:
-            opened.catch_up()
         self._compared_at, self._others_reads = began, reads
 
     def _entries(self) -> list[Entry]:
         return list(map(_readable, read_index(self._bundle, self._source)))
 
-    def _opened_among(self, entries: list[Entry]) -> list[Entry]:
-        if opened := self._opened:
-            opened.catch_up()
-            linked = {each.target for each in entries if each.kind is Kind.HARD_LINK and each.path in opened}
-            entries = [
-                each
-                for each in entries
-                if each.kind not in (Kind.FILE, Kind.HARD_LINK) or each.path in opened or each.path in linked
-            ]
-        return entries
+    def _note_use(self, entries: list[Entry]) -> None:
+        used = self._opened.take(self.pids) if self._opened else {entry.path for entry in entries}
+        for paths in self._ever_used, self._unchecked, self._uncompared:
+            paths.update(used)
+
+    def _open(self, cursor: Cursor, entry: Entry) -> AbstractContextManager[int]:
+        place = Place(self.folder, entry.path)
+        return self._opened.unnoticed(cursor, place) if self._opened else cursor.file(place)
+
+    def _all_pass(self, files: list[Entry], test: Callable[[int, Entry], bool]) -> bool:
+        with Cursor() as cursor:
+            for entry in files:
+                with self._open(cursor, entry) as file:
+                    if not test(file, entry):
+                        return False
+        return True
+
+    def _are_as_on_disk(self, files: list[Entry]) -> bool:
+        return self._all_pass(files, lambda file, entry: is_cached_as_on_disk(file, entry.extents))
 
     def _has_right_content(self, entries: list[Entry]) -> bool:
-        entries = self._known.unknown(self._opened_among(entries))
-        in_place = survey(entries, self.folder, overwrite=True)
-        if opened := self._opened:
-            opened.catch_up()  # so that our own reading leaves the kernel's queue to the jobs
-        if is_right := all(entry.path in in_place for entry in entries):
-            self._known.confirm()
-        return is_right
+        self._note_use(entries)
+        files, self._unchecked = _files_named(self._unchecked, entries), set()
+        regular = {each.path for each in entries if each.kind is Kind.FILE}
+        others = [
+            each
+            for each in entries
+            if (each.target if each.kind is Kind.HARD_LINK else each.path) not in regular
+        ]
+        in_place = survey(others, self.folder, overwrite=True)
+        return all(entry.path in in_place for entry in others) and self._all_pass(files, self._known.is_right)
 
     def _stamps_now(self) -> bytes:
         """No program can change a file and keep its change time."""
@@ -147,6 +170,14 @@ def _blocks_of(entry: Entry) -> int:
         entry.kind is Kind.SYMLINK and len(entry.target) > LONGEST_INLINE_LINK
     )
     return has_block + sum(-(-length // BLOCK_BYTES) for _, length in entry.extents)
+
+
+def _files_named(paths: set[bytes], entries: list[Entry]) -> list[Entry]:
+    """A hard link is read by its own name, as it may have been unpacked as a copy."""
+    files = {each.path: each for each in entries if each.kind is Kind.FILE}
+    links = (each for each in entries if each.kind is Kind.HARD_LINK and each.target in files)
+    named = [*files.values(), *(replace(files[each.target], path=each.path) for each in links)]
+    return [each for each in named if each.path in paths]
 
 
 def _readable(entry: Entry) -> Entry:

@@ -91,7 +91,9 @@ class Workplace:
         `reads` is as in `Frozen`. QEMU reads only through the page cache.
         """
         on_disk = self.order.spec.runtime != VM and (not reads or reads != self._checked_reads)
-        await self.services.inputs.require_intact(self.job, self.mounts, on_disk=on_disk)
+        await self.services.inputs.require_intact(
+            self.job, self.mounts, on_disk=on_disk, pids=self.use.own_pids
+        )
         self._checked_reads = reads
 
     def used(self) -> ResourceUse:

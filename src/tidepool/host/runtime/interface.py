@@ -48,6 +48,7 @@ class Use:
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
     pids: Callable[[], list[int]] = list  # likewise
+    own_pids: Callable[[], list[int]] = list  # without the sandbox's
 
 
 @dataclass(frozen=True)

@@ -76,6 +76,7 @@ class Life(ABC, Generic[R]):
         self._limits = Watch(self._bwrap, self._launch, self._cgroup)
         use = self._launch.use
         use.pids = lambda: run.pids() if (run := self._run) else []
+        use.own_pids = lambda: run._left() if (run := self._run) else []
         use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
 
     def _clear_away(self) -> None:
@@ -111,7 +112,7 @@ class Life(ABC, Generic[R]):
                 if (outcome.cause, outcome.exit_code) != (Cause.EXITED, CHECKPOINT_EXIT_CODE):
                     if outcome.judged_by(self._launch.spec.success_codes).is_success:
                         outcome = await asyncio.to_thread(self._logs.judge, outcome)
-                    return self._naming_the_killed(outcome)
+                    return naming_the_killed(outcome, self._killed_note, self._launch.spec.success_codes)
                 await asyncio.to_thread(self._logs.note, self._interrupted_logs, has_exited=True)
                 await self._rest_between_runs()
                 self._logs.hide()
@@ -121,12 +122,6 @@ class Life(ABC, Generic[R]):
             self._end(Outcome(Cause.HOST_FAULT, detail=f"the sandbox failed: {error}"))
         assert self._verdict is not None
         return self._verdict
-
-    def _naming_the_killed(self, outcome: Outcome) -> Outcome:
-        """It is judged first, as `judged_by` would take the note for a verdict."""
-        if outcome.detail or not self._killed_note:
-            return outcome
-        return replace(outcome.judged_by(self._launch.spec.success_codes), detail=self._killed_note)
 
     async def _rest_between_runs(self) -> None:
         self._go_on.clear()
@@ -173,6 +168,11 @@ class Life(ABC, Generic[R]):
         self._end(_cannot_write(channels.error))
         assert self._limits is not None
         self._end(await asyncio.to_thread(self._limits.check, []))
+
+
+def naming_the_killed(outcome: Outcome, note: str, success_codes: tuple[int, ...]) -> Outcome:
+    """It is judged first, as `judged_by` would take the note for a verdict."""
+    return outcome if outcome.detail or not note else replace(outcome.judged_by(success_codes), detail=note)
 
 
 def _cannot_write(error: OSError | None) -> Outcome | None:

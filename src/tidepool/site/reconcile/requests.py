@@ -8,6 +8,8 @@ from tidepool.site.state import CampusState
 LEAST_SECONDS = 2.0
 TROUBLE_SECONDS = 10.0  # what declines a snapshot often lasts a moment
 CAPTURE_SECONDS = 120.0
+SLOW_SNAPSHOT = "A snapshot has been under way"  # as hosts begin that trouble, which says that one will come
+SMALL_FILES_BYTES_A_SECOND, MOST_SEEKING_SECONDS = 100e3, 1800.0
 
 
 def follow_request(job: Job, now: float) -> Asked | None:
@@ -26,10 +28,13 @@ def is_met(job: Job, asked: Asked) -> bool:
 
 def is_overdue(job: Job, asked: Asked, instance: InstanceReport, state: CampusState) -> bool:
     """Where nothing says that a save will come, it is awaited for no longer than the work that it is for."""
-    if job.has_nowhere_to_save or (instance.trouble and not job.save.capture):
+    is_troubled = instance.trouble and not instance.trouble.startswith(SLOW_SNAPSHOT)
+    if job.has_nowhere_to_save or (is_troubled and not job.save.capture):
         allowed = min(max(asked.at_risk, LEAST_SECONDS), TROUBLE_SECONDS)
     elif job.save.capture or job.spec.snapshots or job.spec.runtime == VM:
-        allowed = CAPTURE_SECONDS + job.size / state.tuning.slowest_disk
+        checked = sum(bundle.size for bundle in job.spec.mounted)  # before a capture counts
+        allowed = CAPTURE_SECONDS + (job.size + checked) / state.tuning.slowest_disk
+        allowed += min(checked / SMALL_FILES_BYTES_A_SECOND, MOST_SEEKING_SECONDS)
         allowed += asked.at_risk if job.save.capture else 0.0
     else:
         allowed = min(max(asked.at_risk, LEAST_SECONDS), CAPTURE_SECONDS)
