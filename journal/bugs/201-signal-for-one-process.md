@@ -38,3 +38,8 @@ with EINTR, against none without the filter. That would be a new wrong answer in
 An agent that cannot see such signals [takes no jobs](../safe-hosts.md) unless the administrator allows it. The expected failure gave way to `tests/host/test_safeguards.py` and `tests/site/test_site_unsafe_hosts.py`.
 
 Independent testing of jobs' ends then showed it in a local pool, which lets such hosts in. The tracer is still untried. The expected failure is back, in `tests/runtime/test_strangers_signals.py`.
+
+## A tracer was tried
+
+`strace -f --seccomp-bpf`, stopping only at the calls that send signals, stood in for it. Under it a child's end cut its parent's blocked `write` to 65,536 bytes of a million, which it does not otherwise, and nothing else could trace the job.
+So it gives wrong answers in jobs that nobody disturbs, and the engine and the freezer could not hold them. It was dropped.

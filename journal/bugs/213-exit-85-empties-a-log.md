@@ -38,3 +38,6 @@ If at the end the file lacks those lines, and no other has them, the job fails. 
 **Wrong turn, found by independent testing of this fix.** A job that sorted its output in place failed, though nothing had started again. Lines noted at an offer now matter only to a restore from there.
 
 `drills.composed` had 5 such jobs in 300. It accepts this failure only for a file that also loses lines outside the pool, and still compares all files and output.
+
+**Two holes, found by independent testing of the core.** Any newer packed file passed for the log, unread, and a log behind a filter other than `tee` was not noted. Packed files are now searched, and pipes followed to their ends.
+The test is `test_a_job_succeeds_only_if_its_earlier_lines_were_kept`.

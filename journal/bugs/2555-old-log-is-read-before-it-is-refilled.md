@@ -23,3 +23,5 @@ A log that was removed and made again looked as if it had been read, and failed 
 and that release gave the same answer. No line is destroyed. Snapshots cannot help, since the memory of such a job was never saved. The changelog tells users to let these jobs end first.
 
 **Test.** `tests/snapshot/test_checkpoints_of_0_4.py` has an expected failure for `stat`.
+
+**Failed attempt.** A thread refilled the log as soon as inotify told of its closing. On a busy machine, `true >log; [ -s log ]` still found it empty in 259 runs of 300, and `stat` in 36. No way to hold a `stat` is open to an ordinary user's agent.

@@ -8,9 +8,7 @@ State: open.
 
 **Cause.** The sandbox shows the host's own inodes.
 
-**Fix.** None yet, and none was tried. An overlay for each job would give it inodes of its own. An ordinary user cannot mount one before
-Linux 5.11, or over a `/usr` with mounts under it, and it would not cover devices.
-
-**Cost.** None.
+**Failed attempt.** An overlay of `/usr` in a user namespace did give a lock of its own. But an overlay does not follow changes beneath it. After we replaced one file and added another, as an update of packages does,
+it gave the old content of the first, and listed the second but could not open it. That would harm more jobs than the locks do. The kernel also refused an overlay of `/dev`.
 
 **Test.** `test_a_job_meets_no_other_lock_on_a_file_of_the_host` is expected to fail.

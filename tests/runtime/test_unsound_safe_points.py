@@ -129,3 +129,20 @@ async def test_a_job_that_never_started_again_may_rewrite_its_output(start):
     await job.reach_safe_point()
     assert await job.sandbox.freeze()
     assert (await job.finish()).is_success
+
+
+@pytest.mark.parametrize(
+    ("script", "is_whole"),
+    [
+        ("{} >out || exit; echo state | gzip >state.gz", False),
+        ("{} | grep e >out", False),
+        ("{} | tail -1 >out", True),
+        ("gzip out; {} >out", True),
+        ("tar -cJf old.tar.xz out; {} >out", True),
+        ("python3 -m zipfile -c old.zip out; {} >out", True),
+    ],
+)
+async def test_a_job_succeeds_only_if_its_earlier_lines_were_kept(start, script, is_whole):
+    program = "sh -c '[ -e once ] && exec echo late; touch once; seq -f early%g 99; sleep 1; exit 85'"
+    job = await start(["bash", "-o", "pipefail", "-c", script.format(program)])
+    assert (await job.finish()).is_success == is_whole

@@ -3,9 +3,10 @@
 Nothing is repaired or predicted: each such file's last lines are noted, and looked for later. It blocks.
 """
 
+import importlib
 import os
 import stat
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from itertools import islice
@@ -17,7 +18,7 @@ from tidepool.model.job_paths import WORK
 
 TAIL_BYTES, MOST_LOGS = 1024, 256
 MOST_FILES, SEARCHED_BYTES = 10_000, 256 << 20
-_PACKED = (".gz", ".bz2", ".xz", ".zst", ".zip", ".tgz")
+_UNPACKERS = {".gz": "gzip", ".tgz": "gzip", ".bz2": "bz2", ".xz": "lzma", ".zst": "zstandard"}
 
 
 class Tail(NamedTuple):
@@ -56,22 +57,40 @@ class Tails:
             with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
                 with open_under(self._work, path := os.fsdecode(key)) as file:
                     is_whole = tail.is_in(file)
-                if not (is_whole or self._was_kept(tail)):
+                if not (is_whole or self._was_kept(tail, PurePath(path).name)):
                     advice = "Append to it, with `>>` or `tee -a`, or leave it out of `results`"
                     return f"a new start emptied {path[-60:]!r}. {advice}"
         return ""
 
-    def _was_kept(self, tail: Tail) -> bool:
+    def _was_kept(self, tail: Tail, name: str) -> bool:
         """As by `mv log log.1`, `cat log >>all` or `gzip`."""
         left = SEARCHED_BYTES
         for path, status in islice(walk(self._work), MOST_FILES):
             if stat.S_ISREG(status.st_mode) and status.st_mtime_ns >= tail.written_ns:
                 with suppress(OSError), open_under(self._work, os.path.relpath(path, self._work)) as file:
                     left -= len(content := file.read(min(left, status.st_size, 32 << 20)))
-                    if tail.content in content or tail.is_in(file) or path.endswith(_PACKED):
+                    if tail.content in content or tail.is_in(file):
                         return True
+                    file.seek(0)
+                    for piece in _unpacked(file, path) if left > 0 else ():
+                        if tail.content in (content := content[-TAIL_BYTES:] + piece):
+                            return True
+                        if not (left := max(left - len(piece), 0)):
+                            return name in path or ".t" in path[-8:]  # too large to tell, but by its name
         return False
 
     def _is_result(self, path: str) -> bool:
         names = (PurePath(path), *PurePath(path).parents)
         return any(fnmatchcase(str(name), pattern) for name in names for pattern in self._patterns)
+
+
+def _unpacked(file: IO[bytes], path: str) -> Iterator[bytes]:
+    with suppress(Exception):  # each format has its own errors, and a guest may lack its module
+        if path.endswith(".zip"):
+            archive = importlib.import_module("zipfile").ZipFile(file)
+            members = map(archive.open, archive.namelist())
+        else:
+            members = map(importlib.import_module(_UNPACKERS[PurePath(path).suffix]).open, [file])
+        for member in members:
+            while piece := member.read(1 << 20):
+                yield piece

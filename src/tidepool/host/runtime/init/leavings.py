@@ -128,12 +128,14 @@ def _changed_since(moment: float) -> "list[str]":
 
 
 def logs_of(pid: str) -> "list[str]":
-    """Those of its stdout and stderr, or of a `tee` behind them, that a new start may empty."""
+    """Those of its stdout and stderr, or of the filters behind them, that a new start may empty."""
     links = [f"/proc/{pid}/fd/{number}" for number in (1, 2)]
-    pipes = [each for each in map(_target, links) if each.startswith("pipe:")]
-    for other in live_pids():
-        if read_proc(other, "comm") == b"tee\n" and _target(f"/proc/{other}/fd/0") in pipes:
-            links += [f"/proc/{other}/fd/{number}" for number in range(1, 16)]
+    stdins = {other: _target(f"/proc/{other}/fd/0") for other in live_pids()}
+    for pipe in (each for each in map(_target, links) if each.startswith("pipe:")):
+        for other in [other for other, stdin in stdins.items() if stdin == pipe]:
+            del stdins[other]
+            numbers = {b"tee\n": range(1, 16), b"tail\n": range(0)}.get(read_proc(other, "comm"), range(1, 2))
+            links += [f"/proc/{other}/fd/{number}" for number in numbers]  # `tail` is meant to drop lines
     return list(filter(None, map(unappended_log, links)))
 
 
