@@ -251,3 +251,10 @@ async def test_a_few_changes_among_many_files_change_few_pages_of_the_records(st
     pages = [[content[at : at + 4096] for at in range(0, len(content), 4096)] for content in saved]
     assert len(pages[0]) > 130
     assert 0 < len(set(pages[1]) - set(pages[0])) < 15
+
+
+async def test_a_working_folder_whose_names_fill_over_half_of_the_index_is_restored(moved):
+    program = (
+        "os.system('seq 5000 | xargs touch'); names = os.listdir(); move(); print(os.listdir() == names)"
+    )
+    assert await moved(program) == "True\n"

@@ -86,6 +86,8 @@ EXPORT void fill_indexes(char *table, long count) {
             insert(table, BY_REAL, hash_file(entry->device, entry->inode), n);
         if (shown->inode && !is_taken(shown->device, shown->inode))
             insert(table, BY_SHOWN, hash_file(shown->device, shown->inode), n);
+        /* A folder that is in use has several entries, and the index has room for its names only once. */
+        if (entry->count && has_name(entry->first, entry->count, in_table(ROW(entry, entries, entry->first)->name))) continue;
         for (long i = entry->first; i < entry->first + entry->count; i++)
             insert(table, BY_NAME, hash_name(entry->first, in_table(ROW(entry, entries, i)->name)), i);
     }
