@@ -215,7 +215,9 @@ class Calls:
     def _records(self) -> list[bytes]:
         records, paths = [], {}
         threads = {inner: thread for process in self._threads() for inner, thread in process.items()}
-        for inner, (parked, left) in self._read().items():
+        # The engine does not list one of ours that has had no CPU to reach its pause.
+        ours = {inner: (self._parked[each], -1) for inner, each in threads.items() if each in self._parked}
+        for inner, (parked, left) in (ours | self._read()).items():
             if inner in threads and threads[inner] not in self._parked:
                 self._note_wait(threads[inner], parked.registers, left)
             parked, wait = (
