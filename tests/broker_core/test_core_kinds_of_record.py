@@ -62,6 +62,7 @@ JOBS = {
     "runner trial lost_at draft drafted_at draft_proposal save_request": ("closed", "likewise"),
     "saved holders former_holders output gaps": ("a later signed save is taken back", WITH_ITS_JOB),
     "listed_in has_lost_end": ("set by the controllers' lists", WITH_ITS_JOB),
+    "salvaged_end": ("dropped for a later save", WITH_ITS_JOB),
     "lost_reads_epoch": (KEPT, "set if it read results that the pool lacks"),
 }
 KINDS = {
@@ -94,7 +95,7 @@ UPGRADE = {
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch": AS_STORED,
+        "lost_reads_epoch salvaged_end": AS_STORED,
     },
 }
 SALVAGE = {
@@ -114,7 +115,7 @@ SALVAGE = {
         "id user failures exit_code results use footprint faults faults_until failed_starts": NOT_READ,
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
         "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
-        "former_holders gaps listed_in has_lost_end lost_reads_epoch": NOT_READ,
+        "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",
         "state output": "a job that has ended is held, with all its output",
     },

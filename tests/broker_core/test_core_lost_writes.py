@@ -238,3 +238,14 @@ def test_a_rerun_with_too_many_inputs_is_refused_without_comparing_each_pair(mon
     monkeypatch.setattr(Excerpt, "__eq__", lambda *pair: bool(compared.append(pair)), raising=False)
     assert "number of inputs" in refused(Code.INVALID, pool.core.admission.rerun, "ada", first, request)
     assert len(compared) < 2000
+
+
+def test_a_held_readers_controller_hears_of_the_results_that_were_made_again():
+    pool = Pool()
+    parent = pool.running()
+    give_back(pool, *restore_to_before_a_childs_start(pool, **reading(parent)))
+    assert not pool.claim(parent, "north-a1")
+    pool.mail.clear()
+    succeed(pool, parent)
+    [spec] = [news.spec for _, news in pool.take_mail(site.JobNews) if news.record.id != parent]
+    assert spec.gathered[parent].size >= RESULTS.size

@@ -327,6 +327,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     listed_in: int = 0  # the latest era whose recovery has heard of its save from a controller
     lost_reads_epoch: int = 0  # up to this one, it read results that only a given-up broker had
     has_lost_end: bool = False  # it ended in writes that the ledger has lost, as far as the pool can tell
+    salvaged_end: tuple[Output, tuple[Gap, ...]] | None = None  # from its release until an instance starts
+
+    @property
+    def has_outlived_its_copies(self) -> bool:
+        """It has ended, and no controller still had it when the ledger was recovered."""
+        return self.has_lost_end and self.listed_in < self.last_epoch // EPOCHS_PER_ERA
 
     @property
     def may_lack_end(self) -> bool:

@@ -222,6 +222,8 @@ class KnownSave(Struct, frozen=True, array_like=True):
     save: CommittedSave
     holders: tuple[HostName, ...]
     places: dict[HostName, tuple[CampusName, LabName]] = {}  # theirs, as it may have lost their enrolment too
+    has_ended: bool = False  # it has failed and awaits its export, or an earlier recovery found it ended
+    has_copies: bool = True
 
 
 class SiteHello(Message, frozen=True):

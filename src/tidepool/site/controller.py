@@ -24,7 +24,7 @@ from tidepool.model.host_messages import (
     handshake_seconds,
 )
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
-from tidepool.model.job import JobRecord, Stamp
+from tidepool.model.job import JobRecord, JobState, Stamp
 from tidepool.model.site_messages import (
     SITE_SILENCE_SECONDS,
     Assign,
@@ -130,7 +130,14 @@ class ControllerCore:
     def known_saves(self, records: Iterable[JobRecord]) -> tuple[KnownSave, ...]:
         """Of some of `records()`."""
         return tuple(
-            KnownSave(each.id, each.committed(each.saved), each.holders, self._places_of(each))
+            KnownSave(
+                each.id,
+                each.committed(each.saved),
+                each.holders,
+                self._places_of(each),
+                has_ended=each.has_lost_end or each.state is JobState.FAILED,
+                has_copies=not each.has_outlived_its_copies,
+            )
             for each in records
             if each.saved
         )

@@ -3,6 +3,8 @@
 import logging
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from tidepool.model.host_messages import Ask, Holding, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
 from tidepool.model.site_messages import JobNews
@@ -58,6 +60,8 @@ class Records:
                 self._adopt(job := Job(record, news.spec, state.clock.now))
                 job.run.reserved = news.reserved
             return
+        if news.spec and news.spec.gathered != job.spec.gathered:  # a restore has had them made again
+            job.spec = replace(job.spec, gathered=news.spec.gathered, excerpted=news.spec.excerpted)
         if news.dispatched:
             job.run.reserved = news.reserved
         if record.version > job.record.version:

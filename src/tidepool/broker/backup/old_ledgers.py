@@ -28,9 +28,9 @@ _UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
 log = logging.getLogger(__name__)
 
 
-async def furthest_after(backup: list[Record], folders: Sequence[Path], scratch: Path) -> Snapshot:
-    """Empty if none that went on from the backup can be read."""
-    furthest: list[Record] = []
+async def ledgers_after(backup: list[Record], folders: Sequence[Path], scratch: Path) -> list[Snapshot]:
+    """Of each history that went on from the backup, the latest first. A restore begins another."""
+    found: list[list[Record]] = []
     for folder in folders:
         try:
             with TemporaryDirectory(dir=scratch) as copy:
@@ -38,9 +38,13 @@ async def furthest_after(backup: list[Record], folders: Sequence[Path], scratch:
         except _UNREADABLE as error:
             log.warning("The ledger in %s cannot be read, and is left out: %s", folder, error)
             continue
-        if records and has(records, last_write(backup)) and position(records) > position(furthest):
-            furthest = records
-    return Snapshot(furthest)
+        if records and has(records, last_write(backup)):
+            found.append(records)
+    latest: list[list[Record]] = []
+    for records in sorted(found, key=position, reverse=True):
+        if not any(has(each, last_write(records)) for each in latest):
+            latest.append(records)
+    return list(map(Snapshot, latest))
 
 
 def learn_from(later: Snapshot, core: BrokerCore) -> None:

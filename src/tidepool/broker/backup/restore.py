@@ -20,7 +20,7 @@ from tidepool.broker.backup.checkpoints import SalvagedCheckpoints
 from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
-from tidepool.broker.backup.old_ledgers import furthest_after, learn_from, opened_vault
+from tidepool.broker.backup.old_ledgers import learn_from, ledgers_after, opened_vault
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
@@ -132,7 +132,7 @@ async def _restore(
     summary.unsalvaged.extend(map(str, missed))
     if salvage and summary.lost:
         summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
-    later = await furthest_after(backup.records, salvage, layout.data)
+    later = await ledgers_after(backup.records, salvage, layout.data)
     records, token = _with_new_token(records, Signer(backup.pool_keys.secret), revokes_tokens, later)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
@@ -243,12 +243,12 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
 
 
 def _with_new_token(
-    records: list[Record], signer: Signer, revokes_others: bool, later: Snapshot | None = None
+    records: list[Record], signer: Signer, revokes_others: bool, later: Sequence[Snapshot] = ()
 ) -> tuple[list[Record], str]:
     core = (editor := LedgerEditor(records, signer)).core
     core.trust.issue_admin_token()
-    if later and not later.is_empty:  # only now, as it may have revoked every other administrator
-        learn_from(later, core)
+    for ledger in later:  # only now, as it may have revoked every other administrator
+        learn_from(ledger, core)
     if revokes_others:
         core.trust.revoke_all_tokens()
     assert core.accounts.rescue_token

@@ -9,11 +9,13 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import Checkpoint, JobRecord, Outcome, Output, Saved
 
 OUTPUTS_IN_A_NAME = 16  # up to 6 KB, in each of thousands of withdrawals
+RANGES_IN_A_NAME = 300
 
 
 class LastSave(Struct, frozen=True, array_like=True):
@@ -35,10 +37,16 @@ class Account(Struct, frozen=True, array_like=True):
     is_last: bool = True  # otherwise it cancels only the jobs in `outputs`
     saves: dict[JobId, LastSave] = {}
     by_admin: bool = False
+    spared: tuple[tuple[int, int], ...] = ()  # ranges of an array's tasks that had ended by themselves
 
 
 def names_of(
-    user: UserName, job: JobId, stopped: Iterable[JobRecord], count: int, by_admin: bool = False
+    user: UserName,
+    job: JobId,
+    stopped: Iterable[JobRecord],
+    count: int,
+    by_admin: bool = False,
+    spared: Iterable[int] = (),
 ) -> Iterator[str]:
     records = [each for each in stopped if each.saved or each.output != Output()]
     for start in range(0, len(records) or 1, OUTPUTS_IN_A_NAME):
@@ -46,7 +54,15 @@ def names_of(
         outputs = {each.id: each.output for each in records[start:end]}
         saves = {each.id: _last_save(each, each.saved) for each in records[start:end] if each.saved}
         account = Account(outputs, count - start, end >= len(records), saves, by_admin)
+        if account.is_last and len(ranges := _as_ranges(spared)) <= RANGES_IN_A_NAME:
+            account = replace(account, spared=ranges)
         yield f"{user}/{job} {msgspec.json.encode(account).decode()}"
+
+
+def _as_ranges(tasks: Iterable[int]) -> tuple[tuple[int, int], ...]:
+    known = set(tasks)
+    starts = sorted(task for task in known if task - 1 not in known)
+    return tuple(zip(starts, sorted(task + 1 for task in known if task + 1 not in known), strict=True))
 
 
 def _last_save(record: JobRecord, saved: Saved) -> LastSave:

@@ -257,6 +257,7 @@ class Changes:
             last_epoch=max(epoch, record.last_epoch),
             runner=placement,
             has_lost_end=False,
+            salvaged_end=None,
         )
 
     def _set_holders(self, record: JobRecord, change: SetHolders) -> JobRecord:

@@ -32,6 +32,7 @@ from tidepool.model.views import Affected, ReleaseRequest, Saving
 from tidepool.model.withdrawals import Withdrawn
 
 _NO_LARGER = ReleaseRequest()
+_OWN_ENDS = (JobState.SUCCEEDED, JobState.FAILED)
 
 
 class Control:
@@ -93,7 +94,11 @@ class Control:
         ]
 
         def log(count: int) -> None:
-            for number, name in enumerate(cancellations.names_of(user, job, stopped, count, by_admin)):
+            spared = (
+                task for task in (() if record else family.records) if family.state_of(task) in _OWN_ENDS
+            )
+            names = list(cancellations.names_of(user, job, stopped, count, by_admin, spared))
+            for number, name in enumerate(names):
                 if number:
                     self._outbox.boundary()
                 self._outbox.withdraw(Withdrawn.JOB, name)
@@ -114,6 +119,8 @@ class Control:
         family, record = self._jobs.owned(user, job)
         counts = {record.state: 1} if record else family.counts
         unfinished = sum(count for state, count in counts.items() if state not in FINAL_STATES)
+        spared = {task for each in account.spared for task in range(*each)}
+        unfinished -= sum(family.state_of(task) not in (None, *FINAL_STATES) for task in spared)
         is_whole = unfinished in (0, account.jobs)  # or some ended before it, with output of their own
         for task, output in account.outputs.items():
             if not (found := self._jobs.find(task)):
@@ -133,8 +140,25 @@ class Control:
         if not is_whole:
             self._outbox.boundary()
             self._jobs.amend(family, replace(family.submission, may_lack_ends=True))
-        if account.is_last:
+        if spared:
+            self._cancel_all_but(family, spared, Sweep(JobState.CANCELLED, by_admin=account.by_admin))
+        elif account.is_last:
             self.cancel(user, job, account.by_admin)
+
+    def _cancel_all_but(self, family: Family, spared: set[int], sweep: Sweep) -> None:
+        for task in sorted(spared.difference(family.records)):
+            if old := self._jobs.record(family, task):  # which parts it from the rest
+                self._outbox.boundary()
+                self._jobs.put(family, old, replace(old, version=old.version + 1))
+        if family.rest_count and family.submission.rest is not sweep.state:
+            self._outbox.boundary()
+            hold = sweep if sweep.by_admin else None
+            self._jobs.amend(
+                family, replace(family.submission, rest=sweep.state, held_for=None, rest_hold=hold)
+            )
+        for record in _records(family, None):
+            if task_of(record.id) not in spared:
+                self._change(family, record, sweep)
 
     def sweep_all(self, sweep: Sweep) -> None:
         """Holds or releases every job that is not over."""

@@ -49,7 +49,8 @@ class Drainer:
             running = (placement.host for placement in (record.runner, record.trial) if placement)
             for name in {name for host in running for name in places_of(host)}:
                 jobs[name] += 1
-            for holder in () if record.has_no_copy_left or record.has_lost_end else record.holders:
+            are_gone = record.has_no_copy_left or record.has_outlived_its_copies
+            for holder in () if are_gone else record.holders:
                 for name in places_of(holder):
                     copies[name] += 1
         in_use = list(stranded_by_drains(self._jobs, self._directory)) if places else []

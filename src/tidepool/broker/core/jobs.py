@@ -213,6 +213,9 @@ class Jobs:
             if isinstance(record, JobRecord) and record.state is JobState.QUEUED:
                 self._count_record(family, task, record, -1)
                 self._count_record(family, task, record, +1)  # which now puts it in the queue
+        for task, record in family.records.items() if old.gathered != submission.gathered else ():
+            if isinstance(record, JobRecord) and (campus := looked_after_by(record)):  # since a restore
+                self._outbox.send(campus, JobNews(record, submission.spec_of(task)))
         has_ended = submission.rest is JobState.CANCELLED and old.rest is not JobState.CANCELLED
         self.on_change(family, family.tasks if has_ended else ())
         self._outbox.put(Table.SUBMISSION.key(str(family.number)), submission)

@@ -66,6 +66,14 @@ class LostSaves:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(old, version=old.version + 1, listed_in=self._era))
 
+    def note_ended(self, job: JobId, last: CommittedSave) -> None:
+        family, old = self._jobs.find(job) or (None, None)
+        if not (family and old and self._outbox.doubt.review and old.checkpoint == last.saved.checkpoint):
+            return
+        if not (old.has_lost_end or old.runner or old.state in FINAL_STATES):
+            self._outbox.boundary()
+            self._jobs.put(family, old, _as_ended(old))
+
     def hold_unlisted(self, until: float, *, are_current: bool) -> None:
         """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
         for jobs in list(self._jobs.on_campus.values()):
@@ -117,9 +125,13 @@ class LostSaves:
             return
         self.take_back(later.id, save := later.committed(later.saved), holders, later.campus)
         family, old = self._jobs.find(later.id) or found
-        if has_ended and old.checkpoint == later.checkpoint:
+        is_held_as_ended = later.has_lost_end and later.state is JobState.HELD
+        if (has_ended or is_held_as_ended) and old.checkpoint == later.checkpoint:
             saved, gaps = replace(save.saved, output=save.output), gaps_up_to(old, later.output)
-            new = _as_ended(replace(old, saved=saved, output=later.output, gaps=gaps))
+            whole = replace(old, saved=saved, output=later.output, gaps=gaps)
+            new = _as_ended(old if later.may_lack_end else whole)
+            if not (later.is_settled or later.has_outlived_its_copies):  # its export was still to come
+                new = replace(new, listed_in=self._era)
             if not is_oversized(new):
                 self._outbox.boundary()
                 self._jobs.put(family, old, new)
@@ -140,7 +152,7 @@ class LostSaves:
         save, gaps = signed, gaps_up_to(old, save.output, self._made)
         if any(gap.after.length <= gap.before.length for gap in gaps):
             return
-        new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names)
+        new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names, salvaged_end=None)
         if kept := save.needs:  # or the work that it saved may be past its old limits
             limits = ReleaseRequest(kept.memory, kept.disk, kept.cores, save.time_limit)
             needs, time_limit = raised(old.needs, old.time_limit, limits)

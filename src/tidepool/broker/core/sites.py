@@ -98,8 +98,11 @@ class Sites:
                 for host, (campus, lab) in known.places.items():
                     self.readmit(Member(host, Role.HOST, campus, lab))
                 holders = list(filter(None, map(self._directory.usable, known.holders)))
-                self._lost_saves.note_listed(known.job)
+                if known.has_copies:
+                    self._lost_saves.note_listed(known.job)
                 self._lost_saves.take_back(known.job, known.save, holders, member.campus)
+                if known.has_ended:
+                    self._lost_saves.note_ended(known.job, known.save)
             self._trust.hear(name, hello)
             if self._trust.is_grave or (self._members.get(name) or member).revoked:
                 self._close(link)

@@ -106,13 +106,22 @@ def by_hand(state: JobState, by_admin: bool) -> str:
     return HELD_BY_OWNER if state is JobState.HELD else CANCELLED_BY_OWNER
 
 
+def _with_salvaged_end(record: JobRecord) -> JobRecord:
+    """It was released, but stops again before anything has replaced that output."""
+    if not (record.salvaged_end and record.saved):
+        return record
+    (output, gaps), saved = record.salvaged_end, replace(record.saved, output=record.output)
+    return replace(record, saved=saved, output=output, gaps=gaps, salvaged_end=None)
+
+
 def held(record: JobRecord, reason: str, *, code: str) -> JobRecord:
-    stopped = closed(record, JobState.HELD, reason, code=code)
+    stopped = closed(_with_salvaged_end(record), JobState.HELD, reason, code=code)
     return stopped if record.saved else replace(stopped, campus=None)
 
 
 def cancelled(record: JobRecord, by_admin: bool = False) -> JobRecord:
     reason = by_hand(JobState.CANCELLED, by_admin)
+    record = _with_salvaged_end(record)
     record = replace(record, has_lost_end=record.may_lack_end)
     return closed(record, JobState.CANCELLED, reason, code=Reason.CANCELLED_BY_OWNER)
 
@@ -122,7 +131,8 @@ def released(record: JobRecord, limits: ReleaseRequest) -> JobRecord:
         return replace(record, version=record.version + 1, save_request=replace(record.save_request, hold=""))
     if record.has_lost_end and record.saved and (output := record.saved.output):  # it goes on from there
         gaps = tuple(gap for gap in record.gaps if gap.after.length <= output.head(gap.stream).length)
-        record = replace(record, saved=replace(record.saved, output=None), output=output, gaps=gaps)
+        saved, end = replace(record.saved, output=None), (record.output, record.gaps)
+        record = replace(record, saved=saved, output=output, gaps=gaps, salvaged_end=end)
     needs, time_limit = raised(record.needs, record.time_limit, limits)
     state = JobState.FINISHING if record.saved and record.saved.end else JobState.QUEUED  # that takes no slot
     return replace(closed(record, state, ""), needs=needs, time_limit=time_limit, faults=())

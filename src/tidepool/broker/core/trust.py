@@ -48,6 +48,7 @@ SAW_A_RECOVERY = (
     "If that was a rehearsal, delete the hidden `.stamp` file beside the client file. If not, this broker "
     "is on an old disk: tell its administrator."
 )
+_EVERYONE = "*"
 _KEY = Table.DOUBT.key(ONLY)
 _COUNTERS = (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER)
 
@@ -258,9 +259,13 @@ class LedgerTrust:
     def revoke_all_tokens(self) -> None:
         """All but the review's own. Logging thousands would push the lost withdrawals out of the log."""
         with self._outbox.unlogged():
-            for user in self._accounts.names():
-                self._accounts.revoke(user)
-            self._members.revoke_join_tokens()
+            self._revoke_all_tokens()
+        self._outbox.withdraw(Withdrawn.USER_TOKENS, _EVERYONE)
+
+    def _revoke_all_tokens(self) -> None:
+        for user in self._accounts.names():
+            self._accounts.revoke(user)
+        self._members.revoke_join_tokens()
 
     def hear_client(self, token: str, stamp: Stamp | None, last_withdrawal: int) -> None:
         """An administrator's word is kept until the controllers have said whether that token was revoked."""
@@ -440,6 +445,9 @@ class LedgerTrust:
             case Withdrawn.TOKEN:
                 self._members.revoke_join_digest(name)
                 self._accounts.revoke_digest(name)
+            case Withdrawn.USER_TOKENS if name == _EVERYONE:
+                if self._outbox.doubt.review:  # later, it would leave no administrator
+                    self._revoke_all_tokens()
             case Withdrawn.USER_TOKENS:
                 self._accounts.revoke(name)
             case Withdrawn.ADMIN_ROLE:

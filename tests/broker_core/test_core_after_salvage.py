@@ -1,0 +1,106 @@
+"""What a restore has brought back outlasts a release, a drain and a second restore."""
+
+import pytest
+
+from tests.broker_core import test_core_cancellations as cancellations
+from tests.broker_core.harness import Pool
+from tests.broker_core.test_core_lost_ends import restore, salvage, save
+from tests.broker_core.test_core_trust import Witnessed
+from tidepool.broker.backup.old_ledgers import learn_from, ledgers_after
+from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.ledger.checksum import with_checksum
+from tidepool.broker.ledger.sqlite import create
+from tidepool.broker.replication.storage import Storage
+from tidepool.model import site_messages as site
+from tidepool.model.job import Cause
+from tidepool.model.reasons import Reason
+
+
+def ended_since_a_backup(*outcome):
+    pool = Pool()
+    save(pool, job := pool.running())
+    backup = list(pool.ledger.items())
+    assert not pool.save(job) and not pool.end(job, *outcome)
+    return pool, job, backup, pool.record(job).output
+
+
+def is_held_with(pool, job, output):
+    view = pool.status(job)
+    return (view.state, view.output, view.may_lack_end) == ("held", output, False)
+
+
+def test_a_second_salvage_keeps_an_ended_jobs_output():
+    pool, job, backup, output = ended_since_a_backup()
+    salvage(pool, backup)
+    salvage(pool, backup)
+    assert is_held_with(pool, job, output)
+
+
+async def test_a_salvage_that_was_forgotten_can_be_made_up(tmp_path):
+    pool, job, backup, output = ended_since_a_backup()
+    for folder in (folders := [tmp_path / "original", tmp_path / "restored"]):
+        (file := Storage(folder / "data").sqlite).parent.mkdir(parents=True, exist_ok=True)
+        create(file, with_checksum(pool.ledger.items()))
+        restore(pool, backup)
+    for ledger in await ledgers_after(backup, folders, tmp_path):
+        learn_from(ledger, pool.core)
+    assert is_held_with(pool, job, output)
+
+
+def test_a_job_that_a_controller_has_only_as_ended_is_not_taken_for_unfinished():
+    pool = Pool()
+    known = site.KnownSave(job := pool.running(), save(pool, job), ("north-b1",), has_ended=True)
+    restore(pool, list(pool.ledger.items()), known)
+    assert pool.status(job).may_lack_end
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_release_that_starts_nothing_erases_nothing(is_cancelled):
+    pool, job, backup, _ = ended_since_a_backup()
+    salvage(pool, backup)
+    before = pool.record(job)
+    pool.core.control.release("ada", job)
+    if is_cancelled:
+        pool.core.control.cancel("ada", job)
+    else:
+        assert not pool.change(job, site.Hold("No copy is left.", Reason.ALL_COPIES_GONE))
+    after = pool.record(job)
+    assert (after.output, after.gaps, after.saved) == (before.output, before.gaps, before.saved)
+    assert not after.may_lack_end
+
+
+@pytest.mark.parametrize(("outcome", "copies"), [((), 0), ((Cause.TIME_LIMIT, None), 1)])
+def test_a_drain_counts_the_checkpoint_of_a_failed_job_that_the_vault_never_had(outcome, copies):
+    pool, _, backup, _ = ended_since_a_backup(*outcome)
+    salvage(pool, backup)
+    assert pool.core.drainer.set("north-b1", True).copies == copies
+
+
+def test_a_second_restore_does_not_undo_the_revocation_of_every_token():
+    pool = Witnessed()
+    stamp, backup = pool.core.stamp(), list(pool.ledger.items())
+    pool.ledger = dict(_recovered(backup, [], 0))
+    pool.restart()
+    pool.core.trust.issue_admin_token()
+    pool.core.trust.revoke_all_tokens()
+    pool.connect("north", "south", stamp=stamp)
+    pool.ledger = dict(_recovered(backup, [], (stamp := pool.core.stamp()).sequence))
+    pool.restart()
+    pool.connect("south", "north", stamp=stamp)
+    assert [pool.core.accounts.count_tokens(user) for user in ("ada", "admin")] == [0, 1]
+
+
+@pytest.mark.parametrize("had_started", [False, True])
+def test_an_arrays_cancellation_comes_back_only_for_the_jobs_that_it_stopped(had_started):
+    pool = Witnessed()
+    for job in (pool.wanted, pool.unwanted):
+        pool.core.control.cancel("ada", job)
+    pool.flush()
+    backup, jobs = list(pool.ledger.items()), pool.open("north", 2)
+    assert not any(pool.claim(job, "north-a1") for job in jobs)
+    backup = list(pool.ledger.items()) if had_started else backup
+    assert not pool.end(jobs[0])
+    pool.core.control.cancel("ada", pool.array)
+    cancellations.restore(pool, backup)
+    assert pool.status(pool.array).counts == {"queued": 1, "cancelled": 2}
+    assert pool.record(jobs[0]).state == "queued"
