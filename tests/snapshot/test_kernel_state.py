@@ -335,7 +335,6 @@ DECLINED = [
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),
     ("import termios; m, s = os.openpty(); os.write(s, b'x'); termios.tcflow(s, 0)", "unread text", "assert not select.select([], [s], [], 0)[1] and os.read(m, 9) == b'x'; termios.tcflow(s, 1)"),
     ("m, s = os.openpty(); os.write(m, b'a\\nb\\n')", "unread text", "assert os.read(s, 9) == b'a\\n' and os.read(s, 9)"),
-    ("os.mkfifo('f'); r = os.open('f', 2); os.write(os.open('f', 1), b'x'); os.close(r)", "no reader", "r = os.open('f', 0)"),
     ("os.mkfifo('f'); os.open('f', os.O_NONBLOCK); open('f', 'w').close(); r = os.open('f', os.O_NONBLOCK)", "only some", "assert not select.select([r], [], [], 0)[0]; open('f', 'w')"),
     ("m, s = os.openpty(); os.write(m, b'ab'); os.read(m, 1); os.read(m, 1)", "unread text", "os.write(m, b'\\n'); assert open(s).readline() == 'ab\\n'; os.close(m)"),
     ("m, s = os.openpty(); os.close(m)", "end is closed", "os.close(s)"),

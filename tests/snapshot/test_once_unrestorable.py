@@ -17,6 +17,7 @@ first = new(40000 * 2 * P); places = range(first, first + 40000 * 2 * P, 2 * P)
 for at in places: put(at, b"%d" % at); libc.munmap(L(at + P), P)
 move(); assert all(get(at) == b"%d" % at for at in places)
 """,
+    "a FIFO with data and no reader": "os.mkfifo('f'); r = os.open('f', 2); os.write(w := os.open('f', 1), b'x'); os.close(r); move(); move(); assert fails(lambda: os.write(w, b'y')) and os.read(os.open('f', 0), 9) == b'x'",
     "PR_SET_KEEPCAPS": "libc.prctl(8, 1, 0, 0, 0); move(); move(); assert libc.prctl(7, 0, 0, 0, 0) == 1",
     "a read-only segment": """
 segment, status = libc.shmget(0, P, 0o1600), ctypes.c_buffer(200); put(at := libc.shmat(segment, None, 0), b"a"); libc.shmctl(segment, 2, status)

@@ -88,6 +88,8 @@ print(ctypes.string_at(int(vdso.split("-")[0], 16), 4))"""
     while job.saves < 15:
         await asyncio.sleep(0.02)
         try:
+            if job.saves < 3:
+                await job.rehearse()
             await job.restore(await job.save())
         except Declined as reason:
             job.declines.append(str(reason))

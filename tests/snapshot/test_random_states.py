@@ -1,19 +1,36 @@
-"""Random states are rehearsed, restored and resumed. TIDEPOOL_TEST_STATES=100-1100 picks seeds."""
+"""Random states are rehearsed, restored and resumed. TIDEPOOL_TEST_STATES=100-1100 picks seeds.
+
+TIDEPOOL_TEST_DISKS=/a:/b:/c has each snapshot and each restore go to any of those folders.
+"""
 
 import os
+import random
+import tempfile
+from itertools import count
 from pathlib import Path
 
 import pytest
 
+from tidepool.checkpoint.tree import remove_tree
 from tidepool.model.job import Cause, Outcome
 
 INPUTS = {"states.py": Path(__file__).with_name("random_states.py").read_text()}
 SEEDS = range(*map(int, os.environ.get("TIDEPOOL_TEST_STATES", "0-24").split("-")))
 
 
+@pytest.fixture
+def folders(tmp_path, seed):
+    disks = os.environ.get("TIDEPOOL_TEST_DISKS", str(tmp_path)).split(":")
+    tops, chance = [Path(tempfile.mkdtemp(dir=disk)) for disk in disks], random.Random(seed)
+    yield (chance.choice(tops) / str(number) for number in count())
+    for top in tops:
+        remove_tree(top)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
-async def test_a_random_state_resumes_as_if_it_had_never_moved(start, seed):
-    plain, moved = [await start(("python3", "states.py", str(seed)), inputs=INPUTS) for _ in range(2)]
+async def test_a_random_state_resumes_as_if_it_had_never_moved(folders, start, seed):
+    command = ("python3", "states.py", str(seed))
+    plain, moved = await start(command, inputs=INPUTS), await start(command, inputs=INPUTS, folders=folders)
     while await plain.at_move():
         plain.go_on()
     wanted = await plain.finish()
@@ -44,7 +61,6 @@ move(), print("restored")"""
 @pytest.mark.parametrize(
     "state",
     [
-        "os.mkfifo('f'); r = os.open('f', os.O_NONBLOCK); os.write(os.open('f', 1), b'x'); os.close(r)",
         "a, b = socket.socketpair(type=socket.SOCK_SEQPACKET); a.send(b'x'), b.send(b'y'), b.close()",
     ],
 )

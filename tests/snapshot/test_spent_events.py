@@ -25,7 +25,24 @@ print([*dict(epoll.poll(0))] == [spent])"""
     assert await moved(program) == "True b'x'\nTrue\n"
 
 
+LISTENER = """import select, socket
+server = socket.create_server(("127.0.0.1", 0))
+(epoll := select.epoll()).register(server, select.EPOLLIN | select.EPOLLONESHOT)
+first = socket.create_connection(server.getsockname()), epoll.poll(), server.accept()
+move()
+"""
+
+
+async def test_a_spent_one_shot_of_a_listener_reports_no_new_connection(moved):
+    then = "socket.create_connection(server.getsockname()), select.select([server], [], [])\n"
+    assert await moved(LISTENER + then + "print(epoll.poll(0))") == "[]\n"
+
+
 @pytest.mark.xfail(strict=True, reason="5104: an entry is spent by firing, for which its file must be ready")
+async def test_nor_its_own_shutdown(moved):
+    assert await moved(LISTENER + "server.shutdown(2), print(epoll.poll(0))") == "[]\n"
+
+
 async def test_a_spent_one_shot_of_an_empty_fifo_stays_spent(moved):
     program = """import select
 os.mkfifo("fifo")

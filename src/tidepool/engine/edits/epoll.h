@@ -2,8 +2,6 @@
  * descriptors that has both, and the file's number there. The entry's own number stays, as the job knows it by that. */
 #include <dirent.h>
 #include <poll.h>
-#include <sys/statfs.h>
-#include "fs-magic.h"
 #include "pstree.h"
 #include "rst-malloc.h"
 
@@ -65,34 +63,41 @@ static int find_holder(EventpollTfdEntry *entry, const struct fd_parms *epoll, u
 	return -1;
 }
 
-static int add_as(int epoll, int file, EventpollTfdEntry *entry)
+static int control(int epoll, int operation, int file, EventpollTfdEntry *entry, int more)
 {
-	struct epoll_event wanted = { entry->events | (is_spent(entry) ? EPOLLIN | EPOLLOUT : 0), { .u64 = entry->data } };
+	struct epoll_event wanted = { entry->events | more, { .u64 = entry->data } };
 	int key = entry->tfd, flags, displaced = -1, failed;
 
 	if (file == key)
-		return epoll_ctl(epoll, EPOLL_CTL_ADD, key, &wanted);
+		return epoll_ctl(epoll, operation, key, &wanted);
 	if ((flags = fcntl(key, F_GETFD)) >= 0 && (displaced = dup(key)) < 0)
 		return -1;
-	failed = dup2(file, key) < 0 || epoll_ctl(epoll == key ? displaced : epoll, EPOLL_CTL_ADD, key, &wanted);
+	failed = dup2(file, key) < 0 || epoll_ctl(epoll == key ? displaced : epoll, operation, key, &wanted);
 	if (displaced < 0)
 		return failed || close(key);
 	return failed || dup3(displaced, key, flags ? O_CLOEXEC : 0) < 0 || close(displaced);
 }
 
-/* An empty pipe is lent a byte for that. */
+static int add_as(int epoll, int file, EventpollTfdEntry *entry)
+{
+	return control(epoll, EPOLL_CTL_ADD, file, entry, 0);
+}
+
+/* An empty pipe is lent a byte for that. An entry that cannot fire is left with no events but the kernel's own. */
 static int add_spent(int epoll, int file, EventpollTfdEntry *entry)
 {
 	struct epoll_event event;
-	struct statfs kind;
-	int writer = -1, failed;
+	struct stat its;
+	int writer = -1, failed, has_fired = 0;
 	char byte = 0;
 
 	mutex_lock(&spent->turn);
-	failed = add_as(epoll, file, entry) || fstatfs(file, &kind);
-	if (!failed && kind.f_type == PIPEFS_MAGIC && !(fcntl(file, F_GETFL) & O_ACCMODE) && !poll(&(struct pollfd){ file, POLLIN }, 1, 0))
+	failed = control(epoll, EPOLL_CTL_ADD, file, entry, EPOLLIN | EPOLLOUT) || fstat(file, &its);
+	if (!failed && S_ISFIFO(its.st_mode) && !(fcntl(file, F_GETFL) & O_ACCMODE) && !poll(&(struct pollfd){ file, POLLIN }, 1, 0))
 		failed = write(writer = do_open_proc(PROC_SELF, O_WRONLY, "fd/%d", file), &byte, 1) != 1;
-	while (TEMP_FAILURE_RETRY(epoll_wait(epoll, &event, 1, 0)) > 0) {}
+	while (TEMP_FAILURE_RETRY(epoll_wait(epoll, &event, 1, 0)) > 0)
+		has_fired |= event.data.u64 == entry->data;
+	failed = failed || (!has_fired && control(epoll, EPOLL_CTL_MOD, file, entry, 0));
 	failed = failed || (writer >= 0 && (read(file, &byte, 1) != 1 || close(writer)));
 	mutex_unlock(&spent->turn);
 	futex_dec_and_wake(&spent->left);

@@ -4,7 +4,7 @@ import os
 import select
 import stat
 
-from tidepool.host.runtime.snapshot.init.borrowing import Borrowed, unread
+from tidepool.host.runtime.snapshot.init.borrowing import Borrowed
 from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.init.terminals import is_terminal
@@ -31,10 +31,8 @@ class Holdings(Part):
                 )
                 if not (is_file or mapping.path in _KERNELS_MAPPINGS or mapping.path.startswith("[anon:")):
                     raise lasting(f"{process.name} has mapped {mapping.path}")
-        for ends in fifos.values():  # CRIU takes a FIFO's content through a reader
+        for ends in fifos.values():
             modes = {int(each.info["flags"], 8) & os.O_ACCMODE for each in ends}
-            if modes == {os.O_WRONLY} and _unread(ends[0]):
-                raise passing(f"The FIFO {ends[0].target} has data and no reader")
             if modes == {os.O_RDONLY} and len(set(map(_has_hung_up, ends))) > 1:
                 raise passing(f"The FIFO {ends[0].target} has ended for only some of its readers")
 
@@ -60,8 +58,3 @@ def _has_hung_up(descriptor: Descriptor) -> bool:
         poller = select.poll()
         poller.register(number, select.POLLHUP)
         return bool(poller.poll(0))
-
-
-def _unread(descriptor: Descriptor) -> int:
-    with Borrowed(descriptor) as number:
-        return unread(number)

@@ -99,7 +99,7 @@ def main(
         privileges.finish_sandbox()
     except OSError as error:
         sys.exit(f"it may not mount in its own namespace: {error.strerror}")
-    parts = [*all_parts(oom_score, nice), identity := Identity(has_container)]
+    parts = [*all_parts(oom_score, nice, _output()), identity := Identity(has_container)]
     snapshots = Snapshots(parts, _output())
     failure = "cannot_watch" if first_pid else "cannot_restore"
     is_watched = init.confine_and_wait(max_processes + confinement.ENGINES_TASKS, memory)

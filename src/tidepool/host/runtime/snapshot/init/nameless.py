@@ -54,6 +54,7 @@ class Nameless(Part):
         for process in job.processes:
             for link, path in _deleted(process).items():
                 paths |= {link, nearest_folder(path)}
+            paths.update(each.path for each in process.descriptors if each.target.startswith("/memfd:"))
         return note_times(paths)
 
     def release(self) -> None:

@@ -2,6 +2,7 @@
 
 from tidepool.host.runtime.snapshot.init.client_names import ClientNames
 from tidepool.host.runtime.snapshot.init.confinement import Confinement
+from tidepool.host.runtime.snapshot.init.description import Description
 from tidepool.host.runtime.snapshot.init.holdings import Holdings
 from tidepool.host.runtime.snapshot.init.ipc import Ipc
 from tidepool.host.runtime.snapshot.init.locks import MappedLocks
@@ -10,16 +11,17 @@ from tidepool.host.runtime.snapshot.init.network import Network
 from tidepool.host.runtime.snapshot.init.next_ids import NextIds
 from tidepool.host.runtime.snapshot.init.part import Part
 from tidepool.host.runtime.snapshot.init.tails import Tails
-from tidepool.host.runtime.snapshot.init.tasks import Parents, Tasks, TimerSlack
+from tidepool.host.runtime.snapshot.init.tasks import CoreFilters, Parents, Tasks, TimerSlack
 from tidepool.host.runtime.snapshot.init.terminals import Terminals
 from tidepool.host.runtime.snapshot.init.watches import Watches
 
 
-def all_parts(oom_score: int, nice: int) -> "list[Part]":
+def all_parts(oom_score: int, nice: int, output: "list[int]") -> "list[Part]":
     return [
         Tasks(),
         Parents(),
         TimerSlack(),
+        CoreFilters(),
         Confinement(oom_score, nice),
         Holdings(),
         Terminals(),
@@ -31,4 +33,5 @@ def all_parts(oom_score: int, nice: int) -> "list[Part]":
         Watches(),
         MappedLocks(),
         Tails(),
+        Description(output),
     ]

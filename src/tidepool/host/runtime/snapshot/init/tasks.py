@@ -77,6 +77,20 @@ class TimerSlack(Part):
                 write(f"/proc/{thread}/timerslack_ns", int(slack))
 
 
+class CoreFilters(Part):
+    """Its record has each process's choice of what a core dump holds. Java makes its own."""
+
+    name = "core_filters"
+
+    def save(self, job: Job) -> "dict[int, int]":
+        return {each.pid: int(read(f"/proc/{each.pid}/coredump_filter"), 16) for each in job.processes}
+
+    def restore(self, job: Job, record: "dict[str, int] | None") -> None:
+        for each in job.processes:
+            if record:
+                write(f"/proc/{each.pid}/coredump_filter", int(record[str(each.pid)]))
+
+
 def _check_program(process: Process) -> None:
     if not os.stat(program := f"/proc/{process.pid}/exe").st_mode & 0o111:
         raise passing(f"The program of {process.name} is no longer executable")

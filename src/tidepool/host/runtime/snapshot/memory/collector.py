@@ -109,6 +109,7 @@ class Collector(Server):
                 request.name,
                 Space(memory, pagemap, smaps, table[:, :2] // PAGE, table[:, 2]),
             )
+            self._spaces[request.pid][1].note_swap()
         elif request.pid:
             (start, offset), space = _VIEW.unpack_from(request.rest), self._spaces[request.pid][1]
             resident = request.rest[_VIEW.size :]

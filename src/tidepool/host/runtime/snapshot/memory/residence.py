@@ -8,7 +8,7 @@ import os
 import re
 import struct
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from tidepool.checkpoint.capture.native import address
@@ -41,6 +41,7 @@ class Space:
     smaps: int
     mappings: Spans  # the private ones
     flags: Array
+    _swapped_before: list[tuple[int, int]] = field(default_factory=list)
 
     def find_pages(self, is_alone: bool = False) -> tuple[Array, Array]:
         """Their numbers in order, and for each whether another process may have it too.
@@ -72,14 +73,22 @@ class Space:
         both = np.sort(np.concatenate(found), kind="stable")
         return both >> 1, (both & 1).astype(bool)
 
+    def note_swap(self) -> None:
+        """Before `mincore` is asked, as a page that it misses may be back before `has_swapped` is."""
+        if _is_swap_in_use():
+            self._swapped_before = [(start, stop) for start, stop, _, swapped in self._sizes if swapped]
+            del self._sizes
+
     def has_swapped(self, page: int) -> bool:
-        """Whether any of that page's mapping is in swap."""
-        return any(start <= page < stop for start, stop, _, swapped in self._sizes if swapped)
+        """Whether any of that page's mapping is in swap, or was at `note_swap`."""
+        spans = self._swapped_before + [(start, stop) for start, stop, _, swapped in self._sizes if swapped]
+        return any(start <= page < stop for start, stop in spans)
 
     @cached_property
     def _sizes(self) -> list[tuple[int, int, int, int]]:
         """Each mapping's span, and how much of it is anonymous, and in swap."""
         with open(self.smaps, "rb", closefd=False) as file:
+            file.seek(0)
             found = _SIZES.findall(file.read())
         return [(int(a, 16) // PAGE, int(b, 16) // PAGE, int(own), int(swap)) for a, b, own, swap in found]
 
@@ -126,6 +135,11 @@ class Space:
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
             yield regions[:count, :2] // PAGE
             start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low
+
+
+def _is_swap_in_use() -> bool:
+    with open("/proc/meminfo") as lines:
+        return len({line.split()[1] for line in lines if line.startswith(("SwapTotal", "SwapFree"))}) > 1
 
 
 def _require_few(pages: int) -> None:
