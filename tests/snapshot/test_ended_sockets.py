@@ -9,6 +9,9 @@ UDP = "a, b = (socket.socket(FAMILY, 2) for _ in 'ab'); b.bind((HOST, 0)); a.con
 TCP = "a, b = connected(FAMILY, HOST); "
 CASES = {
     "finished": TCP + "a.shutdown(1); b.close()",
+    "reset behind unread bytes": TCP
+    + "a.send(b'x'); b.send(b'y' * 150); b.recv(1, socket.MSG_PEEK); b.close()",
+    "reset behind unread bytes and their end": TCP + "b.send(b'last words'); b.close(); a.send(b'x')",
     "finished, with bytes to read": TCP + "a.shutdown(1); b.send(b'last words'); b.close()",
     "finished, with both ends open": TCP + "b.shutdown(1); a.recv(1); a.shutdown(1)",
     "finished, beside its listener": "b = socket.create_server((HOST, 0), family=FAMILY); socket.create_connection(b.getsockname()[:2]).close(); a = b.accept()[0]; a.recv(1); a.shutdown(1)",
@@ -40,3 +43,26 @@ assert (after := (end.getsockname(), answers(end))) == before, (before, after)
 @pytest.mark.parametrize("case", CASES)
 async def test_it_comes_back(moved, case, address):
     await moved(f"{IMPORTS}FAMILY, HOST = {address}\ndef make(): {CASES[case]}; return a, b{PROGRAM}")
+
+
+async def test_a_half_closed_connection_keeps_its_window(moved):
+    program = """
+def window(): return struct.unpack_from("I", b.getsockopt(6, socket.TCP_INFO, 232), 228)[0]
+a, b = connected(); a.shutdown(1); b.recv(1); before = window(); move(); assert window() > before // 2"""
+    await moved(IMPORTS + program)
+
+
+@pytest.mark.parametrize("then", ["", "a.getsockopt(1, socket.SO_ERROR)"])
+@pytest.mark.parametrize("address", ["2, '127.0.0.1'", "10, '::1'", "10, '::ffff:127.0.0.1'"])
+async def test_a_queue_of_errors_comes_back(moved, address, then):
+    program = f"""FAMILY, HOST = {address}; held = connected()
+def make():
+    (a := socket.socket(FAMILY, 2)).setsockopt(*((0, 11) if FAMILY == 2 else (41, 25)), 1)
+    for content in (b"odd", bytes(65535), b"x" * 2000): a.getsockopt(1, socket.SO_ERROR); fails(lambda: a.sendto(content, (HOST, 9999)))
+    {then}
+    return a
+def answers(a):
+    return a.getsockopt(1, socket.SO_ERROR), [(got[0], got[1][0][2][:8], got[3]) for _ in "123" for got in [a.recvmsg(9999, 999, socket.MSG_ERRQUEUE)]], select.select([a], [], [], 0)
+wanted, end = answers(make()), make(); (late := socket.socket(FAMILY, 2)).bind((HOST, 9999)); move(); move()
+assert (got := answers(end)) == wanted and not select.select([late], [], [], 0)[0], (got, wanted)"""
+    await moved(IMPORTS + program)

@@ -319,8 +319,6 @@ DECLINED = [
     ("f = open('/proc/self/ns/net')", "net:", "f.close()"),
     ("libc.prctl(4, 0, 0, 0, 0)", "its memory", "libc.prctl(4, 1, 0, 0, 0)"),
     ("u = socket.socket(type=2); u.bind(('', 0)); u.sendto(b'x', u.getsockname())", "datagrams", "assert u.recv(9) == b'x'"),
-    ("a, b = socket.socketpair(type=2); a.send(b'')", "datagrams", "assert b.recv(9) == b''"),
-    ("a, b = socket.socketpair(type=2); a.send(b'x'); a.send(b'')", "datagrams", "assert b.recv(9) + b.recv(9) == b'x'"),
     ("u = socket.socket(1, 2); u.bind('/tmp/u'); u.sendto(b'x', '/tmp/u')", "datagrams", "assert u.recvfrom(9)[1]"),
     ("s = socket.create_server(('', 0)); c = socket.create_connection(s.getsockname())", "accepted", "a = s.accept()"),
     ("c, s = socket.socket(1), socket.socket(1); s.bind('/tmp/s'); s.listen(); c.connect('/tmp/s')", "accepted", "a = s.accept()"),
@@ -350,7 +348,6 @@ DECLINED = [
     ("f = []; t = threading.Thread(target=lambda: f.append(open('/proc/thread-self/status'))); t.start(); t.join()\n"
      "while len(os.listdir('/proc/self/task')) > 1: pass", "status open", "f.clear()"),
     ("os.system('cp /bin/cat .'); p = subprocess.Popen('./cat', stdin=-1); os.chmod('cat', 0o600)", "executable", "p.communicate()"),
-    ("threading.Thread(target=signal.pause, daemon=True).start(); libc.timer_create(3, None, ctypes.byref(t := ctypes.c_void_p()))", "CPU time", "assert not libc.timer_delete(t)"),
     ("e = threading.Event(); t = threading.Thread(target=lambda: libc.unshare(512) or e.wait()); t.start(); time.sleep(0.1)", "its own", "e.set(); t.join()"),
     ("allow = ctypes.c_long(0x7FFF0000 << 32 | 6); own = lambda: libc.prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow)))\n"
      "p = subprocess.Popen('cat', stdin=-1, preexec_fn=own)", "seccomp", "p.communicate(); assert not p.returncode"),

@@ -1,9 +1,12 @@
 """States that CRIU saves, and by itself cannot make again."""
 
 # ruff: noqa: E501
+from functools import cache
+
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
+from tidepool.host.runtime import own_files
 from tidepool.host.runtime.interface import Declined
 
 CASES = {
@@ -18,6 +21,33 @@ for at in places: put(at, b"%d" % at); libc.munmap(L(at + P), P)
 move(); assert all(get(at) == b"%d" % at for at in places)
 """,
     "a FIFO with data and no reader": "os.mkfifo('f'); r = os.open('f', 2); os.write(w := os.open('f', 1), b'x'); os.close(r); move(); move(); assert fails(lambda: os.write(w, b'y')) and os.read(os.open('f', 0), 9) == b'x'",
+    "a thousand memfds": "files = [os.memfd_create('m') for _ in range(1000)]; [os.write(n, b'%d' % n) for n in files]; move(); assert [int(os.pread(n, 9, 0)) for n in files] == files",
+    "fdinfo of a closed descriptor": "os.dup2(1, 50); info = open('/proc/self/fdinfo/50'); os.close(50); move(); move(); assert fails(info.read) and fails(lambda: os.fstat(50))",
+    "a whiteout": "os.mknod('gone', 0o20640, 0); move(); move(); assert (os.stat('gone').st_mode, os.stat('gone').st_rdev) == (0o20640, 0)",
+    "an adopter that no longer collects orphans": """
+libc.prctl(36, 1, 0, 0, 0); daemon = int(subprocess.getoutput("setsid sh -c 'sleep 99 >&- 2>&- & echo $!'")); libc.prctl(36, 0, 0, 0, 0); move(); move()
+libc.prctl(37, ctypes.byref(collects := ctypes.c_int(1)), 0, 0, 0); os.kill(daemon, 9); assert os.waitpid(daemon, 0) and not collects.value
+""",
+    "a timer on a thread's CPU time that is off": """
+timer, made, go = ctypes.c_int(), threading.Event(), threading.Event(); signal.pthread_sigmask(0, [14])
+def left(): libc.syscall(224, timer, room := ctypes.c_buffer(32)); return room.raw
+def own():
+    libc.syscall(222, 3, None, ctypes.byref(timer)); made.set(); go.wait()
+    while not signal.sigpending(): pass
+(other := threading.Thread(target=own)).start(); made.wait(); move(); move(); assert not any(left())
+libc.syscall(223, timer, 0, struct.pack("4q", 0, 0, 0, 10**8), None); go.set(); other.join()
+""",
+    "a reset behind unread bytes": """
+a, b = connected(); a.send(b'x'); b.sendall(sent := os.urandom(30000)); b.recv(1, socket.MSG_PEEK); a.recv(30000, socket.MSG_PEEK | socket.MSG_WAITALL); b.close()
+(poller := select.poll()).register(a, 0); poller.poll(); move(); move()
+assert a.recv(99999) == sent and a.getsockopt(1, socket.SO_ERROR) == errno.ECONNRESET and a.recv(1) == b""
+""",
+    "a connection that was refused": """
+(a := socket.socket()).setblocking(False); a.connect_ex(("127.0.0.1", 9)); select.select([], [a], []); move(); move()
+assert a.getsockopt(1, socket.SO_ERROR) == errno.ECONNREFUSED
+""",
+    "a relative socket in a deleted folder": "os.mkdir('d'); (s := socket.socket(1)).bind('d/s'); s.listen(); os.system('rm -r d'); move(); move(); assert s.getsockname() == 'd/s' and not os.listdir()",
+    "a socket in a deleted working folder": "os.makedirs('d/e'); os.chdir('d/e'); (s := socket.socket(1)).bind('s'); s.listen(); os.chdir('/work'); os.system('rm -r d'); move(); move(); assert s.getsockname() == 's' and not os.listdir()",
     "PR_SET_KEEPCAPS": "libc.prctl(8, 1, 0, 0, 0); move(); move(); assert libc.prctl(7, 0, 0, 0, 0) == 1",
     "a read-only segment": """
 segment, status = libc.shmget(0, P, 0o1600), ctypes.c_buffer(200); put(at := libc.shmat(segment, None, 0), b"a"); libc.shmctl(segment, 2, status)
@@ -54,9 +84,19 @@ async def test_it_comes_back(moved, case):
     await moved(PROGRAM + CASES[case])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Declined, reason="4113: a restore needs a passing parent for each daemon"
-)
+async def test_more_mapped_files_than_descriptors_come_back(moved, monkeypatch):
+    read, start = own_files.read, b"os.execve(self._program"
+    lower = b"words[0] == 'restore' and __import__('resource').setrlimit(7, (1400, 1400)); "
+    monkeypatch.setattr(own_files, "read", lambda *name: read(*name).replace(start, lower + start))
+    monkeypatch.setattr(own_files, "_compiled", cache(own_files._compiled.__wrapped__))
+    program = """
+def tile(n):
+    with open(str(n), "w+") as file: file.write(f"{n:9}"); file.flush(); return new(P, 1 + n % 2, file.fileno())
+tiles = [*map(tile, range(1500))]; move(); move()
+assert [int(get(at, 9)) for at in tiles] == [*range(1500)] and len(os.listdir("/proc/self/fd")) < 12"""
+    await moved(PROGRAM + program)
+
+
 async def test_hundreds_of_daemons_are_saved(start):
     job = await start(
         "for n in $(seq 560); do setsid sh -c 'sleep 999 &'; done; touch waiting; sleep 999", memory=2 << 30
@@ -66,11 +106,7 @@ async def test_hundreds_of_daemons_are_saved(start):
 
 
 STILL_DECLINED = {
-    "4114: fdinfo of a closed descriptor": "os.dup2(1, 50); info = open('/proc/self/fdinfo/50'); os.close(50)",
     "4114: addresses that cover the shim's": "assert libc.mmap(L(at := 0x5520 << 32), MIB, 0, PRIVATE, -1, L(0)) == at",
-    "4115: a whiteout": "os.mknod('gone', 0o20600, 0)",
-    "4217: a reset behind unread bytes": "a, b = connected(); a.send(b'x'); b.send(b'y'); b.recv(1, socket.MSG_PEEK); b.close(); (poller := select.poll()).register(a, 0); poller.poll()",
-    "4218: a relative socket in a deleted folder": "os.mkdir('d'); (s := socket.socket(1)).bind('d/s'); s.listen(); os.system('rm -r d')",
 }
 
 

@@ -56,7 +56,7 @@ print(epoll.poll(0))"""
 @pytest.mark.parametrize("kind", ["SOCK_SEQPACKET", "SOCK_DGRAM"])
 @pytest.mark.parametrize(
     "then",
-    ["a.shutdown(SHUT_WR)", "a.close()", "b.shutdown(SHUT_RD)", "b.recv(9), b.recv(9, MSG_PEEK)"],
+    ["a.shutdown(SHUT_WR)", "a.close()", "b.shutdown(SHUT_RD)"],
 )
 async def test_an_empty_message_declines_until_it_is_read(start, kind, then):
     program = f"""from socket import *
@@ -74,3 +74,19 @@ move()"""
     job.go_on()
     await job.at_move()
     assert await job.save()
+
+
+@pytest.mark.parametrize("kind", ["SOCK_SEQPACKET", "SOCK_DGRAM"])
+@pytest.mark.parametrize("sent", [[b""], [b"", b"", b"end"], [b"1", b"", b"2", b""]], ids=str)
+async def test_empty_messages_come_back_if_their_sender_is_open(start, kind, sent):
+    program = f"""from socket import *
+a, b = socketpair(AF_UNIX, {kind})
+for message in {sent}: a.send(message)
+b.recv(9, MSG_PEEK), move(), move(), a.send(b"last")
+print([*iter(lambda: b.recv(9), b"last")])"""
+    job = await start(python=program)
+    while await job.at_move():
+        await job.rehearse()
+        await job.restore(await job.save())
+        job.go_on()
+    assert (await job.finish()).stdout == f"{sent}\n"

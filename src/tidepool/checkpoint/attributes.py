@@ -32,6 +32,7 @@ class Socket(Struct, array_like=True):
     name: Annotated[bytes, Meta(min_length=1, max_length=255)]
     mode: Annotated[int, Meta(ge=0, le=MODE_BITS)]
     mtime_ns: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
+    is_whiteout: bool = False  # the one device that a job can make, which likewise is only a name
 
 
 class Attributes(Struct, array_like=True):
@@ -127,7 +128,7 @@ class _Walk:
     def _names(self, folder: int) -> Iterator[tuple[int, bytes]]:
         here = self._cursor.descriptor
         for each in self._sockets.get(folder, ()):
-            os.mknod(each.name, stat.S_IFSOCK, dir_fd=here)
+            os.mknod(each.name, stat.S_IFCHR if each.is_whiteout else stat.S_IFSOCK, dir_fd=here)
             os.chmod(each.name, each.mode, dir_fd=here)
             os.utime(each.name, ns=(each.mtime_ns, each.mtime_ns), dir_fd=here)
         # Opened anew, as btrfs may list only the names that a folder had when it was opened.

@@ -108,7 +108,7 @@ class Scan:
         batches = [self._found[first] for first in sorted(self._found)]
         found = np.concatenate([np.zeros(1, native.STATUS), *(statuses for _, statuses in batches)])
         modes, sockets = found["mode"], []
-        if numbers := np.flatnonzero(modes & _TYPE_BITS == stat.S_IFSOCK).tolist():
+        if numbers := np.flatnonzero(np.isin(modes & _TYPE_BITS, (stat.S_IFSOCK, stat.S_IFCHR))).tolist():
             names = b"".join([b"\0", *(names for names, _ in batches)]).split(b"\0")
             folders = [folder for folder, contents in self._contents.items() if contents]
             for number in numbers:
@@ -117,7 +117,7 @@ class Scan:
                     raise TooLarge("One of its sockets has several names. Make the others symbolic links.")
                 folder = folders[bisect_right(folders, number, key=lambda each: self._contents[each].stop)]
                 time = _clamped(seconds * 10**9 + nanoseconds)
-                sockets.append(Socket(folder, names[number], mode & MODE_BITS, time))
+                sockets.append(Socket(folder, names[number], mode & MODE_BITS, time, stat.S_ISCHR(mode)))
         set_id = {at: int(modes[at]) & SET_ID_BITS for at in np.flatnonzero(modes & SET_ID_BITS).tolist()}
         far = np.flatnonzero(np.abs(found["seconds"]) >= 2**63 // 10**9).tolist()
         far_times = {at: (int(found["seconds"][at]), int(found["nanoseconds"][at])) for at in far}

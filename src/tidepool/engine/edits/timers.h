@@ -28,10 +28,10 @@ static int name_its_thread(struct pstree_item *item, struct vm_area_list *vmas, 
 {
 	struct early_timer was = { timer->it_id }, first, second;
 	int pid = item->pid->real, failed = read_timer(pid, vmas, __NR_timer_gettime, &was);
-	bool is_overdue = !failed && !was.left[0] && was.left[1] == 1; /* and stays so until its thread has had a tick */
+	bool stands_still = !failed && !was.left[0] && was.left[1] <= 1; /* off, or overdue until its thread has had a tick */
 
 	first = second = was, first.left[0] = 1000;
-	failed = failed || (is_overdue && read_timer(pid, vmas, __NR_timer_settime, &first));
+	failed = failed || (stands_still && read_timer(pid, vmas, __NR_timer_settime, &first));
 	for (int i = -(timer->it_sigev_notify == SIGEV_THREAD_ID); !failed && timer->clock_id == OWN_THREADS_CLOCK && i < item->nr_threads; i++) {
 		int thread = i < 0 ? timer->notify_thread_id : item->threads[i].real;
 
@@ -39,9 +39,9 @@ static int name_its_thread(struct pstree_item *item, struct vm_area_list *vmas, 
 		if (memcmp(first.left, second.left, sizeof(first.left)))
 			timer->clock_id = ~thread * 8 | (OWN_THREADS_CLOCK & 7);
 	}
-	BUG_ON(is_overdue && read_timer(pid, vmas, __NR_timer_settime, &was));
+	BUG_ON(stands_still && read_timer(pid, vmas, __NR_timer_settime, &was));
 	if (!failed && (failed = timer->clock_id == OWN_THREADS_CLOCK))
-		pr_err("A thread of process %d has a timer on its own CPU time that is not running\n", pid);
+		pr_err("Process %d has a timer on the CPU time of a thread that has ended\n", pid);
 	return failed;
 }
 

@@ -27,7 +27,7 @@ CONTROLLERS = ("cpu", "memory", "pids")
 PERIOD_MICROSECONDS = 100_000
 HEADROOM_BYTES = 64 << 20  # for the sandbox's init, the program's text and the kernel's own tables
 HEADROOM_FRACTION = 16
-HEADROOM_TASKS = 32  # or a job at its RLIMIT_NPROC would leave the engine no room to save it
+HEADROOM_TASKS = 32 + 2 * MAX_PROCESSES  # for the engine, beyond the job's own RLIMIT_NPROC
 
 
 def claim() -> bool:

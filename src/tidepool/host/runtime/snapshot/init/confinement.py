@@ -8,7 +8,9 @@ from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, 
 from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
-ENGINES_TASKS = 16
+_HOSTS_TASKS = resource.getrlimit(resource.RLIMIT_NPROC)[1] % 2**64
+# A restore needs a passing leader for each session and each group whose own has ended.
+ENGINES_TASKS = 16 + min(2048, max(_HOSTS_TASKS - 1100, 0))
 _ENGINES_DESCRIPTORS = 256  # which it numbers above the job's highest
 _MOST_DESCRIPTORS = 500_000  # under systemd's default, so that hosts agree
 _CAPABILITIES = ("CapInh", "CapPrm", "CapEff", "CapAmb")

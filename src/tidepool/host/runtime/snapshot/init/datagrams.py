@@ -6,6 +6,7 @@ read out and at once sent again.
 
 import _socket
 import os
+import struct
 
 from tidepool.host.runtime.snapshot.init.borrowing import unread
 from tidepool.host.runtime.snapshot.init.criu import Crashed
@@ -58,6 +59,42 @@ def is_open_to_all(each: _socket.socket) -> bool:
     except OSError:
         return name_of(each.getsockname()).startswith("\0")
     return False
+
+
+def peer_that_can_send(inode: int) -> int:
+    """The inode of the socket with which that one is a pair, or 0."""
+    peer, _ = _ask_about(inode)
+    back, shut = _ask_about(peer) if peer else (0, 0)
+    return peer if back == inode and not shut & 2 else 0
+
+
+def _ask_about(inode: int) -> "tuple[int, int]":
+    """Its peer's inode, and the directions in which it is shut down."""
+    kernel = _socket.socket(_socket.AF_NETLINK, _socket.SOCK_RAW, 4)  # sock_diag
+    try:
+        kernel.send(struct.pack("IHH8xB3xiIIii", 40, 20, 1, _socket.AF_UNIX, -1, inode, 4, -1, -1))
+        answer = kernel.recv(4096)
+    finally:
+        kernel.close()
+    found = {
+        answer[at + 2]: answer[at + 4 : at + answer[at]]
+        for at in range(32, len(answer), 8)
+        if answer[4] == 20
+    }
+    return int.from_bytes(found.get(2, b""), "little"), int.from_bytes(found.get(6, b""), "little")
+
+
+def copy_through(each: _socket.socket, peer: _socket.socket) -> "list[str]":
+    try:
+        send_all(peer, messages := [content for _, content in drain(each)])
+    except OSError as error:
+        raise Crashed(f"the job's datagrams taken out ({error})") from None
+    return messages
+
+
+def send_all(peer: _socket.socket, messages: "list[str]") -> None:
+    for content in messages:
+        peer.send(bytes.fromhex(content), _socket.MSG_DONTWAIT)
 
 
 def copy_queue(each: _socket.socket, senders: "Named") -> "Queue":

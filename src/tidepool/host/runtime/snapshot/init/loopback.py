@@ -9,7 +9,7 @@ _BEGIN, _END = 16, 17
 _NEW_TABLE, _DELETE_TABLE, _NEW_CHAIN, _NEW_RULE = (_NFTABLES << 8 | kind for kind in (0, 2, 3, 6))
 _REQUEST, _ANSWER, _CREATE = 1, 4, 0x400
 _INPUT, _DROP, _ACCEPT, _MARK, _REGISTER = 1, 0, 1, 3, 1
-_CRIUS_MARK = 0xC114
+CRIUS_MARK = 0xC114
 
 
 class Loopback:
@@ -21,7 +21,7 @@ class Loopback:
         chain = _fields(at1="hold", at3="in", at4=_fields(at1=_INPUT, at2=0), at5=_DROP, at7="filter")
         steps = {
             "meta": _fields(at1=_REGISTER, at2=_MARK),
-            "cmp": _fields(at1=_REGISTER, at2=0, at3=_fields(at1=struct.pack("I", _CRIUS_MARK))),
+            "cmp": _fields(at1=_REGISTER, at2=0, at3=_fields(at1=struct.pack("I", CRIUS_MARK))),
             "immediate": _fields(at1=0, at2=_fields(at2=_fields(at1=_ACCEPT))),
         }
         rule = b"".join(_fields(at1=_fields(at1=name, at2=step)) for name, step in steps.items())

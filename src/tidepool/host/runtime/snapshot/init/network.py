@@ -5,11 +5,17 @@ import fcntl
 import os
 import select
 
-from tidepool.host.runtime.snapshot.init import datagrams, socket_errors, socket_options
+from tidepool.host.runtime.snapshot.init import datagrams, error_queues, socket_errors, socket_options
 from tidepool.host.runtime.snapshot.init.borrowing import BorrowedSockets, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
-from tidepool.host.runtime.snapshot.init.nameless import DELETED, nearest_folder, note_times, put_times_back
+from tidepool.host.runtime.snapshot.init.nameless import (
+    DELETED,
+    TOPS,
+    nearest_folder,
+    note_times,
+    put_times_back,
+)
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -37,10 +43,13 @@ class Network(Part):
         self._folders: set[str] = set()  # in which CRIU will bind a name again
         self._is_connected = False
         self._queues: dict[str, datagrams.Queue] = {}
+        self._pairs: list[tuple[int, int, list[str]]] = []  # a socket, its peer, and its messages
+        self._gone: set[str] = set()  # deleted folders in which a relative name was bound
         self._have_empty: set[int] = set()  # the sockets in whose queues an empty message has been seen
         self._options: list[list[tuple[int, int, str]]] = []
         self._owners: list[tuple[int, str]] = []  # those that are single threads
-        self._errors: list[tuple[int, int]] = []
+        self._errors: list[tuple[int, int, str]] = []
+        self._error_queues: list[tuple[int, error_queues.Queue]] = []
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
@@ -48,7 +57,7 @@ class Network(Part):
             self._check(job, sockets)
 
     def _check(self, job: Job, sockets: "list[tuple[str, _socket.socket]]") -> None:
-        self._folders, self._queues = set(), {}
+        self._folders, self._gone, self._queues, self._pairs = set(), set(), {}, []
         self._is_connected = any(_has_a_peer(each) for _, each in sockets)
         if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
             self._loopback.hold()
@@ -64,6 +73,9 @@ class Network(Part):
                 file = fcntl.ioctl(each.fileno(), _SIOCUNIXFILE)
                 self._folders.add(nearest_folder(path := os.readlink(f"/proc/self/fd/{file}")))
                 os.close(file)
+                folder = path
+                while bound[0] != "/" and not os.path.lexists(folder := os.path.dirname(folder)):
+                    self._gone.add(folder)
                 if bound[0] == "/" and not path.endswith(DELETED) and os.path.realpath(bound) != path:
                     raise lasting(f"{name} has a socket that was moved from {bound}")
         self._options = [socket_options.changed(each) for _, each in sockets]
@@ -72,9 +84,14 @@ class Network(Part):
             (at, owner.hex()) for at, owner in enumerate(owners) if any(owner) and not any(owner[:4])
         ]
         self._errors = [
-            (at, socket_errors.pending(each))
+            (at, socket_errors.pending(each), socket_errors.ahead(each).hex())
             for at, (_, each) in enumerate(sockets)
-            if _events(each) & select.POLLERR
+            if _events(each) & select.POLLERR and not error_queues.is_kept_by(each)
+        ]
+        self._error_queues = [
+            (at, error_queues.copy(each))
+            for at, (_, each) in enumerate(sockets)
+            if _events(each) & select.POLLERR and error_queues.is_kept_by(each)
         ]
 
     def _can_keep_messages(
@@ -99,9 +116,35 @@ class Network(Part):
         sizes = [len(content) for content, _, _ in seen]
         if not (first and (all(sizes) or sum(sizes) == left)):
             self._have_empty.add(inode)
+        if inode in self._have_empty and not has_ended and self._copy_pair(each, seen, sockets):
+            return True
         return inode not in self._have_empty and not (
             each.type == _socket.SOCK_DGRAM and any(name for _, _, name in seen)
         )
+
+    def _copy_pair(
+        self,
+        each: _socket.socket,
+        seen: "list[tuple[bytes, bool, str]]",
+        sockets: "list[tuple[str, _socket.socket]]",
+    ) -> bool:
+        """Reads its messages out, if its peer is sure to be able to send them again."""
+        inodes = [os.fstat(other.fileno()).st_ino for _, other in sockets]
+        own = os.fstat(each.fileno()).st_ino
+        if (other := datagrams.peer_that_can_send(own)) not in inodes:
+            return False
+        peer = sockets[inodes.index(other)][1]
+        sent = int.from_bytes(fcntl.ioctl(peer.fileno(), _SIOCOUTQ, bytes(4)), "little")
+        if (
+            any(has_more or name != datagrams.name_of(peer.getsockname()) for _, has_more, name in seen)
+            or (_events(peer) | _events(each)) & select.POLLERR
+            or each.getsockopt(_socket.SOL_SOCKET, _socket.SO_PASSCRED)
+            or _peeks_from_an_offset(each)
+            or sent >= peer.getsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF)
+        ):
+            return False
+        self._pairs.append((inodes.index(own), inodes.index(other), datagrams.copy_through(each, peer)))
+        return True
 
     def save(self, job: Job) -> "dict[str, object]":
         self._loopback.release()
@@ -109,9 +152,12 @@ class Network(Part):
             "is_connected": self._is_connected,
             "times": note_times(self._folders),
             "queues": self._queues,
+            "pairs": self._pairs,
+            "gone": sorted(self._gone),
             "options": self._options,
             "owners": self._owners,
             "errors": self._errors,
+            "error_queues": self._error_queues,
         }
 
     def release(self) -> None:
@@ -119,6 +165,10 @@ class Network(Part):
 
     def prepare(self, image: str, record: "dict[str, Any]") -> None:
         self._is_connected = bool(record["is_connected"])
+        for folder in record.get("gone", ()):
+            if not os.path.realpath(folder).startswith(TOPS):
+                raise PermissionError(f"{folder} is not the job's")
+            os.mkdir(folder)
 
     def restoring(self) -> None:
         if self._is_connected:  # or the end that is restored first would be reset
@@ -128,12 +178,14 @@ class Network(Part):
                 write(path, f"4096 {_ROOM} {_ROOM}")
 
     def restore(self, job: Job, record: "dict[str, Any]") -> None:
+        for folder in reversed(record.get("gone", ())):
+            os.rmdir(folder)
         put_times_back(record["times"])
-        for path, usual in self._usual_buffers.items():
-            write(path, usual)
         self._loopback.release()
         with BorrowedSockets(job) as sockets:
             _put_back(sockets, record)
+        for path, usual in self._usual_buffers.items():
+            write(path, usual)
 
 
 def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, Any]") -> None:
@@ -141,6 +193,9 @@ def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, An
     for name, queue in record["queues"].items():
         datagrams.drain(senders[name])
         datagrams.fill(senders[name], queue, senders)
+    for at, peer, messages in record.get("pairs", ()):
+        datagrams.drain(sockets[at][1])
+        datagrams.send_all(sockets[peer][1], messages)
     for (name, each), options in zip(sockets, record["options"], strict=True):
         _check_kind(name, each)
         socket_options.put_back(each, options)
@@ -151,8 +206,10 @@ def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, An
             each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
     for at, owner in record.get("owners", ()):
         fcntl.fcntl(sockets[at][1].fileno(), _SET_OWNER, bytes.fromhex(owner))
-    for at, error in record.get("errors", ()):
-        socket_errors.bring_about(sockets[at][1], error)
+    for at, errors in record.get("error_queues", ()):
+        error_queues.put_back(sockets[at][1], errors)
+    for at, error, *before in record.get("errors", ()):
+        socket_errors.bring_about(sockets[at][1], error, bytes.fromhex("".join(before)))
 
 
 def _state(each: _socket.socket) -> int:

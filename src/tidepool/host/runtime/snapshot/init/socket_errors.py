@@ -3,15 +3,16 @@
 import _socket
 import ctypes
 import errno
+import os
 import select
 import struct
+import time
 
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.borrowing import unread
 from tidepool.host.runtime.snapshot.init.privileges import checked
 
-_TCP, _ZEROCOPY_RECEIVE = _socket.IPPROTO_TCP, 35
-_QUEUES_ERRORS = {_socket.AF_INET: [(0, 11)], _socket.AF_INET6: [(0, 11), (41, 25)]}
+_TCP, _ZEROCOPY_RECEIVE, _INQ = _socket.IPPROTO_TCP, 35, 36
 _TRIES_AND_ROUND_TRIP = struct.Struct("2xH64xI")  # in TCP_INFO
 
 
@@ -20,26 +21,36 @@ def pending(each: _socket.socket) -> int:
     if each.family == _socket.AF_UNIX and each.type != _socket.SOCK_DGRAM:  # its peer left bytes unread
         can_be_copied = each.type == _socket.SOCK_STREAM or not unread(each.fileno())
         return errno.ECONNRESET if can_be_copied else 0
-    if each.family not in _QUEUES_ERRORS or any(each.getsockopt(*at) for at in _QUEUES_ERRORS[each.family]):
+    if each.family not in (_socket.AF_INET, _socket.AF_INET6):
         return 0
     if each.proto == _socket.IPPROTO_UDP:  # the sandbox has only its loopback
         return errno.ECONNREFUSED
     info = each.getsockopt(_TCP, _socket.TCP_INFO, _TRIES_AND_ROUND_TRIP.size)
     failed_tries, round_trip = _TRIES_AND_ROUND_TRIP.unpack(info)
-    if failed_tries or not round_trip or unread(each.fileno()):
+    if not round_trip:  # it never connected
+        return 0 if failed_tries else errno.ECONNREFUSED
+    if failed_tries:
         return 0
     return errno.EPIPE if _has_had_its_end(each) else errno.ECONNRESET
 
 
-def bring_about(each: _socket.socket, error: int) -> None:
+def ahead(each: _socket.socket) -> bytes:
+    """What a TCP socket gives before its error. A peek that finds bytes leaves the error."""
+    count = unread(each.fileno()) if each.proto == _TCP else 0
+    return each.recv(count, _socket.MSG_PEEK | _socket.MSG_DONTWAIT) if count > 0 else b""
+
+
+def bring_about(each: _socket.socket, error: int, before: bytes) -> None:
     if each.family == _socket.AF_UNIX:  # see engine/edits/resets.toml
         _await(each, select.POLLERR)
         return
     other = _socket.socket(each.family, each.type)
     try:
         other.bind((each.getsockname()[0], 0))
-        if each.proto == _TCP:
-            _reset(each, other, error == errno.EPIPE)
+        if each.proto == _TCP and error == errno.ECONNREFUSED:
+            _be_refused(each, other)
+        elif each.proto == _TCP:
+            _reset(each, other, error == errno.EPIPE, before)
         else:
             peer = each.getpeername()
             each.connect(other.getsockname())
@@ -54,12 +65,28 @@ def bring_about(each: _socket.socket, error: int) -> None:
 
 def _has_had_its_end(each: _socket.socket) -> bool:
     """Whether its peer closed in good order first. Only this question leaves the error where it is."""
+    if count := unread(each.fileno()):  # TCP_INQ counts the end as a byte
+        was_on = each.getsockopt(_TCP, _INQ)
+        each.setsockopt(_TCP, _INQ, 1)
+        try:
+            notes = each.recvmsg(1, 256, _socket.MSG_PEEK | _socket.MSG_DONTWAIT)[1]
+        finally:
+            each.setsockopt(_TCP, _INQ, was_on)
+        return (_TCP, _INQ, struct.pack("i", count + 1)) in notes
     question, size = ctypes.create_string_buffer(16), ctypes.c_int(16)
     result = libc.getsockopt(each.fileno(), _TCP, _ZEROCOPY_RECEIVE, question, ctypes.byref(size))
     return bool(result and (ctypes.get_errno() == errno.EIO or checked(result)))
 
 
-def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool) -> None:
+def _be_refused(each: _socket.socket, deaf: _socket.socket) -> None:
+    checked(libc.connect(each.fileno(), bytes(16), 16))
+    blocks = os.get_blocking(each.fileno())
+    os.set_blocking(each.fileno(), False)
+    each.connect_ex(deaf.getsockname())
+    os.set_blocking(each.fileno(), blocks)
+
+
+def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool, before: bytes) -> None:
     listener.listen()
     checked(libc.connect(each.fileno(), bytes(16), 16))  # makes it as new
     each.connect_ex(listener.getsockname())
@@ -67,6 +94,14 @@ def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool) 
     each.connect_ex(listener.getsockname())  # one that does not block learns that it is connected
     peer = _socket.socket(fileno=checked(libc.accept(listener.fileno(), None, None)))
     try:
+        peer.setsockopt(_TCP, _socket.TCP_NODELAY, 1)
+        peer.settimeout(10)
+        peer.sendall(before)
+        deadline = time.monotonic() + 10
+        while unread(each.fileno()) < len(before):
+            if time.monotonic() > deadline:
+                raise OSError("a reset socket has no room for its unread bytes")
+            time.sleep(0.001)
         if after_its_end:
             peer.shutdown(_socket.SHUT_WR)
             _await(each, select.POLLRDHUP)
