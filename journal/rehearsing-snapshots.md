@@ -13,3 +13,15 @@ So the runner restores each sealed snapshot, save or draft, beside the job and u
 **Cost.** The prototype took 0.12 to 0.25 s and 8 MB for each snapshot. The final code's processes have 6 MB of their own for a job of one process, 8 for 33 and 36 for 501. No budget counts that. Its time has not been measured.
 
 **Not covered:** pages, holders' copies, and hosts that differ from the runner. Nor what it would have to take from the running job: see bugs 5100, 5101 and 5106.
+
+## The rehearsal alone
+
+32 scripts of bugs 227 and 4102 to 4115 were run on the commit that added it, before the fixes for their cases.
+
+| Scripts | Result |
+|---|---|
+| 24 | Right: none was called saved and then failed to restore. |
+| 1, of 4108 | Declined, which the script takes for a failed set-up |
+| 5, of 4110 and 4111 | Missed. They restore, with more memory or other bytes, and a rehearsal has no content. |
+| 1, of 227 | Missed. The runner's file system allows the links, and the next host's does not. |
+| 1, of 4109 | Not run, as it needs a guest |

@@ -1,6 +1,6 @@
 # 4113: A restore needs more of the kernel than the job did
 
-State: partly fixed. Three of its four jobs are declined.
+State: fixed.
 
 Found by independent testing of snapshots, programs and software, and with outside programs. Each of these jobs was called saved, and then restored on no host.
 
@@ -11,6 +11,6 @@ Found by independent testing of snapshots, programs and software, and with outsi
 | More mapped files than its limit on descriptors | All of them open at once |
 | 560 daemons | A passing parent for each |
 
-The first is restored: a process with many mappings now has its small ones laid side by side, as each gap was a mapping too. The rehearsal (4101) declines the others, so the job runs on and its last checkpoint stands. No way to restore those has been tried.
+The first is restored: a process with many mappings now has its small ones laid side by side, as each gap was a mapping too. The store now holds further sockets of 200 files each. Past half of the limit on descriptors, a mapped file is opened by its path when its turn comes. The engine may have 2,048 tasks more than the job, whose own limit is unchanged.
 
-Tests: tests/snapshot/test_once_unrestorable.py, which has an expected failure for the daemons.
+Tests: tests/snapshot/test_once_unrestorable.py.

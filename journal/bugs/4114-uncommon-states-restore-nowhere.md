@@ -1,6 +1,6 @@
 # 4114: Uncommon states were called saved, and restored nowhere
 
-State: partly fixed. Two states are declined.
+State: partly fixed. One state is declined.
 
 Found by independent testing of snapshots and programs, and with outside programs.
 
@@ -12,8 +12,9 @@ Found by independent testing of snapshots and programs, and with outside program
 | A timer that is aimed at an ended thread, or counts an ended process's time | The kernel makes no such timer. | It comes back as one that notifies nobody. Setting the second kind then succeeds, where it had failed. |
 | A socket that a thread owns | Threads are made after files. | Process 1 sets the owner afterwards. |
 | A terminal whose foreground group has ended | No process has that number. | A child takes it for a moment. |
+| A process's open `fdinfo` of a descriptor that it has closed | There is no such file. | The number is lent for the open. |
 | A watch on a link, and a sparse segment | | Mended with 4217 and 4104. |
 
-The rehearsal (4101) declines an open `fdinfo` of a closed descriptor, and a reservation of addresses that covers the shim's. No restore of those has been tried.
+The rehearsal (4101) declines a reservation of addresses that covers the shim's. Stored snapshots fix the shim's place, and the job may write to any page that it has reserved.
 
 Tests: tests/snapshot/test_once_unrestorable.py.

@@ -7,9 +7,9 @@ Found by independent testing of ordinary programs.
 | Job | Cause | Fix | Still declined |
 |---|---|---|---|
 | Over 1,024 pipes | A limit in CRIU | It is lifted. | |
-| Go's profiler | The kernel does not say whose CPU time a timer counts. | It is the thread in which a call makes the timer run down. The first attempt failed with Go, until an overdue timer was set ahead for the test. | Such a timer that is off |
-| A daemon under the job's own reaper | CRIU expects orphans only under the first process. | Any process that collects orphans adopts them again. A restore checks every parent. | One whose adopter no longer collects orphans |
+| Go's profiler | The kernel does not say whose CPU time a timer counts. | It is the thread in which a call makes the timer run down. The first attempt failed with Go, until a timer that is overdue or off was set ahead for the test. | |
+| A daemon under the job's own reaper | CRIU expects orphans only under the first process. | Any process that collects orphans adopts them again, and one that has stopped does so for the restore. A restore checks every parent. | |
 | An old signal's frame, during `system` | Any newly blocked signal was taken for a running handler. | SIGCHLD counts only if it has a handler. | The same frame while other signals are newly blocked |
-| A deleted socket with a relative name | It was refused without a reason. | It is bound in its folder and deleted. | One whose folder is deleted too |
+| A deleted socket with a relative name | It was refused without a reason. | It is bound in its folder and deleted. A deleted folder is made for the while. | |
 
 Tests: tests/snapshot/test_uncommon_states.py, and "over 1,024 pipes" in test_shared_state.py.

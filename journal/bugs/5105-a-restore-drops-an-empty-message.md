@@ -6,6 +6,6 @@ State: fixed.
 
 **Cause.** The engine takes an empty message for the last, so those decline a snapshot. That guard passed over sockets that had ended, and missed a message at which the job had peeked.
 
-**Fix.** It compares what it can peek with what is unread, and looks at the first message without an offset. Such snapshots are declined until the queue is read, like others with empty messages. Restoring them was not tried.
+**Fix.** It compares what it can peek with what is unread, and looks at the first message without an offset. A second peek passes over an empty message, so the queue is read out and sent again through its peer, in the pause and at a restore. A peer that is closed or shut down cannot do that, and then the snapshot is declined until the queue is read.
 
 **Tests.** `tests/snapshot/test_spent_events.py`.

@@ -61,7 +61,7 @@ async def test_a_job_starts_in_its_cgroup_which_says_whose_memory_ran_out(jobs, 
     await job.reach_safe_point()
     (cgroup,) = (path for path in jobs.iterdir() if path.is_dir())
     limits = [(cgroup / name).read_text() for name in ("memory.max", "pids.max", "cpu.max")]
-    assert limits == [str(234 * MIB), "1056", "200000 100000"]
+    assert limits == [str(234 * MIB), "3104", "200000 100000"]
     assert len(process_tree.tree(int((cgroup / "cgroup.procs").read_text()))) == 2
     (cgroup / "next").write_text(f"max 9\noom {at_own_limit}\noom_kill 1\n")
     (cgroup / "next").replace(cgroup / "memory.events")

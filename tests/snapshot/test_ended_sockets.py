@@ -22,6 +22,7 @@ CASES = {
     + "a, b = b, a; b.close(); a.recv(1); a.send(b'x'); a.setblocking(False)",
     "refused": "b = socket.socket(FAMILY); b.bind((HOST, 0)); a = socket.socket(FAMILY); a.settimeout(9); a.connect_ex(b.getsockname())",
     "an unheard datagram": UDP,
+    "an unheard datagram, before IP_RECVERR": UDP + "; a.setsockopt(0, 11, 1)",
     "an unheard datagram, and a late listener": UDP + "; b = socket.socket(FAMILY, 2); b.bind(to)",
 }
 PROGRAM = """
@@ -57,7 +58,7 @@ a, b = connected(); a.shutdown(1); b.recv(1); before = window(); move(); assert 
 async def test_a_queue_of_errors_comes_back(moved, address, then):
     program = f"""FAMILY, HOST = {address}; held = connected()
 def make():
-    (a := socket.socket(FAMILY, 2)).setsockopt(*((0, 11) if FAMILY == 2 else (41, 25)), 1)
+    (a := socket.socket(FAMILY, 2)).setsockopt(*((0, 11) if FAMILY == 2 else (41, 25)), 1); a.setsockopt(0, 11, 1)
     for content in (b"odd", bytes(65535), b"x" * 2000): a.getsockopt(1, socket.SO_ERROR); fails(lambda: a.sendto(content, (HOST, 9999)))
     {then}
     return a

@@ -106,6 +106,7 @@ async def test_hundreds_of_daemons_are_saved(start):
 
 
 STILL_DECLINED = {
+    "4102: 50 TB of addresses": "put(libc.mmap(None, L(50 << 40), 3, PRIVATE | 0x4000, -1, L(0)), b'x')",
     "4114: addresses that cover the shim's": "assert libc.mmap(L(at := 0x5520 << 32), MIB, 0, PRIVATE, -1, L(0)) == at",
 }
 

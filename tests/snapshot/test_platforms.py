@@ -88,7 +88,7 @@ print(ctypes.string_at(int(vdso.split("-")[0], 16), 4))"""
     while job.saves < 15:
         await asyncio.sleep(0.02)
         try:
-            if job.saves < 3:
+            if job.saves in (1, 2):  # a real rehearsal is on the job's own kernel
                 await job.rehearse()
             await job.restore(await job.save())
         except Declined as reason:

@@ -1,4 +1,4 @@
-"""The errors that a UDP socket queues under IP_RECVERR. Nothing peeks at them, so they are read and made anew."""
+"""What a UDP socket queues under IP_RECVERR. Nothing peeks at that, so it is read out and made anew."""
 
 import _socket
 import errno
@@ -8,18 +8,19 @@ from contextlib import suppress
 
 from tidepool.host.runtime.snapshot.init.criu import Crashed
 from tidepool.host.runtime.snapshot.init.loopback import CRIUS_MARK
+from tidepool.host.runtime.snapshot.init.socket_errors import await_event
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     # Whether the next call fails too, and each error with its datagram's host, port and bytes in hexadecimal.
     Queue = tuple[bool, list[tuple[int, str, int, str]]]
 
-_OPTIONS = {_socket.AF_INET: (0, 11), _socket.AF_INET6: (41, 25)}
+_OPTIONS = {_socket.AF_INET: [(0, 11)], _socket.AF_INET6: [(0, 11), (41, 25)]}
 _UDP, _ICMP6, _MEMORY = _socket.IPPROTO_UDP, 58, 55
 
 
 def is_kept_by(each: _socket.socket) -> bool:
-    return each.proto == _UDP and bool(each.getsockopt(*_OPTIONS[each.family]))
+    return each.proto == _UDP and any(each.getsockopt(*at) for at in _OPTIONS[each.family])
 
 
 def copy(each: _socket.socket) -> "Queue":
@@ -29,8 +30,9 @@ def copy(each: _socket.socket) -> "Queue":
         with suppress(BlockingIOError):
             while True:
                 content, notes, _, to = each.recvmsg(1 << 16, 1024, _socket.MSG_ERRQUEUE)
-                (error,) = (note[2][0] for note in notes if note[:2] == _OPTIONS[each.family])
-                errors.append((error, *(to or each.getsockname())[:2], content.hex()))
+                (error,) = (note[2][0] for note in notes if note[:2] in _OPTIONS[each.family])
+                host, port, *_ = to or each.getsockname()
+                errors.append((error, host, port, content.hex()))
         put_back(each, queue := (is_pending, errors))
     except (OSError, ValueError) as failure:
         raise Crashed(f"the errors of the job's socket taken out ({failure})") from None
@@ -44,11 +46,20 @@ def put_back(each: _socket.socket, queue: "Queue") -> None:
         if error == errno.EMSGSIZE:
             each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ERROR)  # which would fail the call first
             with suppress(OSError):
-                each.sendto(bytes(65535), (host, port))
+                each.sendto(bytes(65535), (host, port or 1))
         else:
             _refuse(each, host, port, bytes.fromhex(content))
         if not any(_memory(each) != before or select.select([], [], [], 0.01)[0] for _ in range(1000)):
             raise OSError("a socket's error could not be brought about again")
+    if is_pending and not errors:  # it came while the option was off
+        options = {at: each.getsockopt(*at) for at in _OPTIONS[each.family]}
+        for at in options:
+            each.setsockopt(*at, 0)
+        host, port, *_ = each.getpeername()
+        _refuse(each, host, port, b"")
+        await_event(each, select.POLLERR)
+        for at, value in options.items():
+            each.setsockopt(*at, value)
     if not is_pending:
         each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ERROR)
 

@@ -42,7 +42,7 @@ def ahead(each: _socket.socket) -> bytes:
 
 def bring_about(each: _socket.socket, error: int, before: bytes) -> None:
     if each.family == _socket.AF_UNIX:  # see engine/edits/resets.toml
-        _await(each, select.POLLERR)
+        await_event(each, select.POLLERR)
         return
     other = _socket.socket(each.family, each.type)
     try:
@@ -56,7 +56,7 @@ def bring_about(each: _socket.socket, error: int, before: bytes) -> None:
             each.connect(other.getsockname())
             other.close()
             each.send(b"")
-        _await(each, select.POLLERR)
+        await_event(each, select.POLLERR)
         if each.proto != _TCP:
             each.connect(peer)
     finally:
@@ -90,7 +90,7 @@ def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool, 
     listener.listen()
     checked(libc.connect(each.fileno(), bytes(16), 16))  # makes it as new
     each.connect_ex(listener.getsockname())
-    _await(listener, select.POLLIN)
+    await_event(listener, select.POLLIN)
     each.connect_ex(listener.getsockname())  # one that does not block learns that it is connected
     peer = _socket.socket(fileno=checked(libc.accept(listener.fileno(), None, None)))
     try:
@@ -104,13 +104,13 @@ def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool, 
             time.sleep(0.001)
         if after_its_end:
             peer.shutdown(_socket.SHUT_WR)
-            _await(each, select.POLLRDHUP)
+            await_event(each, select.POLLRDHUP)
         peer.setsockopt(_socket.SOL_SOCKET, _socket.SO_LINGER, struct.pack("2i", 1, 0))
     finally:
         peer.close()
 
 
-def _await(each: _socket.socket, event: int) -> None:
+def await_event(each: _socket.socket, event: int) -> None:
     poller = select.poll()
     poller.register(each.fileno(), event)
     if not any(events & event for _, events in poller.poll(10_000)):
