@@ -42,3 +42,8 @@ async def test_the_host_hears_of_the_commands_end_while_a_leftover_is_waited_for
     launch = await prepare(("sh", "-c", "sleep 25 &"))
     assert (await finish(replace(launch, on_last_work=lambda: heard.append(time.monotonic())))).is_success
     assert time.monotonic() - heard[-1] > 5
+
+
+async def test_a_leftover_is_named_after_a_success_by_another_code(prepare):
+    outcome = await finish(await prepare("sleep 1000 >&- 2>&- & exit 3", success_codes=(0, 3)))
+    assert outcome.is_success and outcome.own_code == 3 and outcome.detail.startswith("killed sleep")

@@ -168,6 +168,8 @@ class Job:
         self.processes.kill()
         if ran_out_of_memory():
             raise OutOfMemory
+        if self._killed_note:
+            self._report(["left_behind", self._killed_note])
         return self._judge(self._exits.meant(command.returncode), leftovers)
 
     def _let_leftovers_finish(self, code: int) -> Leftovers:
@@ -219,7 +221,7 @@ class Job:
             return ["exited", code]
         if objection := self._exits.objection() or self._tails.objection():
             return ["left_off", objection]
-        return ["exited", code, self._killed_note * (code == 0)]  # any other code with a detail is a failure
+        return ["exited", code]
 
 
 def carry(port: int) -> "tuple[int, subprocess.Popen[bytes]]":

@@ -75,7 +75,12 @@ class VmRuntime:
 
     async def _start(self, launch: Launch, salvage: bool) -> Sandbox:
         monitor = await asyncio.to_thread(monitors_launch, launch, salvage)
-        return VmSandbox(await self._processes.start(monitor), launch.directory, launch.on_last_work)
+        return VmSandbox(
+            await self._processes.start(monitor),
+            launch.directory,
+            launch.on_last_work,
+            launch.spec.success_codes,
+        )
 
     async def _salvage(self, launch: Launch) -> None:
         nowhere = launch.scratch.with_name("salvage-output")

@@ -14,6 +14,7 @@ from tidepool.host.core.residence import QEMU_MEMORY_BYTES
 from tidepool.host.runtime import bubblewrap, own_files
 from tidepool.host.runtime.emptied_logs import patterns_of
 from tidepool.host.runtime.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.host.runtime.life import naming_the_killed
 from tidepool.host.runtime.vm import guest_files, qemu
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
@@ -33,7 +34,14 @@ _MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_L
 class VmSandbox:
     """Implements `Sandbox`. It is the monitor's own, but for the outcome."""
 
-    def __init__(self, monitor: Sandbox, directory: Path, on_last_work: Callable[[], object] = int) -> None:
+    def __init__(
+        self,
+        monitor: Sandbox,
+        directory: Path,
+        on_last_work: Callable[[], object] = int,
+        success_codes: tuple[int, ...] = (),
+    ) -> None:
+        self._success_codes = success_codes
         self._monitor = monitor
         self._directory = directory
         self._following = asyncio.create_task(self._follow_last_work(on_last_work))
@@ -55,7 +63,7 @@ class VmSandbox:
         if isinstance(event, SafePoint) or event.cause not in (Cause.EXITED, Cause.CANNOT_START):
             return event
         if event == Outcome(Cause.EXITED, 0) and (ending := _read_ending(self._directory)):
-            return ending
+            return naming_the_killed(ending, _killed_note(self._directory), self._success_codes)
         return Outcome(Cause.HOST_FAULT, detail=f"the VM's monitor failed: {event.detail or event.exit_code}")
 
     def set_due(self, due: bool) -> None:
@@ -135,10 +143,21 @@ def _devices(flavour: Flavour) -> tuple[Path, ...]:
 
 
 def _last_work(directory: Path) -> bytes:
+    return b"".join(re.findall(rb'\["worked", \d+]', _latest_news(directory))[-1:])
+
+
+def _killed_note(directory: Path) -> str:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        for note in re.findall(rb'\["left_behind", (.*)]', _latest_news(directory)):
+            return msgspec.json.decode(note, type=str)
+    return ""
+
+
+def _latest_news(directory: Path) -> bytes:
     flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
     with suppress(OSError), open(os.open(directory / "status", flags), "rb") as news:
         news.seek(max(os.fstat(news.fileno()).st_size - MAX_ENDING_BYTES, 0))
-        return b"".join(re.findall(rb'\["worked", \d+]', news.read(MAX_ENDING_BYTES))[-1:])
+        return news.read(MAX_ENDING_BYTES)
     return b""
 
 
