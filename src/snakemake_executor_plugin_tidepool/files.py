@@ -21,6 +21,7 @@ MOST_OTHER_NAMES = 5_000  # in folders that nothing was seen to use
 SMALL_BYTES = 256 << 10
 _WORD = re.compile(r"""[^\s'"`;|&<>()=,]+""")
 _QUOTED = re.compile(r"""'([^']+)'|"([^"]+)\"""")
+_COMMENT = re.compile(r"(?m)(^|\s)#.*")
 _NEVER_LISTED = (".snakemake", "__pycache__", ".git")
 
 
@@ -140,7 +141,9 @@ def _named_within(scripts: set[Path]) -> set[Path]:
     found = sorted(filter(_is_small, scripts))
     for script in found:
         if script in scripts or _is_a_script(script):
-            words = list(filter(_is_near, _words_in(os.fsdecode(script.read_bytes()).splitlines())))
+            words = list(
+                filter(_is_near, _words_in(_COMMENT.sub("", os.fsdecode(script.read_bytes())).splitlines()))
+            )
             paths = filter(_is_small, (*words, *(os.path.join(script.parent, each) for each in words)))
             found += sorted(absolute(paths).difference(found))
     return set(found)

@@ -105,7 +105,8 @@ class _Submitter:
         self._scope = scope
         for module, variables in told["variables"].items():
             mine = scope if module == SNAKEFILE else getattr(sys.modules.get(module), "__dict__", {})
-            mine |= {name: self._loaded(mine.get(name), pickled) for name, pickled in variables.items()}
+            for name, pickled in variables.items():
+                self._set(mine, name, pickled)
         if job.threads == told["threads"]:
             job._resources = type(job.resources)(fromdict=dict(job.resources.items()) | told["resources"])
         job._params = None  # they may follow from all those
@@ -131,7 +132,22 @@ class _Submitter:
     def _loaded(self, own: object, pickled: bytes | None) -> object:
         if pickled is None:
             return own
-        return self._settled(own, _Unpickler(pickled, self._scope, self._sets).load())
+        theirs = self._settled(own, _Unpickler(pickled, self._scope, self._sets).load())
+        with suppress(Exception):  # our own stays where it can, since others may hold it too
+            if pickle.dumps(own) == pickle.dumps(theirs):
+                return own
+        return theirs
+
+    def _set(self, scope: dict[str, Any], name: str, pickled: bytes) -> None:
+        own: Any = scope.get(name)
+        theirs: Any = self._loaded(own, pickled)
+        if theirs is not own and type(own) is type(theirs) is dict:
+            own.clear()
+            own.update(theirs)
+        elif type(own) is type(theirs) is list:
+            own[:] = theirs
+        else:
+            scope[name] = theirs
 
     def _settled(self, own: Any, theirs: Any) -> Any:
         """The submitter's value, but for absolute paths, which each machine knows best itself."""
@@ -144,10 +160,10 @@ class _Submitter:
         if type(theirs) in (list, tuple) or (isinstance(theirs, tuple) and hasattr(theirs, "_make")):
             pairs = chain(own if isinstance(own, list | tuple) else (), repeat(None))
             return getattr(theirs, "_make", type(theirs))(map(self._settled, pairs, theirs))
-        if self._scope.get(type(theirs).__name__) is type(theirs):
+        if not callable(theirs):
             for name, value in getattr(theirs, "__dict__", {}).items():
                 if isinstance(value, str | PurePath):
-                    vars(theirs)[name] = self._settled(None, value)
+                    vars(theirs)[name] = self._settled(getattr(own, "__dict__", {}).get(name), value)
         if isinstance(theirs, dict):
             for key, value in theirs.items():
                 theirs[key] = self._settled(own.get(key) if isinstance(own, dict) else None, value)
@@ -191,10 +207,10 @@ def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], af
     blank = {(each.inode, each.size): name for name, each in made if each.size and not each.mode & S_IRUSR}
     for path, now in after.items():
         if name := blank.get((now.inode, now.size)):
-            is_taken = (
-                not os.lstat(path).st_blocks if now.mode & S_IRUSR else path != os.path.join(root, name)
-            )
-            if is_taken:
+            status = os.lstat(path)
+            is_blank = not (now.mode & S_IRUSR and status.st_blocks)
+            was_read = now.mode & S_IRUSR and status.st_atime_ns != status.st_mtime_ns
+            if is_blank and (path != os.path.join(root, name) or was_read):
                 sys.exit(f"The job used {name}, which was not sent. Declare it as an input.")
 
 

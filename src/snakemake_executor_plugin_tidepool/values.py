@@ -17,7 +17,6 @@ from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, fixed_facts
 from snakemake_executor_plugin_tidepool.paths import is_in
 from tidepool.client import sets
 
-_OF_THE_HOST = {"threads", "resources"}
 _RESOURCES_OF_THE_HOST = {"tmpdir", "_cores", "_nodes"}
 _INSTALLED = tuple(f"{folder}/" for folder in sysconfig.get_paths().values())
 _WRAPPERS: tuple[Any, ...] = (FunctionType, staticmethod, classmethod, type(cache(print)))
@@ -32,7 +31,7 @@ def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
             variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = pickled
     is_early = any(is_in(file, made) for file in job.input)
     params = [
-        None if is_early and callable(given) else _pickled(value, scope)
+        None if is_early and _takes(given, "input") else _pickled(value, scope)
         for value, given in zip(job.params, chain(job.rule.params, repeat(None)), strict=False)
     ]
     files = {"input": job.input, "output": job.output, "log": job.log}
@@ -49,7 +48,7 @@ def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
         "variables": variables,
         "resources": resources,
         "threads": job.threads,
-        "threaded": [at for at, given in enumerate(job.rule.params) if _asks_the_host(given)],
+        "threaded": [at for at, given in enumerate(job.rule.params) if _takes(given, "threads", "resources")],
         "command": job.rule.shellcmd and str(job.rule.shellcmd),
     }
 
@@ -128,15 +127,15 @@ def _words_in(body: CodeType, scope: dict[str, Any]) -> Iterator[str]:
                 codes.append(each)
 
 
-def _asks_the_host(given: object) -> bool:
-    return callable(given) and not _OF_THE_HOST.isdisjoint(inspect.signature(given).parameters)
+def _takes(given: object, *names: str) -> bool:
+    return callable(given) and not set(names).isdisjoint(inspect.signature(given).parameters)
 
 
 def _pickled(value: object, scope: dict[str, Any]) -> bytes | None:
     """None for code, open files and Snakemake's own state, which the job makes for itself."""
     try:
         _Pickler(file := io.BytesIO(), scope).dump(value)
-    except (pickle.PicklingError, TypeError, AttributeError):
+    except Exception:
         return None
     return file.getvalue()
 

@@ -373,7 +373,7 @@ signal = numpy.zeros(2).view(Signal)
 signal.rate = 50
 def seen(given):
     grid[:] = 2
-    return signal.rate, inner.tolist(), list(GENES), list(given), [each.name for each in DATA.glob("*")]
+    return signal.rate, inner.tolist(), list(GENES), list(given)
 """
 AT_HOME = """
 import glob, os, sys, warnings, pytest, numpy, rod
@@ -386,6 +386,7 @@ with Executor(inputs=["data", *glob.glob(os.path.dirname(numpy.__file__) + "*")]
     warnings.simplefilter("error", UserWarning)
     assert isinstance(pool.submit(warnings.warn, "late").exception(), UserWarning)
     assert "The job has no" in str(pool.submit(glob.glob, data + "/*").exception())
+    assert "The job has no" in str(pool.submit(lambda: list(rod.DATA.glob("*"))).exception())
     import style
     assert "style.json" in str(pool.submit(abs, 1).exception())
 """
@@ -418,3 +419,45 @@ def test_a_call_logs_as_its_script_has_set_up(python):
 logging.basicConfig(stream=sys.stdout, level="INFO", format="<%(message)s>")
 tidepool.client.Executor().submit(logging.getLogger("own").info, "said").result()"""
     assert python("-c", script).communicate()[0] == "<said>\n"
+
+
+PLAIN = b"""
+import enum, logging, pathlib
+logging.getLogger().addHandler(logging.FileHandler("logs/run.log"))
+OUT = pathlib.Path(__file__).parent / "out"
+class Spec: pass
+class Model(enum.Enum):
+    A = Spec()
+"""
+LATE = b"import warnings\nwarnings.simplefilter('error', BytesWarning)"
+UNHARMED = """
+import functools, os, warnings, plain
+from tidepool.client import Executor
+class Bad(Exception):
+    def __init__(self, row, why): super().__init__(why)
+skipped = [Bad(1, "empty")]
+deep = functools.cache(lambda n: n and deep(n - 1) + 1)
+def call(todo):
+    import late
+    while todo:
+        todo.remove(next(iter(todo)))
+    is_strict = warnings.filters[0][:3:2] == ("error", BytesWarning)
+    return is_strict, deep(400), plain.OUT, plain.Model(plain.Model.A.value).name, open("in").read()
+with Executor(inputs=["in"]) as pool:
+    deep(1), os.chdir("logs")
+    assert pool.submit(lambda: eval("1")).result() == 1
+    got = set(pool.map(call, [set(map(str, range(count))) for count in [50_000] + [0] * 30]))
+assert got == {(True, 400, plain.OUT, "A", "first")}, got
+"""
+
+
+def test_what_travels_with_a_call_does_it_no_harm(python, tmp_path):
+    write(tmp_path, {"plain.py": PLAIN, "late.py": LATE, "in": b"first", "logs/in": b"other"})
+    (tmp_path / "main.py").write_text(UNHARMED)
+    (script := python("main.py")).communicate()
+    assert script.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6616: only a subclass can keep its order")
+def test_a_set_arrives_as_a_plain_set(executor):
+    assert executor.submit(lambda given: type(given) is set, {"a", "b"}).result()

@@ -338,7 +338,7 @@ def test_a_tool_does_not_go_on_without_settings_that_were_not_sent(snakemake, tm
 
 def test_a_file_is_not_sent_for_having_a_namesake_in_the_software(snakemake, tmp_path):
     rule = b'rule a:\n output: "o"\n shell: "sh tool >o"'
-    write(tmp_path, {"Snakefile": rule, "tool": b"test ! -r REC$(echo ORD)", "RECORD": b"private"})
+    write(tmp_path, {"Snakefile": rule, "tool": b"test ! -r REC$(echo ORD) # RECORD", "RECORD": b"private"})
     ends(snakemake(tmp_path))
 
 
@@ -410,3 +410,35 @@ rule one:
 
 def test_wildcards_stay_text_and_a_prefix_and_a_tool_beside_the_snakefile_are_sent(both_ways):
     both_ways({"Snakefile": ODD_NAMES, "run/env.sh": b"K=3", "tool": b'echo "$@"'})
+
+
+HELPER = b"""
+import multiprocessing, os, types
+UNSET, LOCK, OPTIONS = object(), multiprocessing.Lock(), {"k": os.environ.get("K")}
+PLACES = types.SimpleNamespace(data=os.path.abspath("data"))
+def seen(given=UNSET):
+    with LOCK:
+        return given is UNSET, OPTIONS, os.listdir(PLACES.data)
+"""
+WITH_A_HELPER = b"""
+from helper import OPTIONS, seen
+rule last:
+    input: "data/mid"
+    output: "out"
+    group: "g"
+    params: k=lambda wildcards: os.environ.get("K")
+    shell: "echo {params.k} >out; chmod -R a+rX data"
+rule first:
+    output: "data/mid"
+    group: "g"
+    run:
+        OPTIONS["more"] = 5
+        text = str(seen())
+        open(output[0], "w").write(text)
+"""
+
+
+def test_a_helpers_values_keep_their_identities_and_places(both_ways, monkeypatch):
+    monkeypatch.setenv("K", "7")
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    both_ways({"Snakefile": WITH_A_HELPER, "helper.py": HELPER, "data/unsent": b"1"})

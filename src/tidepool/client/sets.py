@@ -11,8 +11,11 @@ NAME_AT_HOME, NAME_IN_A_JOB = "tidepool.client.sets", "_tidepool_sets"
 
 def _in_order(plain: Any) -> Any:
     def items(self: Any) -> Iterator[object]:
-        known = getattr(self, "order", {})
-        yield from (each for each in known if each in self)
+        backwards = getattr(self, "backwards", [])
+        while backwards and backwards[-1] not in self:  # or emptying it from the front would be quadratic
+            backwards.pop()
+        yield from (each for each in reversed(backwards) if each in self)
+        known = set(backwards)
         yield from (each for each in plain.__iter__(self) if each not in known)
 
     def shown(self: Any) -> str:
@@ -31,7 +34,7 @@ def make(plain: type, items: list[object]) -> object:
 
 
 def fill(made: Any, items: list[object]) -> None:
-    made.order = dict.fromkeys(items)
+    made.backwards = items[::-1]
     if isinstance(made, set):
         made.update(items)
 
@@ -49,6 +52,8 @@ class InOrder:
 
 def stand_in(value: Any, known: dict[int, InOrder]) -> InOrder | None:
     """`known` keeps one set one."""
-    if type(value) in _KINDS and len(value) > 1:
-        return known.setdefault(id(value), InOrder(value))
-    return None
+    if type(value) in _KINDS and len(value) > 1 and id(value) not in known:
+        items = list(value)
+        if any(type(each) is not int for each in items) or list(set(items)) != items:
+            known[id(value)] = InOrder(value)
+    return known.get(id(value))

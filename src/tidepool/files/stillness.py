@@ -61,15 +61,15 @@ def watch_writers(listed: Iterable[Found]) -> None:
 
 
 def _by_path(listed: Iterable[Found]) -> dict[str, Found]:
-    own_output = set(_own_output())
+    ours = set(own_output())
     return {
         os.path.join(found.place.root, os.fsdecode(found.place.path)): found
         for found in listed
-        if (found.status.st_dev, found.status.st_ino) not in own_output
+        if (found.status.st_dev, found.status.st_ino) not in ours
     }
 
 
-def _own_output() -> Iterator[tuple[int, int]]:
+def own_output() -> Iterator[tuple[int, int]]:
     """As in `submit -i . 2>log`."""
     for descriptor in (1, 2):
         with suppress(OSError):

@@ -40,7 +40,7 @@ class Parcel(NamedTuple):
     imported: dict[str, dict[str, bytes]]  # those that the caller has imported, with their small values
     states: bytes  # a pickle for each module and class
     value: bytes
-    home: str  # the caller's folder, for which the job's stands
+    home: str  # the caller's folder
 
 
 class Lacking(ImportError):
@@ -140,21 +140,19 @@ def attribute_of(module: str, name: str) -> Any:
     return _if_possible(lambda: getattr(module_named(module), name))
 
 
-_remembered: list[object] = []  # a cache can only be filled by calling it
-
-
 def cached(function: Callable[..., object], options: dict[str, Any]) -> object:
-    def call(*args: object, **kwargs: object) -> object:
-        return _remembered.pop() if _remembered else function(*args, **kwargs)
-
-    return functools.update_wrapper(functools.lru_cache(**options)(call), function)
+    cache = functools.lru_cache(**options)(inner := functools.partial(function))  # which adds no frame
+    vars(functools.update_wrapper(cache, function))["_inner"] = inner
+    return cache
 
 
 def fill_cache(cache: Any, entries: list[tuple[tuple[object, ...], dict[str, object], object]]) -> None:
+    """A cache can be filled only by calling it."""
+    real = cache._inner.__reduce__()[2]
     for args, kwargs, result in entries:
-        _remembered[:] = [result]
+        cache._inner.__setstate__((lambda given, /, *_, **__: given, (result,), {}, None))
         cache(*args, **kwargs)
-    _remembered.clear()
+    cache._inner.__setstate__(real)
 
 
 def register_all(generic: Any, registry: dict[type, Any]) -> None:
@@ -176,7 +174,7 @@ class Modules:
     def __init__(self) -> None:
         self._sources: dict[str, Source] = {}
         self._imported: dict[str, dict[str, bytes]] = {}
-        self._home = self._here = os.getcwd()
+        self._home = os.getcwd()
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
 
@@ -188,21 +186,6 @@ class Modules:
             is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
             if path.is_relative_to(home) and home.name and not is_here:
                 raise Lacking(f"The job has no {path}. Put it in `inputs`, and name it by a relative path.")
-
-    def _moved(self, path: str) -> str:
-        is_at_home = PurePath(path).is_relative_to(self._home)
-        return str(self._here / PurePath(path).relative_to(self._home)) if is_at_home else path
-
-    def _keep_own_paths(self, owner: object, values: dict[str, object]) -> None:
-        """Those that a module has worked out from its own place."""
-        for name, own in vars(owner).items():
-            theirs = values.get(name)
-            if (
-                isinstance(theirs, str | PurePath)
-                and type(own) is type(theirs)
-                and str(own) == self._moved(str(theirs))
-            ):
-                values[name] = own
 
     def unpack(self, packed: bytes, earlier: list[dict[int, Any]]) -> Any:
         """`earlier` has the objects in the states of the call's other parcels, and gets this one's."""
@@ -220,7 +203,6 @@ class Modules:
                 state = states.load()
             finally:
                 _Loading.is_on = False
-            self._keep_own_paths(*state[:2])
             _set_state(*state)
         earlier.append(states.memo.copy())
         values = _Unpickler(io.BytesIO(parcel.value), earlier)
@@ -231,8 +213,7 @@ class Modules:
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
             return None
-        file = self._sources[name].file
-        spec = ModuleSpec(name, self, origin=file and self._moved(file))  # type: ignore[arg-type]
+        spec = ModuleSpec(name, self, origin=self._sources[name].file)  # type: ignore[arg-type]
         spec.has_location = bool(spec.origin)
         if self._sources[name].is_package:  # its compiled parts may be among the job's inputs
             spec.submodule_search_locations = [os.path.abspath(name.replace(".", "/"))]
@@ -279,11 +260,11 @@ class Modules:
         return None
 
     def _is_a_librarys(self, value: object) -> bool:
+        module = value.__name__ if isinstance(value, ModuleType) else str(getattr(value, "__module__", ""))
+        if isinstance(value, type) or module in (*self._sources, "logging") or module not in sys.modules:
+            return False  # a log's file changes no answer
         if isinstance(value, ModuleType):
-            return value.__name__ not in self._sources
-        module = str(getattr(value, "__module__", ""))
-        if isinstance(value, type) or module in self._sources or module not in sys.modules:
-            return False
+            return True
         return any(
             value is each
             for name in (module, module.partition(".")[0])

@@ -13,11 +13,10 @@ from tidepool.client.client import Client
 from tidepool.client.config import ClientConfig
 from tidepool.client.executor.batching import Call
 from tidepool.client.executor.dispatcher import Dispatcher
-from tidepool.client.executor.inputs import CurrentInputs
+from tidepool.client.executor.inputs import CurrentInputs, from_here
 from tidepool.client.executor.own_modules import OwnModules
 from tidepool.client.executor.parcels import Packing
 from tidepool.client.executor.settings import library_settings
-from tidepool.client.inputs import as_inputs
 from tidepool.client.session import Session
 
 Arguments = ParamSpec("Arguments")
@@ -50,7 +49,7 @@ class Executor(futures.Executor):
         self._software = Path(spec["software"]).resolve() if spec.get("software") else None
         self._client = config if isinstance(config, Client) else Client(config)
         self._owns_client = self._client is not config
-        spec["inputs"] = as_inputs(spec.get("inputs") or ())
+        spec["inputs"] = from_here(spec.get("inputs") or ())
         self._inputs, self._adding = CurrentInputs(spec["inputs"]), threading.Lock()
         self._session = Session(self._client, "an Executor", spec)
         self._dispatcher = Dispatcher(self._session, python, max_workers or sys.maxsize)

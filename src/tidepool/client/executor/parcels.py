@@ -107,6 +107,7 @@ class Packing:
         module = owner.__name__ if isinstance(owner, ModuleType) else ""
         for name, value in list(vars(owner).items()):
             is_machinery = name.startswith("__") and name.endswith("__")
+            is_machinery |= isinstance(type(owner), EnumMeta) and name[0] == name[-1] == "_"
             is_machinery |= is_class and hasattr(type(value), "__get__")
             is_machinery |= isinstance(value, ModuleType) and value.__name__ == f"{module}.{name}"
             if is_class and name == arrival.REGISTERED:
@@ -143,6 +144,13 @@ def _has_its_name(value: Any) -> bool:
     for name in value.__qualname__.split("."):
         found = getattr(found, name, None)
     return found is value
+
+
+def _plainly(value: object) -> bytes:
+    try:
+        return pickle.dumps(value)
+    except Exception:
+        return pickle.dumps(None)
 
 
 class _Call(NamedTuple):
@@ -213,6 +221,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = getattr(sys.modules.get("numpy"), "ndarray", None)
         if self._is_arguments or type(array) is not kind or type(whole := array.base) is not kind:
             return None
+        if not self._is_state and id(array) not in self.wanted:  # such as an argument of a `partial`
+            return None
         is_dear = whole.nbytes > max(2 * array.nbytes, _SMALL_ARRAY_BYTES) and id(whole) not in self.wanted
         if (
             (is_dear and not self._is_state)
@@ -229,7 +239,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (is_own and kind.__dictoffset__) or kind in copyreg.dispatch_table:
             return NotImplemented
         reduced, restore = value.__reduce_ex__(self.proto), getattr(kind, "__setstate__", None)
-        if getattr(restore, "__qualname__", "") == "ndarray.__setstate__":  # which drops attributes
+        if (
+            getattr(restore, "__qualname__", "") == "ndarray.__setstate__" and len(reduced) == 3
+        ):  # it drops attributes
             return *reduced[:2], (reduced[2], vars(value)), None, None, arrival.finish_array
         if not restore and isinstance(reduced, tuple) and 2 < len(reduced) < 6 and reduced[2] is vars(value):
             return (*(*reduced, None, None)[:5], arrival.adopt)
@@ -289,6 +301,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return False
         try:
             _Pickler(self._own, None, is_state=self._is_state, is_trial=True).dump(value)
+            pickle.loads(_plainly(value))  # as an exception with arguments of its own cannot be
         except Exception:
             return False
         return True

@@ -8,10 +8,12 @@ from typing import Any
 _OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 _SET_FILTERS = """
 import sys
-it.resetwarnings()
-for action, text, module, name, *place in value:
-    if kind := getattr(sys.modules.get(module), name, None):
-        it.filters.append((action, text, kind, *place))
+if getattr(it, "_of_the_caller", None) != value:  # or those of modules that calls import would go
+    it.resetwarnings()
+    it._of_the_caller = value
+    for action, text, module, name, *place in value:
+        if kind := getattr(sys.modules.get(module), name, None):
+            it.filters.append((action, text, kind, *place))
 """
 _SET_LOGGING = """
 import sys
