@@ -27,3 +27,5 @@ No rule can part the two: `train; exit 85` makes the same calls whether `train` 
 The host has no fact here: that program writes a marker file, and a sound one writes its state by a path of its own. Calling the last `write` at the exit was weighed, but the program's data may then be half changed.
 
 **Tests.** `tests/runtime/test_unsound_safe_points.py`.
+
+**Failed attempt.** The host failed a job whose new start repeated all the output of the one before. That also failed a sound program that prints only a banner, so it was not kept.

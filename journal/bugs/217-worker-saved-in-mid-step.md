@@ -34,3 +34,5 @@ A Node program's first five or so saves each waited 1 s for its other threads.
 **Open.** A worker that has not yet offered, or does so only through the path, is unknown, as is a thread. Declining whenever another process runs would never save an MPI job, whose ranks spin at a barrier.
 
 **Tests.** `tests/runtime/test_unsound_safe_points.py`.
+
+**Failed attempt.** We built that rule, with a wait of 2 s. A sound job with a process that spun until the offer returned was declined, so it was not kept.

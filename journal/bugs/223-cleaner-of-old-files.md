@@ -1,6 +1,6 @@
 # 223: a cleaner of `/dev/shm` took a job's old inputs unseen
 
-State: fixed.
+State: open for a cleaner that picks by name or size, which has an expected failure.
 
 **Found by.** Independent testing of copies. `find -mtime +1 -delete` took half of a job's samples, and it succeeded with a sum of 15 for
 55.

@@ -1,6 +1,6 @@
 # 224: cached software was checked by its content alone
 
-State: fixed.
+State: open for a job's own files.
 
 **Found by.** Independent testing of copies. A program lost its execute bits in a host's cache, and the next job silently ran the host's own
 of that name.
@@ -50,3 +50,8 @@ The check of change times alone, which was all that most saves had, took 0.08 s 
 **Limits.** A disk that returns wrong bytes once and right ones later is not caught. Nor is rot in a job's own files. Both are the same outside the pool.
 
 **Tests.** `tests/host/test_troubled_disks.py`.
+
+## A job's own files
+
+We changed a byte under a mounted file system. ext4 returned it with no error and the file's times unchanged, and btrfs gave EIO. A program's own second write through a mapping also left the times unchanged.
+So a checksum that the host took earlier cannot tell rot from work in a file that has been mapped. For other files that are saved and not changed again, a comparison could, and has not been built. The expected failure is in `tests/acceptance/test_file_systems.py`.

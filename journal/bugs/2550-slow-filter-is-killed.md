@@ -1,6 +1,6 @@
 # 2550: a slow filter is killed, and its job succeeds
 
-State: fixed after 0.5.0. That release called it fixed too, wrongly: see the last section.
+State: fixed, but for a process that does nothing for a whole grace period.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
 Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.
@@ -50,3 +50,5 @@ and a script's read of a few bytes only from a file or a piped stdin.
 **Snapshots of 0.5.0** hold a reaper that leaves with the command, so their leftovers were not saved, and `save` waited for the job's end. After a restore, process 1 now has that reaper execute today's. The job "leftover" of `tests/snapshot/released_jobs.py` shows it.
 
 **Moving files,** as independent testing of the core found, raises no count of bytes, so such a loop was killed as idle. The host now looks for changed files whenever a leftover has run.
+
+**Failed attempt at the rest.** The host waited for any leftover that was in a timed sleep. A forgotten watchdog, `(sleep 5; echo TIMEOUT >result) &`, then overwrote a sound job's result, and the job succeeded. It makes the same calls as a worker that rests.

@@ -8,4 +8,6 @@ State: fixed. Nothing of the instance was believed either way, but a kill counts
 
 **Fix.** A look that finds a note gives the run a second to end by itself. Captures and ends still read the note at once, so nothing from that second is saved. The test is `test_so_it_is_if_the_shutdown_comes_during_a_look_at_its_limits`.
 
-**Left.** A shutdown in the middle of a capture of `files` may still count as a kill.
+In 0.5.0 a shutdown in the middle of a capture of `files` still counted as a kill.
+
+**Since 0.5.0** a capture gives the run that second too. The test is `test_and_if_it_comes_during_a_capture`.

@@ -1,6 +1,6 @@
 # 508: jobs passed their limits unseen
 
-State: fixed.
+State: open for the cost below, which has an expected failure there.
 
 **Found by.** A review of the code, and independent testing of the guards.
 

@@ -14,9 +14,11 @@ import pytest
 from tests.checkpoint.test_attributes import apply as apply_attributes
 from tidepool.checkpoint.disk.pages import PageFile
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.files.results import pack_results
 from tidepool.host.runtime import usage
 from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.space import Space
+from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause
 from tidepool.model.spec import JobSpec
 
@@ -77,6 +79,18 @@ def test_nor_do_those_that_it_sets_aside_for_writing_over_a_file_that_was_copied
     assert usage.check_disk("bwrap", launch, []).cause is Cause.DISK_LIMIT
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1029: they cannot be told from filled holes")
+def test_nor_if_that_file_is_mostly_holes(make_disk, tmp_path):
+    disk, spec = make_disk("xfs", tmp_path / "xfs", 4 << 30), JobSpec(("true",), disk=50 * MIB)
+    launch = Launch("j1", 0, 1, 0, spec, spec.needs, disk, *(tmp_path / name for name in "abc"))
+    (state := disk / "state").write_bytes(b"o" * 20 * MIB)
+    os.truncate(state, 1 << 30)
+    subprocess.run(["cp", "--reflink=always", state, disk / "backup"], check=True)
+    with state.open("r+b", buffering=0) as file:
+        file.write(b"x" * 20 * MIB)
+        assert usage.check_disk("bwrap", launch, []) is None
+
+
 def test_a_read_back_sees_rot_in_pages_that_btrfs_has_compressed(tmp_path, mount):
     if not shutil.which("mkfs.btrfs"):
         pytest.skip("needs mkfs.btrfs")
@@ -133,3 +147,18 @@ def test_a_snapshots_socket_is_restored_on_btrfs(make_disk, tmp_path):
     (state := make_disk("btrfs", tmp_path / "disk", 300 * MIB) / "state").mkdir()
     apply_attributes(state, [bytes(16), {}, [[0, b"listener", 0o600, 0]]])
     assert (state / "listener").is_socket()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="224: ext4 keeps no checksums of data")
+def test_rot_in_a_jobs_own_file_is_not_packed_as_a_result(mount, tmp_path):
+    subprocess.run(["mkfs.ext4", "-q", image := tmp_path / "image", "16M"], check=True)
+    mount(disk := tmp_path / "ext4", "-o", "loop", image)
+    with (disk / "result").open("wb", buffering=0) as file, image.open("r+b", buffering=0) as raw:
+        file.write(b"sound" * 999)
+        os.fsync(file)
+        os.pwrite(raw.fileno(), b"wrong", raw.read().index(b"sound" * 99))
+        os.fsync(raw)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    assert b"wrong" in (disk / "result").read_bytes()
+    with pytest.raises((OSError, TidepoolError)):
+        pack_results(disk)

@@ -248,3 +248,15 @@ async def test_the_remains_of_a_broken_transfer_go_once_their_job_is_removed(poo
     holder.channel.send(News("7", None, Stamp(1, "term", "mac")))
     while (pool.path / "b/data/copies/jobs/7").exists():
         await asyncio.sleep(0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="223: it passes the canaries by")
+def test_a_cleaner_that_picks_by_name_is_noticed(tmp_path, monkeypatch):
+    monkeypatch.setattr(memory_folders, "ROOT", tmp_path)
+    folder = memory_folders.MemoryFolder()
+    (write(folder.directory, {"state.tmp": b"1"}) / "state.tmp").unlink()
+    try:
+        with pytest.raises(OSError, match="cleaned"):
+            folder.require_intact()
+    finally:
+        folder.remove()

@@ -205,3 +205,14 @@ async def test_a_file_that_it_once_had_mapped_puts_no_peak_above_its_limit(start
         await asyncio.sleep(0.02)
     usage.note_peaks(job.launch.use.pids(), job.launch)
     assert job.launch.use.peak_memory <= 100 * MIB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="508: only root may ask such a file's size")
+async def test_the_holes_of_a_deleted_file_that_is_only_mapped_are_free(start, monkeypatch):
+    refusing(monkeypatch, "stat", lambda path: "/map_files/" in path)
+    source = MAPPED.replace('os.write(file, b"x" * (6 << 20))', "os.ftruncate(file, 6 << 20)")
+    job = await start(["python3", "-c", LIBC + source.replace("time.sleep", "open('up', 'w'); time.sleep")])
+    while not (job.work / "up").exists():
+        await asyncio.sleep(0.02)
+    usage.check_disk("bwrap", job.launch, job.launch.use.pids())
+    assert job.launch.disk_used.bytes < MIB

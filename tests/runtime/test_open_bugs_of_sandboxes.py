@@ -61,3 +61,13 @@ async def test_a_job_meets_no_other_lock_on_a_file_of_the_host(start):
         job = await start("flock -n /usr/bin/tsort echo alone")
         await job.finish()
     assert job.stdout == "alone\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6304: a host's jobs are all one user")
+async def test_each_job_has_its_own_allowance_of_pipes_and_watches(start):
+    """The kernel counts them by user. To use them up would harm the tests beside this."""
+    users = set()
+    for job in [await start("cat $TIDEPOOL_SAFE_POINT") for _ in range(2)]:
+        await job.reach_safe_point()
+        users.add(process_tree.read_fields(f"/proc/{job.sandbox._init()}/status")["Uid"])
+    assert len(users) == 2

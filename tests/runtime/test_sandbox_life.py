@@ -134,6 +134,22 @@ async def test_so_it_is_if_the_shutdown_comes_during_a_look_at_its_limits(start,
         assert (await job.finish()).cause is Cause.LOST
 
 
+async def test_and_if_it_comes_during_a_capture(start, monkeypatch):
+    async def freeze_and_shut_down(*arguments):
+        positions, run = await freeze(*arguments), job.sandbox._run
+        monkeypatch.setattr(run._signals, "strangers_signal", lambda: signal.SIGTERM)
+        os.kill(run._process.pid, signal.SIGTERM)
+        return positions
+
+    job = await start(POLITE)
+    await job.reach_safe_point()
+    freeze = job.sandbox._freeze_and_drain
+    monkeypatch.setattr(job.sandbox, "_freeze_and_drain", freeze_and_shut_down)
+    monkeypatch.setattr("tidepool.host.runtime.sandbox.OWN_END_SECONDS", 30.0)
+    assert not await job.sandbox.freeze()
+    assert (await job.finish()).cause is Cause.LOST
+
+
 async def test_a_job_gets_its_own_signals_and_can_be_frozen(start):
     source = (
         "import os, signal, threading, time, tidepool.guest as g\n"

@@ -9,7 +9,7 @@ from tidepool.host.runtime.channels import Channels
 from tidepool.host.runtime.freezer import Freezer
 from tidepool.host.runtime.init.leavings import unappended_log
 from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, SafePoint
-from tidepool.host.runtime.life import Life
+from tidepool.host.runtime.life import OWN_END_SECONDS, Life
 from tidepool.host.runtime.run import Run
 from tidepool.host.runtime.safe_points import company
 from tidepool.host.runtime.safe_points.offers import Offers
@@ -71,7 +71,11 @@ class ProcessSandbox(Life[FilesRun]):
         if not (positions := await self._freeze_and_drain(init, channels)):
             return None
         self._end(self._limits.check_host() if self._limits else None)  # or we might save half-done work
-        self._end(run.disturbance())
+        if run.disturbance():
+            self._thaw()
+            await asyncio.wait([self._life], timeout=OWN_END_SECONDS)
+            self._end(run.disturbance() if self._run is run else None)
+            return None
         if self._init() != init or run.is_lingering:
             return None
         if run.objection:
