@@ -15,6 +15,6 @@ Found by independent testing of snapshots, deltas and software, and with outside
 | The first part of a UDP datagram | No call reads it. | Declined until it is sent. |
 | TCP bytes around an urgent mark | A peek stops at the mark. | Declined until they are read. |
 
-No restore of the last two was tried: reading either out would change the running job.
+No restore of the last two was built. In a trial, neither a half-sent datagram's bytes nor its address could be read. A peek passes an urgent mark only with `SO_PEEK_OFF`, which TCP lacks before Linux 6.9.
 
 Tests: tests/snapshot/test_uncommon_states.py, two declined cases in test_kernel_state.py, one case each in test_host_files.py and test_shared_state.py, and tests/checkpoint/test_attributes.py.

@@ -6,6 +6,6 @@ State: open.
 
 **Cause.** The engine forks all processes before it makes any thread, and the kernel cannot hand a child to a chosen thread.
 
-**Fix.** None was tried. Declining would stop every save of a Go program that sets `Pdeathsig`.
+**Fix.** None. In a trial, a second thread that asked to collect orphans got none: they, and an ended thread's children, went to the first. Forking from restored threads was not built. Declining would stop every save of a Go program that sets `Pdeathsig`.
 
 **Tests.** `tests/snapshot/test_ids_and_names.py`. It is expected to fail.

@@ -122,3 +122,10 @@ async def test_it_is_saved(start, case):
     job = await start(python=f"{PROGRAM}{STILL_DECLINED[case]}; move()")
     assert await job.at_move()
     await job.rehearse()
+
+
+async def test_a_reservation_over_the_shims_place_is_named(start):
+    job = await start(python=f"{PROGRAM}libc.mmap(L(0x5510 << 32), L(1 << 37), 0, PRIVATE, -1, L(0)); move()")
+    assert await job.at_move()
+    with pytest.raises(Declined, match="reserved the addresses around 0x552000000000"):
+        await job.save()
