@@ -9,3 +9,5 @@ State: fixed. No pool is affected.
 **Fix.** It now does, as when time runs out. Counting only the job's own running time would also reach those stages, and was not tried.
 
 **Test.** `tests/cli/test_check_verdicts.py`.
+
+**Again.** On cores with three times their load, CI met it once more: the note was there, but the job passed. After ten restores each instance now works for a whole tenth after its first save, and a check that still reaches 30 cannot tell (`tests/cli/test_check_verdicts.py`).

@@ -10,6 +10,6 @@ Each fix sent or imposed more, and each such value could be wrong in the job.
 
 **Open.** A set that keeps its order is of a subclass, so `type(x) is set` is false and `yaml.safe_dump` refuses it. We kept that, as the other order mislabelled results. Sets of whole numbers mostly stay plain.
 
-**Kept.** An absolute path in a cache travels as one in a variable does, and fails aloud.
+**Kept.** An absolute path in a cache travels as one in a variable does, and fails aloud. A file among the `inputs` that the script writes between calls, other than its output or a log of `logging`, is sent again for each.
 
 **Tests.** `test_what_travels_with_a_call_does_it_no_harm`, `test_a_helpers_values_keep_their_identities_and_places`, and the expected failure `test_a_set_arrives_as_a_plain_set`.

@@ -13,3 +13,4 @@ def test_a_check_that_ran_out_of_restores_says_so(restores):
     later = Mock(restores=[None] * restores, declined="")
     verdict = with_later_stages(Verdict(Answer.RESUMES, []), later, is_late=False)
     assert ("untried" in "".join(verdict.lines)) == (restores == MOST_RESTORES)
+    assert (verdict.answer is Answer.UNKNOWN) == (restores == MOST_RESTORES)

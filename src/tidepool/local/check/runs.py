@@ -185,7 +185,8 @@ class Runner:
         saves, began = self._run.saves, time.monotonic()
         printed = saves[-1].positions.stdout if saves else 0
         await self._save(sandbox, tracker, store, deadline)
-        if not (saves and saves[-1].positions.stdout > printed and time.monotonic() > began + gap):
+        has_worked = saves and saves[-1].positions.stdout > printed and time.monotonic() > began + gap
+        if not has_worked or len(self._run.restores) >= MOST_RESTORES // 3:  # then saves had taken the time
             await self._let_run(sandbox, min(time.monotonic() + gap, deadline))
             await self._save(sandbox, tracker, store, deadline)
 

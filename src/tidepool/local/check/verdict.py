@@ -144,7 +144,8 @@ def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
     if later.outcome:
         notes = [f"Its later checkpoints were declined. {later.declined}"] if later.declined else []
         if len(later.restores) >= MOST_RESTORES:
-            notes.append(f"The check stopped at {MOST_RESTORES} restores, so its last stages may be untried.")
+            untried = f"The check stopped at {MOST_RESTORES} restores, so its last stages may be untried."
+            return Verdict(Answer.UNKNOWN, [NOT_SHOWN, untried])
         return passed._replace(lines=list(dict.fromkeys([*passed.lines, *notes])))
     if is_late:
         untried = "There was no time to restore it from its later stages. Give a longer --within."
