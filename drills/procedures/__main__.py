@@ -30,7 +30,8 @@ def passes(name: str, folder: Path, options: argparse.Namespace) -> bool:
     users = Users(machines, options.length)
     try:
         machines.bring_up(procedure.brokers, options.uplink)
-        machines.say("the pool holds " + machines.backlog.lay_down(f"--label={READER_LABEL}"))
+        if not options.no_backlog:
+            machines.say("the pool holds " + machines.backlog.lay_down(f"--label={READER_LABEL}"))
         with users.at_work():
             procedure.follow(machines, users)
             users.await_progress()
@@ -51,6 +52,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="chooses the kills")
     parser.add_argument("--uplink", default="16Mbit", help="of each campus, of which the pool may use half")
     parser.add_argument("--length", type=float, default=45, help="of a long job, in seconds")
+    parser.add_argument("--no-backlog", action="store_true", help="only running jobs, which saves minutes")
     parser.add_argument("--folder", type=Path, help="where the pools of failed procedures stay")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the pool is shut down

@@ -49,6 +49,8 @@ class Backlog:
 
     def check(self) -> int:
         """Returns how many jobs were right. It leaves none in the pool."""
+        if not self._outputs:
+            return 0
         self._file.write_text(self._admins[1]("token", "user", _USER))
         with ThreadPoolExecutor(3) as threads:
             list(threads.map(self._check_output, self._outputs))

@@ -52,3 +52,5 @@ and a new table in the ledger, which earlier releases ignore.
 `tests/server/test_late_plain_requests.py` holds back a plain request's bytes, at a leader and at a follower. The expected failure that it replaces sent its "late" copy afresh, so only refusing every plain change could have passed it.
 
 The expected failure for what is left is in `tests/server/test_late_plain_requests.py`.
+
+**Built, run and dropped:** dating every change by its connection's handshake alone, and closing the connection at a refusal. The pipelined change was refused. But so were a caller's own changes in turn, which the manual says need no repeat. No date can see a proxy's delay.

@@ -19,3 +19,5 @@ Independent testing also found that the host then went back to its campus's brok
 **Not a bug.** A hung upload keeps its booking on the lab's link, but drops a band each time that it outlasts its size. In the simulation, its neighbour's work at risk was 22 s at most, against 20.
 
 **Test.** `test_so_it_does_while_its_route_carries_only_small_packets` in `tests/host/test_cut_off_host.py`.
+
+The expected failure for what is left is in `tests/host/test_cut_off_host.py`.

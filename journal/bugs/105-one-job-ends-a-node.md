@@ -34,3 +34,5 @@ the tests' pools fail on them, as they did on a node's end.
 which older nodes ignore. A job whose every transfer trips a bug runs on unsaved, as with any transfer that keeps breaking, and is not held.
 
 **Test.** `tests/host/test_agent_errors.py` and `tests/site/test_site_errors.py`.
+
+The expected failure for what is left is in `tests/host/test_agent_errors.py`.

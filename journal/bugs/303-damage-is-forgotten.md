@@ -19,3 +19,6 @@ State: fixed.
 **Cost.** One more listing of each folder in a scrub.
 
 **Test.** `test_damage_is_owed_until_it_is_mended` in `tests/vault/test_vault_levels.py`. It first failed now and then: if the host happened to choose the damaged broker, that one still had the others' addresses from the leader, and mended itself. The test now forces that choice, and cuts off those addresses too.
+
+**Built, run and dropped:** scrubbing the whole vault before each answer on whether it is level. With 500 MB, one answer took 2.1 s on a busy machine, which is longer than a client waits. At that rate a terabyte takes an hour for each `brokers --wait`, and anyone may ask.
+A scrub that only an administrator can ask for, before a wipe, is untried. The expected failure is in `tests/vault/test_vault_levels.py`.

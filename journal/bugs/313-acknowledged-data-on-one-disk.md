@@ -44,3 +44,5 @@ A pool of two under load took 34 kills, pauses and wipes of either broker, each 
 **Tests.** `tests/server/test_two_disks.py`, and the two about logs in `tests/server/test_damaged_and_copied_folders.py`.
 
 A lone broker still has one copy of each file. The expected failure is in `tests/vault/test_vault_damage.py`.
+
+**Built, run and dropped:** a twin of each large blob on the same disk. It mended the flipped bit, but doubles the vault, broke the sharing of parts, and is lost with its disk. A second broker does both jobs, and rot is reported.

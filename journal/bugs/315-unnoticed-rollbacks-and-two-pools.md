@@ -46,10 +46,14 @@ Each broker's report has the last stamp of the generation that it led, and a lea
 
 ## Ids after every server has restarted
 
-**Fix.** If no controller kept running, the ledger notes that as it is believed, and the next submission skips a million ids or more. They count as skipped, and not as removed. The note is no change of substance, so the ledger can still give way.
+**Fix.** If no controller kept running, the ledger notes that as it is believed, and the next submission skips a million ids or more. The note is no change of substance, so the ledger can still give way.
+
+**Wrong turn,** found by independent testing of this fix. At first those ids went into the table `skipped`. Every later restore then took a broker to have been given up, and left lost jobs' checkpoints on their holders for good.
 
 **Cost.** Ids jump after each power cut, and after `local down` and `up`.
 
-**Tests.** The first two of `tests/broker_core/test_core_two_histories.py`.
+**Tests.** The first three of `tests/broker_core/test_core_two_histories.py`.
 
 **Left.** The jobs are still lost, which the expected failure in `tests/server/test_ledger_open_bugs.py` shows. A controller that ran on but was cut off vouches for too old a ledger.
+
+**Built, run and dropped:** taking no job unless a controller has kept running. That passed the expected failure, but every power cut then needed an administrator, and five tests of that failed.

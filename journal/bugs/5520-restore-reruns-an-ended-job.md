@@ -17,3 +17,6 @@ State: fixed, unless a controller was lost too.
 **A restarted controller's list** may be two seconds old, so at first it counted only against jobs that were saved at the backup. It now carries the time of the latest save that it has ever had, and counts against every save up to then. That compares leaders' clocks, so a difference between them widens the two seconds.
 
 **Left.** A lost controller has no list. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+
+**Built, run and dropped:** holding every job that no controller lists, even if one is lost. That passed the expected failure, but also held every running job of that campus as ended, and six tests of their resuming failed.
+Hosts could keep a note of the ends that they have seen. That is untried.

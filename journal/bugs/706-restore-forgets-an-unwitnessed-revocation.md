@@ -24,3 +24,5 @@ That is not the default, as it locks out every user and every lab's disk image. 
 **Tests.** `tests/broker_core/test_core_access.py`, `tests/acceptance/test_after_a_restore.py`, and the third of `tests/server/test_two_histories.py`.
 
 **With `--salvage`,** the old ledger's withdrawals are now repeated, those of machines too ([4503](4503-salvage-omits-output.md)). With no ledger to read, the argument above stands. The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+
+**Built, run and dropped:** revoking every token at each review. That passed the expected failure, but locked out every user after an ordinary restore, and seven tests failed. It did nothing for machines' certificates. `backup restore` says to repeat recent revocations.

@@ -22,3 +22,5 @@ verified records, and goes when a second broker votes, since a stale one would p
 The vault follows ([1092](1092-saves-wait-for-a-broker-given-up.md)). The second never does so, as neither can tell a death from a partition. That is what two brokers on SQLite offer. Review of this fix found [2450](2450-second-broker-reuses-ids.md).
 
 **Tests.** `tests/server/test_pools_that_shrank.py`. Removing only the member's log was tried as a fault: etcd then starts from its database alone, and reports nothing.
+
+The expected failure for what is left is in `tests/server/test_pools_that_shrank.py`.

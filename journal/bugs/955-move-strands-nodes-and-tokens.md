@@ -16,4 +16,6 @@ A controller that missed the move is idle until a host calls it, which is when t
 **Cost.** The brokers' addresses in each host's hello, and one small write on each host when they change.
 
 **Tests.** `tests/server/test_finding_a_moved_broker.py`.
-The last joins with a token from before the move, by a name that now leads to the new broker.
+One joins with a token from before the move, by a name that now leads to the new broker.
+
+The expected failure for what is left is in `tests/server/test_finding_a_moved_broker.py`.

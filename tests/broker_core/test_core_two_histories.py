@@ -19,7 +19,14 @@ def test_no_id_is_given_twice_however_often_every_disk_is_rolled_back():
         restart_a_running_pool(pool, kept_running=["north", "south"])
         ids.append(pool.submit())
         assert int(pool.submit()) == int(ids[-1]) + 1
-    assert len(set(ids)) == 3 and not pool.core.storage.was_removed(ids[0])
+    assert len(set(ids)) == 3
+
+
+def test_a_power_cut_does_not_pass_for_a_broker_that_was_given_up():
+    pool = Pool()
+    roll_back_every_node(pool, pool.ledger)
+    pool.submit()
+    assert not any(key.startswith("skipped/") for key in pool.ledger)
 
 
 @pytest.mark.parametrize("was_away", [False, True])

@@ -125,3 +125,12 @@ async def test_an_agent_stops_if_its_core_fails_on_a_workers_news(pool, monkeypa
 def test_a_guests_ending_that_is_not_text_is_no_ending(tmp_path):
     (tmp_path / "ending").write_bytes(b'["exited", 0, "\xff\xfe"]')
     assert _read_ending(tmp_path) is None
+
+
+@pytest.mark.xfail(strict=True, raises=ExceptionGroup, reason="105: its shared core may be half changed")
+async def test_an_agent_outlives_an_error_in_what_its_jobs_share(pool, monkeypatch):
+    monkeypatch.setattr(Instance, "prepared", fail)
+    host = await pool.start("a", await pool.controller())
+    host.channel.send(Prepare("7", QUEUED, SPEC))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(pool.agents.pop("a"), 30)

@@ -1,4 +1,5 @@
 import asyncio
+from contextlib import closing
 
 import aiohttp
 import pytest
@@ -117,3 +118,24 @@ async def test_it_gets_past_two_near_brokers_that_answer_pings_and_cannot_serve(
     line._ping_key = ping.Key("desk", "DESK")
     assert await line.request("GET", "/vault/x") == b"served"
     assert set(asked[:2]) == {"near:1", "near:2"}
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="1034: a ping fills no jumbo frame")
+async def test_it_notices_a_route_that_drops_only_jumbo_frames(monkeypatch):
+    for name, seconds in (("OVERDUE_SECONDS", 0.01), ("PING_SECONDS", 0.01), ("LAST_PING_SECONDS", 3.0)):
+        monkeypatch.setattr(vault_line, name, seconds)
+    said = []
+
+    class Narrow(ping.Answerer):
+        def data_received(self, data):
+            if len(data) <= 4000 and data.startswith(b"GET"):
+                super().data_received(data)
+
+    broker = await asyncio.get_running_loop().create_server(lambda: Narrow(0, str.upper), "127.0.0.1", 0)
+    address = f"127.0.0.1:{broker.sockets[0].getsockname()[1]}"
+    with closing(broker):
+        async with aiohttp.ClientSession() as session, asyncio.timeout(4):
+            line = vault_line.VaultLine(session, lambda: [address], tuple, 60.0, Throttle())
+            line._ping_key = ping.Key("desk", "DESK")
+            upload = line.request("PUT", "/vault/x", bytes(100_000))
+            await first_of(upload, line.keep_watch(said.append), until(lambda: any(said)))

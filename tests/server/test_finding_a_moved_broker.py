@@ -81,3 +81,15 @@ def test_a_labs_token_outlives_a_move_if_the_broker_has_a_dns_name(brokers, tmp_
         socket, "getaddrinfo", lambda *asked: look_up(*names.get(asked[:2], asked[:2]), *asked[2:])
     )
     assert deployment.join_pool(tmp_path / "desk", token, "desk", host.settings).name == "desk"
+
+
+@pytest.mark.xfail(strict=True, raises=TidepoolError, reason="955: nothing answers at the token's addresses")
+def test_a_labs_token_outlives_a_move_if_the_broker_has_only_an_address(brokers, tmp_path, monkeypatch):
+    pool = brokers(1, 1)
+    host = pool.pool.nodes[-1]
+    with pool.client() as client:
+        token = JoinToken.decode(client.admin.add_join_token(host.grant))
+    move(pool)
+    retire_the_first(pool)
+    monkeypatch.setattr(deployment, "JOIN_PATIENCE_SECONDS", 0.0)
+    deployment.join_pool(tmp_path / "desk", token, "desk", host.settings)

@@ -6,6 +6,7 @@ from contextlib import suppress
 from math import inf
 
 import aiohttp
+import pytest
 
 from tests.server.test_forwarded_authority import ask
 from tests.server.test_ledger_contract import ledger_on, one_member
@@ -60,3 +61,13 @@ async def test_a_member_has_no_quota_and_anothers_alarm_is_seen_to_at_once(tmp_p
         async with asyncio.timeout(60):
             await first_of(upkeep.Upkeep(cluster, peers=None).run(), remove())
         assert await read_all(await ledger_on(cluster).take()) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="115: its folder has the authority's key")
+def test_a_revoked_broker_has_no_key_that_the_pool_still_trusts(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    with pool.client() as client:
+        client.admin.revoke_member("broker2")
+    current, revoked = (pool.folder(name).pool_keys() for name in ("broker1", "broker2"))
+    assert revoked.authority_key != current.authority_key

@@ -135,3 +135,12 @@ def test_what_the_first_took_alone_comes_back_though_the_second_gave_it_up_in_tu
     assert len(set(pool.acknowledged.values())) == len(pool.acknowledged)
     pool.pool.start("broker2")
     wait_for_every_job(pool)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="922: the first may only be cut off")
+def test_the_second_of_two_goes_on_alone(brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    pool.pool.kill("broker1")
+    with pool.client("broker2", patience=8) as client:
+        assert accepted(lambda: client.submit(JobSpec(("true",))))

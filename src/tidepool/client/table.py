@@ -182,7 +182,7 @@ def records(
     text: str, separator: str, path: Path | str, strict: bool = True
 ) -> Iterator[tuple[int, list[str]]]:
     """Those that are not blank, each with the line that it starts on. Only quotes keep outer spaces."""
-    lines, again = tee(io.StringIO(text, newline=None))
+    lines, again = tee(io.TextIOWrapper(io.BytesIO(text.encode()), "utf-8"))  # a quarter of a `StringIO`
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=strict)
     cell = re.compile(rf'(?: *("(?:[^"]|"")*+"))?[^{re.escape(separator)}]*.?', re.DOTALL)
     line = 1

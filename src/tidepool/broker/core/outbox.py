@@ -125,12 +125,11 @@ class Outbox:
         self._counters[counter] = self.last_issued(counter) + count
         self.put(Table.COUNTER.key(counter), self._counters[counter])
 
-    def skip_lost(self, counter: str, *, may_return: bool = False) -> None:
+    def skip_lost(self, counter: str) -> None:
         """Past the numbers that lost writes may have used, even if they skipped too."""
         before = self.last_issued(counter)
         self.skip(counter, LEAST_SKIP + int(self.stamp().mac, 16) % LEAST_SKIP)  # as random as the term
-        note = self.skipped.add if may_return else self.skipped.widen
-        for key, row in note(counter, before, self.last_issued(counter)).items():
+        for key, row in self.skipped.widen(counter, before, self.last_issued(counter)).items():
             self.put_encoded(key, row)
 
     def note_unvouched(self) -> None:
@@ -142,7 +141,7 @@ class Outbox:
         if self._is_unvouched:
             self._is_unvouched = False
             self.delete(Table.UNVOUCHED.key(ONLY))
-            self.skip_lost(counter, may_return=True)
+            self.skip_lost(counter)
 
     def withdraw(self, kind: Withdrawn, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
