@@ -26,7 +26,8 @@ from tidepool.broker.core import recover
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
 from tidepool.broker.core.recovery import NUMBERS_PER_ERA
-from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
+from tidepool.broker.core.schema import ONLY, Halt, SkippedNumbers, Snapshot, Table
+from tidepool.broker.core.storage import LOST_JOBS
 from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
 from tidepool.broker.ledger.interface import Record
@@ -262,4 +263,6 @@ def _with_skip(records: list[Record]) -> list[Record]:
     for counter in (SUBMISSION_COUNTER, WITHDRAWAL_COUNTER):
         last = ledger.row(Table.COUNTER, counter, int) or 0
         changes[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + skip)
+        if counter == SUBMISSION_COUNTER:
+            changes |= SkippedNumbers(ledger).add(LOST_JOBS, last, last + skip)
     return list((dict(records) | changes).items())

@@ -20,7 +20,7 @@ from tidepool.broker.core.schema import (
     Snapshot,
     Table,
 )
-from tidepool.broker.core.storage import UPLOAD_COUNTER
+from tidepool.broker.core.storage import LOST_JOBS, UPLOAD_COUNTER
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
@@ -80,4 +80,6 @@ def _last_batch(snapshot: Snapshot, floors: Floors, era: int) -> dict[str, bytes
         new = max(last, step) if counter == WITHDRAWAL_COUNTER else last + step
         batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(new)
         batch.update(skipped.widen(counter, last, new))
+        if counter == SUBMISSION_COUNTER:
+            batch.update(skipped.add(LOST_JOBS, last, new))
     return batch

@@ -26,6 +26,8 @@ from tidepool.model.units import format_size
 
 UPLOAD_COUNTER = "upload"
 HOUR_COUNTER = "hour"
+LOST_JOBS = "lost-job"  # among the skipped numbers, the ids that a restore or a recovery passed over
+KEEP_LOST_SECONDS = 24 * 3600.0  # of one leader's term, in case the wrong backup was restored
 SERIES_COUNTER = "series"  # of receipts. It changes when a disk is lost that may have been alone with files.
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
@@ -48,6 +50,7 @@ class Storage:
         self._accounts = accounts
         self._directory = directory
         self._clock = clock
+        self._keeps_lost_until = clock.now + KEEP_LOST_SECONDS
         self._pin_seconds = pin_seconds
         self._inputs: dict[tuple[UserName, Digest], Inputs] = {}
         self._input_bytes: Counter[UserName] = Counter()
@@ -90,7 +93,9 @@ class Storage:
 
     def may_return(self, job: JobId) -> bool:
         """Whether its copies are kept for a ledger that may have issued its id."""
-        return self._skipped.has(SUBMISSION_COUNTER, int(submission_of(job)))
+        number, is_early = int(submission_of(job)), self._clock.now < self._keeps_lost_until
+        was_given_up = self._skipped.has(SUBMISSION_COUNTER, number)
+        return was_given_up or (is_early and self._skipped.has(LOST_JOBS, number))
 
     def _is_own(self, counter: str, number: int) -> bool:
         """Files under a number that it skipped belong to a ledger which may yet come back."""
