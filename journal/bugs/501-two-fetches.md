@@ -18,3 +18,5 @@ lock.
 **Cost.** Two more `stat` calls for each file.
 
 **Test.** `tests/files/test_unpacking_beside_others.py`. The disk that ignores case is imitated there, and no real one was tried.
+
+**The window is closed** wherever the disk has hard links: without `--overwrite`, a file gets its name by `link`. Elsewhere, as on FAT, it remains.

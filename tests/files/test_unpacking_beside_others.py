@@ -76,7 +76,7 @@ def test_a_disk_that_ignores_case_costs_no_file(tmp_path, monkeypatch, overwrite
 
     packed = contents_of(write(tmp_path / "source", {"A.txt": b"upper", "a.txt": b"lower"}))
     blobs = {part.digest: packed.blob(part.digest) for part in packed.manifest.data}
-    for name in ("open", "stat", "rename"):  # few kernels that run these tests can mount such a disk
+    for name in ("open", "stat", "rename", "link"):  # few kernels here can mount such a disk
         monkeypatch.setattr(os, name, folding(getattr(os, name)))
     for _ in range(2):
         with pytest.raises(TidepoolError):
@@ -151,3 +151,12 @@ def test_a_fetch_of_a_few_files_syncs_those_and_their_folders_and_nobody_elses(t
     assert {
         str(tmp_path / each) for each in ("new/here/out/model", "new/here/out", "new/here", "new", "")
     } == set(synced)
+
+
+def test_a_file_that_appears_after_the_last_look_is_not_replaced(tmp_path, monkeypatch):
+    packed, here = contents_of(write(tmp_path / "source", {"a": b"ours"})), tmp_path / "here"
+    look = module._Names.require_free
+    monkeypatch.setattr(module._Names, "require_free", lambda *it: look(*it) or write(here, {"a": b"theirs"}))
+    with pytest.raises(TidepoolError, match="has just made"):
+        unpack(packed.bundle, packed.blob, here)
+    assert [each.read_bytes() for each in here.iterdir()] == [b"theirs"]

@@ -145,7 +145,7 @@ class Unpacking:
             if not self._link_to_first_name(parent, item):
                 self._create(parent, item, data)
             names.require_free(entry.path)
-            os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
+            names.give(parent, temporary, name, entry.path)
             names.note(entry.path)
         except BaseException:
             _remove(parent, temporary)
@@ -298,6 +298,18 @@ class _Names:
         if not self._overwrite:
             trouble = f"Another program has just made {shown(path)} in {self._root}."
             raise TidepoolError(Code.CONFLICT, f"{trouble} Try again, or use another directory.")
+
+    def give(self, parent: int, temporary: bytes, name: bytes, path: bytes) -> None:
+        """Unlike a rename, a link refuses a name that was taken an instant ago."""
+        if not self._overwrite:
+            try:
+                os.link(temporary, name, src_dir_fd=parent, dst_dir_fd=parent, follow_symlinks=False)
+            except OSError:  # or the disk has no hard links
+                self.require_free(path)
+            else:
+                os.unlink(temporary, dir_fd=parent)
+                return
+        os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
 
     def _status(self, path: bytes) -> os.stat_result | None:
         parent, name = self._cursor.beside(Place(self._root, path))
