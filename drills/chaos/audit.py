@@ -67,14 +67,8 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
 def can_capture(world: World, run: Run) -> bool:
     """A snapshot needs no safe point, and has the disk that is set aside for its memory."""
     if run.platform and world.layout.imitates_snapshots:
-        return not (run.machine.is_revoked or run.machine.trouble or outgrew_its_host(world, run))
+        return not (run.machine.is_revoked or run.machine.trouble)
     return bool(run.program.safe_every) and run.machine in with_room(world, run.job, run.program.size)
-
-
-def outgrew_its_host(world: World, run: Run) -> bool:
-    """Its snapshot would not fit beside its files if the host had nothing else. So it is owed a move."""
-    files = world.oracle.orders[run.ticket].record.needs.disk
-    return files + run.program.size >= run.machine.desktop.offer.total.disk
 
 
 def crossing(world: World) -> set[str]:

@@ -5,11 +5,8 @@ What is possible is read from the machines themselves, and not from anything tha
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from math import inf
-from typing import NamedTuple
 
 from drills.chaos import audit
-from drills.chaos.busy_links import left_for_first_save, left_for_restore, plans_in_force
 from drills.chaos.machine import Machine
 from drills.chaos.room import fits
 from drills.chaos.run import Run
@@ -24,12 +21,6 @@ from tidepool.policy.timetable import closes_in
 
 SOON_SECONDS = 130.0  # as `audit.STALL_SECONDS`
 BUSY_SHARE = 0.8
-LEAST_SHARE = 0.25  # or a stream of later copies could starve a job unseen
-
-
-class Duty(NamedTuple):
-    what: str
-    share: float = 1.0  # of the time that counts against the pool, since the links had it to give
 
 
 class Duties:
@@ -44,14 +35,11 @@ class Duties:
         now, leader = self._world.clock.now, self._world.leader
         owed = self._owed(leader) if leader and not leader.halted else ()
         before, passed, self._checked_at = self._waited, now - self._checked_at, now
-        self._waited = {
-            duty: before[duty] + passed * max(share, LEAST_SHARE) if duty in before else 0.0
-            for duty, share in owed
-        }
+        self._waited = {duty: before[duty] + passed if duty in before else 0.0 for duty in owed}
         for duty, waited in self._waited.items():
             require(waited < SOON_SECONDS, "duty", f"for {waited:.0f} s, {duty}")
 
-    def _owed(self, leader: BrokerCore) -> Iterator[Duty]:
+    def _owed(self, leader: BrokerCore) -> Iterator[str]:
         world = self._world
         active = [each for each in audit.records(world, self._users) if each.state not in FINAL_STATES]
         specs = {each.id: world.oracle.lineage.spec_of(each.id) for each in active}
@@ -86,13 +74,6 @@ class Duties:
             run = runs[record.id]
             if record in unplaced and not record.faults:
                 yield from self._unplaced(record, specs[record.id], run, idle, hosts)
-            if (
-                run
-                and run.is_executing
-                and run.lacks_disk_until == inf
-                and audit.outgrew_its_host(world, run)
-            ):
-                yield from self._outgrown(record, specs[record.id], run, idle)
             if record.saved:
                 yield from self._unrepaired(record, run, hosts)
             if (
@@ -101,8 +82,7 @@ class Duties:
                 and specs[record.id].checkpoint_every
                 and self._can_save(record, run, hosts)
             ):
-                what = f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
-                yield Duty(what, left_for_first_save(world, record))
+                yield f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
 
     def _live_run(self, record: JobRecord) -> Run | None:
         run = self._world.oracle.runs.get(record.runner.ticket) if record.runner else None
@@ -123,21 +103,9 @@ class Duties:
 
     def _unplaced(
         self, record: JobRecord, spec: JobSpec, run: Run | None, idle: list[Machine], hosts: list[Machine]
-    ) -> Iterator[Duty]:
+    ) -> Iterator[str]:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
-        yield from self._could_start(record, spec, run, idle)
-
-    def _outgrown(self, record: JobRecord, spec: JobSpec, run: Run, idle: list[Machine]) -> Iterator[Duty]:
-        larger = [
-            each for each in idle if each.desktop.offer.total.disk > record.needs.disk + run.program.size
-        ]
-        if not (record.faults or run.machine.declines):
-            yield from self._could_start(record, spec, run, larger)
-
-    def _could_start(
-        self, record: JobRecord, spec: JobSpec, run: Run | None, idle: list[Machine]
-    ) -> Iterator[Duty]:
         keepers, sending = self._keepers(record), self._busy_with_first_copies()
         for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
@@ -150,8 +118,7 @@ class Duties:
                 and (can_fetch or not record.saved)
             ):
                 what = f"{record.id} could have been {'moved' if run else 'started'} on {host.node}"
-                share = left_for_restore(self._world, record, keepers, host)
-                yield Duty(f"{what} after epoch {record.epoch}", share)
+                yield f"{what} after epoch {record.epoch}"
 
     def _busy_with_first_copies(self) -> set[str]:
         """A campus of fewer than three labs takes new jobs no faster than its uplink carries those."""
@@ -167,14 +134,14 @@ class Duties:
         budget = plans_in_force(self._world).uplink_budget
         return {each for each, rate in rates.items() if labs[each] < 3 and rate >= BUSY_SHARE * budget(each)}
 
-    def _unrepaired(self, record: JobRecord, run: Run | None, hosts: list[Machine]) -> Iterator[Duty]:
+    def _unrepaired(self, record: JobRecord, run: Run | None, hosts: list[Machine]) -> Iterator[str]:
         assert record.saved is not None
         keepers = self._keepers(record)
         labs = {each.desktop.lab for each in keepers if not (run and each is run.machine)}
         if keepers and len(labs) < 2 <= len(
             labs | self._labs_with_room(record, record.saved.size, run, hosts)
         ):
-            yield Duty(f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired")
+            yield f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired"
 
     def _can_save(self, record: JobRecord, run: Run, hosts: list[Machine]) -> bool:
         labs = self._labs_with_room(record, run.program.size, run, hosts)
@@ -213,3 +180,23 @@ def _suits(world: World, host: Machine, record: JobRecord, spec: JobSpec) -> boo
 
 def _is_in_use(host: Machine) -> bool:
     return host.agent is not None and bool(host.agent.workers)
+
+
+def plans_in_force(world: World) -> Plans:
+    """A fault may have changed the budgets for good."""
+    assert world.leader is not None
+    return Plans(world.leader.members.plans())
+
+
+def could_have_ended(world: World, users: Users) -> Iterator[str]:
+    """The jobs that are not over, but for those that no host could take, and those that await such."""
+    hosts = [
+        each
+        for each in world.machines.values()
+        if each.is_dialable and not (each.is_revoked or each.trouble or each.fails_restores)
+    ]
+    for record in audit.records(world, users):
+        if record.state not in FINAL_STATES and not world.oracle.lineage.awaited_by(record.id):
+            spec = world.oracle.lineage.spec_of(record.id)
+            if any(could_take(world, each, record, spec) for each in hosts):
+                yield f"{record.id} is {record.state}: {record.reason}"

@@ -30,6 +30,7 @@ class Network:
         self.blocked: Counter[tuple[str, str]] = Counter()
         self.unpowered: set[str] = set()
         self.slow: dict[str, float] = {}  # the longest delay of a node's messages
+        self.held_until: dict[tuple[str, str], float] = {}  # by sender and receiver
         self.ends: dict[End, None] = {}
 
     def passes(self, sender: str, receiver: str) -> bool:
@@ -115,6 +116,9 @@ class End:
         if not network.passes(here, peer.process.node):
             if self.is_open or network.random.random() < 0.98:  # the kernel gives a closed socket up
                 network.clock.after(RETRANSMIT_SECONDS, self._deliver)
+            return
+        if network.held_until.get((here, peer.process.node), 0.0) > network.clock.now:
+            network.clock.after(RETRANSMIT_SECONDS, self._deliver)
             return
         if not peer.process.alive:
             self.process.run(self._shut)

@@ -19,7 +19,7 @@ from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
 from tidepool.broker.core.schema import Kept
-from tidepool.model.fleet import HostState, fixed_disk
+from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
@@ -470,20 +470,10 @@ class Oracle:
         elif self.hosts_are_sound and run.is_executing and new.reason_code != Cause.OVER_QUOTA:
             asked = submission_of(job) in self.stopped_by_owner
             require(
-                (asked and not new.runner) or self._needed_more_disk(run, new),
+                asked and not new.runner,
                 "rule 13",
                 f"{job} was healthy, and was taken from its host",
             )
-
-    def _needed_more_disk(self, run: Run, new: JobRecord) -> bool:
-        """Its snapshots have long found no room on too small a host, and its next host lends more."""
-        now, lent = self._world.clock.now, run.machine.desktop.offer.total.disk
-        if new.runner is None or run.lacks_disk_until < now - FAR_NOTICE_SECONDS:
-            return False
-        is_small = lent < new.needs.disk + new.needs.memory + fixed_disk(self.lineage.spec_of(new.id))
-        has_waited = now >= run.lacks_disk_since + self._world.layout.tuning.stay_seconds
-        lends_more = self.runs[new.runner.ticket].machine.desktop.offer.total.disk > lent
-        return is_small and has_waited and lends_more
 
     def _is_its_fault(self, run: Run) -> bool:
         if run.fate is None or run.fate == Outcome(Cause.EXITED, 0):

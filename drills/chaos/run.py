@@ -27,5 +27,4 @@ class Run:
     platform: Platform | None = None  # its host's at its start, if it is saved as snapshots
     met_a_broken_host: bool = False
     captured_ahead: bool = False  # of its turn, for its time limit
-    lacks_disk_since: float = inf  # when its snapshots last began to find no room
     lacks_disk_until: float = -inf  # for its snapshots. It is infinite from a failure until the next success.

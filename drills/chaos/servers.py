@@ -25,6 +25,7 @@ class Servers(Stage):
     def __init__(self, layout: Layout, seed: int, trace: Callable[[str], None] | None) -> None:
         super().__init__(layout, seed, trace)
         self.on_change: Callable[[Change], object] = lambda change: None
+        self.on_message: Callable[[str, str, object], object] = lambda sender, receiver, item: None
         self.oracle = Oracle(self)
         self._found_pool()
         self.brokers = {name: Broker(self, name) for name in self._broker_names}
@@ -67,6 +68,7 @@ class Servers(Stage):
             self.log(sender, "->", receiver, item)
             self.traffic.overhear(sender, receiver, item)
             self.oracle.overhear(receiver, item)
+            self.on_message(sender, receiver, item)
             if isinstance(item, Change):
                 self.on_change(item)
 

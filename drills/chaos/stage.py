@@ -31,6 +31,7 @@ class Stage(ABC):
         self.wall_errors: dict[str, float] = {}
         self.repeat_share = 0.0  # of the orders and reports about jobs
         self.jobs_linger = True
+        self.extra_prepare_seconds = 0.0
         self.copies_share_rot = False  # as a store's do, whose versions share blocks
         self.may_overrun = False  # a controller's bound on its rounds for one event
         self.may_err = False

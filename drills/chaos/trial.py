@@ -11,8 +11,9 @@ from msgspec.structs import force_setattr
 from drills.chaos import audit, rollback
 from drills.chaos.crowd import WATCHED_SECONDS, Crowd, demanding_spec, with_late_closings
 from drills.chaos.damage import Damage, with_a_large_lab
-from drills.chaos.duties import SOON_SECONDS, Duties
+from drills.chaos.duties import SOON_SECONDS, Duties, could_have_ended
 from drills.chaos.faults import Faults
+from drills.chaos.ill_timed import hold_up_surplus_orders, stop_a_job_at_a_bad_time
 from drills.chaos.layout import random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
 from drills.chaos.planned_stops import plan_stops
@@ -59,6 +60,7 @@ def run_seed(
     only_snapshots: bool = False,
     dear_writes: bool = False,
     restricted: bool = False,
+    ill_timed: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -99,6 +101,7 @@ def run_seed(
                 old_ledger=seed % 10 == 9 and not (damage or crowd),
                 networks=networks,
                 restricted=restricted,
+                ill_timed=ill_timed,
             )
     except Broken as broken:
         promise, how = broken.promise, str(broken)
@@ -116,6 +119,7 @@ def _run(
     old_ledger: bool,
     networks: bool,
     restricted: bool,
+    ill_timed: bool,
 ) -> None:
     if mix is Crowd:
         users.new_spec = demanding_spec
@@ -126,6 +130,8 @@ def _run(
     kinds += network_faults(world, faults, random) if networks else []
     of_snapshots = SnapshotFaults(world, faults, random) if world.layout.imitates_snapshots else None
     kinds += of_snapshots.kinds if of_snapshots else []
+    if ill_timed:
+        hold_up_surplus_orders(world, faults, random)
     users.begin(FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)
     if old_ledger:
@@ -159,13 +165,16 @@ def _run(
         faults.end_that_drain()
     if of_snapshots:
         world.run_until(duties.check, SOON_SECONDS + 10, step=2.0)  # with only the hosts that it has
+    world.jobs_linger, end = False, world.clock.now + FINISH_SECONDS
+    world.clients.spawn(users.see_jobs_through)
+    world.clients.spawn(audit.watch_for_stalls, world, users)
+    # Nobody steps in while the pool's own hosts could finish anything.
+    expect_none("progress", lambda: could_have_ended(world, users), FINISH_SECONDS)
+    if of_snapshots:
         world.clients.spawn(of_snapshots.add_missing_hosts, users)
     if restricted:
         world.clients.spawn(cancel_homeless, world, users)
-    world.jobs_linger = False
-    world.clients.spawn(users.see_jobs_through)
-    world.clients.spawn(audit.watch_for_stalls, world, users)
-    expect_none("progress", lambda: audit.unfinished(world, users), FINISH_SECONDS)
+    expect_none("progress", lambda: audit.unfinished(world, users), end - world.clock.now)
     if old_ledger:
         return
     users.check_the_ledger_has_their_jobs()
@@ -178,6 +187,9 @@ def _run(
         world.note("something was left until the next resync", next(audit.leaks(world)))
     expect_none("leak", lambda: audit.leaks(world), 2 * RESYNC_SECONDS)
     require(any(_is_quiet(world) for _ in range(6)), "spin", "an idle pool does not fall quiet")
+    if ill_timed:
+        world.oracle.hosts_are_sound = False
+        stop_a_job_at_a_bad_time(world, random)
 
 
 def _is_quiet(world: World) -> bool:

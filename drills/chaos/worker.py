@@ -141,7 +141,7 @@ class Worker:
 
     async def _prepare(self) -> None:
         agent, run = self._agent, self.run
-        await sleep(self._world.random.choice(PREPARE_SECONDS))
+        await sleep(self._world.random.choice(PREPARE_SECONDS) + self._world.extra_prepare_seconds)
         if agent.machine.trouble is Cause.HOST_FAULT:
             run.met_a_broken_host = True
             return self._fail(Cause.HOST_FAULT, "its host is broken")
@@ -209,8 +209,6 @@ class Worker:
             return agent.tell(events.CaptureFailed(*self._names, "It holds a device.", True, PAUSE_SECONDS))
         has_room = self._has_room_to_capture()
         if self._order.spec.snapshots:
-            if not has_room and run.lacks_disk_until < inf:
-                run.lacks_disk_since = self._world.clock.now
             run.lacks_disk_until = min(run.lacks_disk_until, self._world.clock.now) if has_room else inf
         if not has_room:
             return agent.tell(events.CaptureFailed(*self._names, f"It does not fit in the disk {LENT_ROOM}"))
@@ -240,7 +238,7 @@ class Worker:
     def _has_room_to_capture(self) -> bool:
         """As on a host with no memory to spare, since that is when its disk matters."""
         agent, size = self._agent, self.run.program.size
-        set_aside = agent.core.spare_disk[0] if self._answers_at_once and not agent.disk.is_full else 0
+        set_aside = agent.core.spare_disk[0] if self._order.spec.snapshots and not agent.disk.is_full else 0
         return size < set_aside or agent.has_room_for(self.run.job, size)
 
     async def _seal(self, proposal: Proposal, state: State) -> None:

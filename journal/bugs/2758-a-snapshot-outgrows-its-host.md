@@ -20,3 +20,6 @@ The simulation now demands that move wherever a large enough host is idle, and a
 **Cost.** Up to an hour of work is done again. A job with more at risk stays, unsaved, as it does if no host is larger.
 
 **Tests.** `tests/site/test_site_room.py` and `tests/site/test_site_second_choices.py`.
+
+**The job's unused `disk`.** Once a snapshot has found no room, the next may use the part of the job's `disk` that its files leave, so nothing is redone. The simulation now demands that save, and no longer excuses or accepts a move.
+What is left is a snapshot that exceeds even that. See `tests/site/test_site_last_chances.py`.

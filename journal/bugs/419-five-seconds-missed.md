@@ -21,3 +21,6 @@ In the fault simulation, every message was then made late at random, on six seed
 **Why it is open.** Shorter timers would depose healthy leaders on those same machines. What is left is to make a save cheaper. The stalls of 10 to 17 s were not seen again, and `promises-frozen` passed unchanged at df33c24, on 32 cores with a load of 30.
 
 **Test.** An expected failure in `tests/site/test_site_open_bugs.py`, with late messages in place of busy cores.
+
+**A cheaper save would not be enough.** In that test's pool, every message to or from a host was made instant, which is the most that a cheaper save could gain. Over 12 deaths of the leader each, saves resumed after 3.5 to 6.4 s, and 4 missed the five seconds.
+Unchanged, it was 3.6 to 9.6 s, and 10 missed. The rest is noticing the death, the election and the controllers' return. Only a save that came over 0.7 s after the death was counted.

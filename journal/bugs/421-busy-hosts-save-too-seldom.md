@@ -20,3 +20,6 @@ The memory beyond what was lent, the 1,961 GB a day and the campus of 7,000 host
 With that budget lifted it is 927 s, the interval that loses least. So the CPU no longer decides it. A `checkpoint_every` is kept in either case.
 
 **Tests.** In `tests/site/test_site_planned_stops.py`, and an expected failure in `tests/site/test_site_open_bugs.py`.
+
+**A cap that outranks the budget** was built too, and not kept. That test's job was then saved every 800 s in place of 2,110, which is 211 GiB a day on each holder in place of 80.
+With no memory, each protected state must reach some disk. Even one copy every 15 minutes is 188 GiB a day, and the job's two peers allow 160 together. So no plan keeps both the quarter of an hour and the budget there.

@@ -13,12 +13,12 @@ from tidepool.model import site_messages as site
 from tidepool.model.reasons import Reason
 
 
-def restore(pool, backup, *listed, **more):
+def restore(pool, backup, *listed, lacks_list=False, **more):
     stamp, pool.ledger = pool.core.stamp(), dict(_recovered(backup, [], 0))
     for campus in ("north", "south"):
         pool.restart()
         saves = listed if campus == "north" else ()
-        hello = replace(hello_of(campus, stamp, []), saves=saves, **more)
+        hello = replace(hello_of(campus, stamp, []), saves=saves, lacks_list=lacks_list, **more)
         pool.core.sites.connect(f"{campus}-site", hello)
         pool.flush()
     pool.core.trust.hear_administrator(stamp, 0)
@@ -53,6 +53,13 @@ def test_a_restarted_controllers_list_counts_against_the_saves_that_it_would_hav
     for campus, hosts in HOSTS.items():
         pool.report(campus, *hosts)
     assert (pool.record(job).state == "held") == pool.status(job).may_lack_end == (not is_list_older)
+
+
+def test_a_restarted_controller_of_0_5_0_may_have_lost_its_list_and_so_ends_no_job():
+    pool = Pool()
+    save(pool, job := pool.running())
+    restore(pool, list(pool.ledger.items()), was_away=True, lacks_list=None)
+    assert not pool.record(job).has_lost_end
 
 
 def test_a_job_that_its_controller_still_has_goes_on():

@@ -7,8 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.busy_links import plans_in_force
-from drills.chaos.duties import SOON_SECONDS, Duties
+from drills.chaos.duties import SOON_SECONDS, Duties, plans_in_force
 from drills.chaos.layout import MIB, PLATFORM, Engine, grid
 from drills.chaos.snapshots import SnapshotFaults
 from drills.chaos.users import Users
@@ -22,7 +21,6 @@ from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause
 from tidepool.model.views import RerunRequest
-from tidepool.site.links.transfers import Transfers
 
 
 def seconds_until(pool, jobs, is_done):
@@ -60,16 +58,9 @@ def first_saves_queue_for_a_relay(before=lambda: None):
 
 
 @pytest.mark.parametrize("story", [restores_queue_for_an_uplink, first_saves_queue_for_a_relay])
-def test_a_full_link_excuses_a_wait_and_one_that_is_hardly_used_does_not(monkeypatch, story):
-    assert story() > SOON_SECONDS + 10
-    with pytest.raises(Broken, match="could have been"):
-        story(lambda: monkeypatch.setattr(Transfers, "_ceiling", lambda *_: MIB / 8))
-
-
-def test_a_full_link_excuses_no_endless_wait(monkeypatch):
-    monkeypatch.setattr("drills.chaos.duties.left_for_restore", lambda *_: 0.0)
-    with pytest.raises(Broken, match="could have been started"):
-        restores_queue_for_an_uplink(lambda: monkeypatch.setattr(Transfers, "_ceiling", lambda *_: MIB / 8))
+def test_a_full_link_excuses_no_wait(story):
+    with pytest.raises(Broken, match=f"for {SOON_SECONDS:.0f} s"):
+        story()
 
 
 def resumed(pool, job):

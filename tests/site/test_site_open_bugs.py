@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.layout import MIB, Desktop, grid
+from drills.chaos.layout import MIB, PLATFORM, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_platforms import OTHER, labs, saved_in
 
 
 def open_bug(reason):
@@ -50,3 +51,12 @@ def test_a_job_that_outgrew_its_host_long_ago_is_saved_too():
     for machine in roomy:
         machine.lend(True)
     pool.until_saved(job, 600)
+
+
+@open_bug("bug 6404: a snapshot is of no use once no host of its platform is left")
+def test_a_job_whose_cpu_class_has_vanished_still_ends():
+    pool = Pool(labs(PLATFORM, OTHER, OTHER))
+    job = saved_in(pool, "north-a")
+    (runner := pool.runner(job)).power_off()
+    pool.call(lambda core: core.members.revoke(runner.node))
+    pool.finish(job)

@@ -9,6 +9,7 @@ from drills.chaos.program import Program, digest_of
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_waits import upload
 from tidepool.host.core import events
+from tidepool.host.core.events import DiskUsed
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import Ask, News
 from tidepool.model.job import Cause, Outcome, Proposal
@@ -137,6 +138,8 @@ def test_a_restored_job_gets_back_the_disk_that_its_hosts_own_copy_took():
         machine.start()
     pool.until_saved(job)
     number, program = pool.status(job).saved_checkpoint, pool.starts(job)[-1].program
+    for machine in small:
+        machine.declines = True  # or a newer save would outlive that copy
     large.kill()
     pool.until(lambda: pool.status(job).epoch > 1 and pool.status(job).state == "running")
     pool.starts(job)[-1].program = replace(program, safe_every=0)
@@ -297,6 +300,7 @@ def test_a_copy_leaves_a_host_where_it_takes_the_room_for_a_snapshot(whose):
     else:
         job = pool.submit(program)
     pool.until(lambda: any(run.machine is small for run in pool.starts(job)))
+    small.agent.tell(DiskUsed(job, pool.starts(job)[-1].ticket, SLOT.disk))  # or it would borrow that
     grown(pool, job, 60)
     pool.run(60)
     assert pool.status(job).reason_code == "capture_failed"

@@ -103,7 +103,7 @@ def test_the_simulation_objects_if_such_a_job_stays_on_its_small_host(monkeypatc
     monkeypatch.setattr(Pool, "until_saved", watch)
     test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same()
     monkeypatch.setattr("tidepool.site.reconcile.running.move_from_small_host", lambda *_: None)
-    with pytest.raises(Broken, match="could have been moved"):
+    with pytest.raises(Broken, match="could have been saved"):
         test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same()
 
 

@@ -53,6 +53,7 @@ class Claim(Message, frozen=True):
 class SetHolders(Message, frozen=True):
     checkpoint: Checkpoint
     holders: tuple[HostName, ...]
+    others: tuple[HostName, ...] = ()  # they have it too, and are kept in mind as former holders are
 
 
 class Note(Message, frozen=True):
@@ -239,7 +240,7 @@ class SiteHello(Message, frozen=True):
     has_relay: bool = False
     inside: Address | None = None  # see `Member`
     is_forwarded: bool = False  # its address is a NAT's
-    lacks_list: bool = False  # `saves` is from a file that was missing or damaged
+    lacks_list: bool | None = None  # `saves` is from a missing or damaged file. 0.5.0 never says.
     listed_until: float = 0.0  # the latest `Saved.at` that it has ever listed, so `saves` is no older
 
 

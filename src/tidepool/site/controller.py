@@ -156,6 +156,7 @@ class ControllerCore:
             is_new=not self._sessions,
             saves=self.known_saves(self.records().values()),
             was_away=self._was_away,
+            lacks_list=False,
         )
 
     def broker_lost(self, now: float) -> None:

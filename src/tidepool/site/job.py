@@ -104,6 +104,7 @@ class Run:
         self.outgrew: Checkpoint | None = None  # it was stopped for the disk that this copy took of its own
         self.short_of_disk_since = inf
         self.cramped_since = inf  # its runner has had no room for a snapshot
+        self.cramped_captures = 0  # that its runner had counted before a larger host had a slot
         self.least_disk = 0  # of the move that it waits for
         self.clearing: dict[Host, float] = {}  # hosts from which copies are to leave for it, and since when
         self.needs_all_its_disk = False  # it was stopped for a part that something else had taken

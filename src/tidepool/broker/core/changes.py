@@ -264,7 +264,8 @@ class Changes:
         if change.checkpoint != record.checkpoint:
             raise RefusedError("that is not the saved checkpoint")
         self._holders(change.holders)
-        former = transitions.former_holders(record, (h for h in record.holders if h not in change.holders))
+        had_it = (*record.holders, *(self._host(name).name for name in change.others))
+        former = transitions.former_holders(record, (h for h in had_it if h not in change.holders))
         new = replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
         if record.waits_for_a_copy:  # one has turned up
             return replace(new, state=transitions.waiting_state(record), reason="", reason_code="")

@@ -235,7 +235,8 @@ class LedgerTrust:
             doubt = replace(doubt, away=tuple(sorted({*doubt.away, name})))
         if doubt.review:
             review = _reviewed(doubt.review, name, stamp, has_all, hello)
-            if name not in doubt.review.heard and (hello.lacks_list or not self._saw_the_end(review, stamp)):
+            lacks_list = hello.was_away if hello.lacks_list is None else hello.lacks_list
+            if name not in doubt.review.heard and (lacks_list or not self._saw_the_end(review, stamp)):
                 review = replace(review, lacks_saves=True, lacks_lists=True)
             elif name not in doubt.review.heard and hello.was_away:
                 review = replace(review, lacks_saves=True)

@@ -35,6 +35,7 @@ from tidepool.model.job import (
     Proposal,
     ResourceUse,
 )
+from tidepool.model.reasons import LENT_ROOM
 from tidepool.policy.freshness import RECENT_SECONDS, Freshness
 
 SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also saved as a checkpoint
@@ -103,6 +104,7 @@ class Instance:
         self._next_proposal: Proposal | None = None  # the last before a time limit, until it is its turn
         self.draft: Proposal | None = None
         self.trouble = ""
+        self.cramped_captures = 0  # snapshots that found no room
         self._is_declined = False
         self.is_restoring = False
         self.uploading = 0
@@ -161,7 +163,8 @@ class Instance:
     @property
     def overflow_bytes(self) -> int:
         """What its captures may take of its `disk`, if its directory is in memory."""
-        return max(self.needs.disk - self.unused_disk - self.used_disk, 0) if self.memory_room else 0
+        may_borrow = self.memory_room or self.cramped_captures
+        return max(self.needs.disk - self.unused_disk - self.used_disk, 0) if may_borrow else 0
 
     @property
     def memory_bytes(self) -> int:
@@ -199,6 +202,7 @@ class Instance:
             uploading=self.uploading,
             is_declined=self._is_declined,
             is_restoring=self.is_restoring,
+            cramped_captures=self.cramped_captures,
             stopped_seconds=max(now - self._stopped_at, 0.0),
         )
 
@@ -322,6 +326,7 @@ class Instance:
         self._capturing = self._has_tried_to_move = False
         self._owes_capture = True
         self.trouble, self._is_declined = failure.reason, failure.is_declined
+        self.cramped_captures += self.spec.snapshots and failure.reason.endswith(LENT_ROOM)
         self._retry_seconds = self._next_gap(failure.pause)
         self._capture_after = now + self._retry_seconds
         if self._doubted_until is not None:

@@ -101,7 +101,8 @@ class Share:
             assert self.record is not None
             self._free_draft(instance, self.record)
             instance.advance(self.record, now)
-            state = (instance.ticket, instance.phase, instance.epoch, instance.offered, instance.trouble)
+            trouble = instance.trouble, instance.cramped_captures
+            state = (instance.ticket, instance.phase, instance.epoch, instance.offered, trouble)
         if state != self._reported_instance:
             self._reported_instance = state
             self.must_report = True

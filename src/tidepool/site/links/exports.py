@@ -1,13 +1,13 @@
 """Has one host that holds a job's saved checkpoint upload it to the vault, if the record wants that."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 
 from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import Export, ExportEnded
 from tidepool.model.job import Checkpoint, WantedExport
-from tidepool.model.site_messages import Exported, Invite
+from tidepool.model.site_messages import Exported, Invite, SetHolders
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -32,6 +32,7 @@ class _Effort:
     upload: _Upload | None = None
     ended: ExportEnded | None = None  # until the ledger has it
     failures: int = 0
+    named: set[Host] = field(default_factory=set)  # to the ledger, as having a copy
     rest_until: float = -inf
 
 
@@ -85,6 +86,8 @@ class Exports:
                 self._say(job, Exported(ended.origin, ended.trouble, ended.for_good))
                 return
         effort.ended = None
+        if self._names_other_copies(job, effort, checkpoint):
+            return
         if effort.upload:
             self._order(job, effort.upload, wanted)
         elif state.clock.now < effort.rest_until:
@@ -93,6 +96,17 @@ class Exports:
             self._say(job, Exported())  # so that the next outcome is news
         else:
             self._begin(job, effort, wanted, checkpoint)
+
+    def _names_other_copies(self, job: Job, effort: _Effort, checkpoint: Checkpoint) -> bool:
+        """Or the next controller would give an ended job's checkpoint up while its replica is off."""
+        state, record = self._state, job.record
+        present = state.present.get(job.id, ()) if record.holders and not record.runner else ()
+        known = {*state.named(record.possible_holders), *effort.named}
+        others = [h for h in present if h.has_copy(job.id, checkpoint) and not (h.is_revoked or h in known)]
+        if others:
+            effort.named.update(others)
+            state.change(job, SetHolders(checkpoint, record.holders, tuple(host.name for host in others)))
+        return bool(others)
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
         able = [host for host in self._state.holders(job, checkpoint) if job.could_export(host)]

@@ -82,7 +82,12 @@ class Holders:
         for index, host in enumerate(kept):
             if self._state.speeds.holds_up(job, host, runner) and not job.is_prepared_on(host):
                 others = kept[:index] + kept[index + 1 :]
-                kept[index] = self._placement.holder(job, runner, others, better_than=Place.CLOSING) or host
+                quicker = self._placement.holder(job, runner, others, better_than=Place.CLOSING)
+                kept[index] = self._unless_full(job, quicker) or host
+
+    def _unless_full(self, job: Job, host: Host | None) -> Host | None:
+        """A copy that is under way is not given up for a host that has just had no room for it."""
+        return None if host and self._state.health.was_full(job, host) else host
 
     def _improve(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """Swap one holder for a better. It keeps the saved copy meanwhile, so this is done between saves."""
@@ -151,11 +156,12 @@ class Holders:
             ):
                 state.clock.again_in(state.tuning.retry_seconds)
                 near = self._placement.holder(job, runner, others, better_than=Place.REMOTE)
-                kept[index] = near if near and not state.health.was_full(job, near) else host
+                kept[index] = self._unless_full(job, near) or host
             if kept[index] is host and not (shipment.rate or host.has_base(job.id)):
                 queue = shipment.bottleneck.backlog_seconds if shipment.bottleneck else 0.0
                 state.clock.again_in(max(state.tuning.retry_seconds, queue / LOOKS_IN_A_QUEUE))
-                kept[index] = self._placement.holder_sooner(job, runner, others, host) or host
+                sooner = self._placement.holder_sooner(job, runner, others, host)
+                kept[index] = self._unless_full(job, sooner) or host
 
     def _bring_home(self, job: Job, runner: Host | None, kept: list[Host]) -> None:
         """A remote holder that was chosen before our labs were back may have lost its controller too."""

@@ -83,14 +83,17 @@ def move_from_small_host(job: Job, runner: Host, instance: InstanceReport, state
         run.cramped_since = inf
         return None
     run.cramped_since = min(run.cramped_since, clock.now)
+    if not (run.berth or run.candidate):
+        run.cramped_captures = instance.cramped_captures
     if not clock.reached(run.cramped_since + state.tuning.stay_seconds):
         return None  # copies may yet make way
     if clock.reached(job.unprotected_since + MOST_REDONE_SECONDS) and not run.candidate:
         return None
     why = "its host had no room for its snapshots"
-    return Move(
-        why, run.cramped_since, state.tuning.drain_patience_seconds, is_forced=True, least_disk=enough
-    )
+    # It may have shrunk since the last try, so no work is given up before another has failed.
+    is_sure = instance.cramped_captures > run.cramped_captures or not instance.cramped_captures
+    patience = state.tuning.drain_patience_seconds
+    return Move(why, run.cramped_since, patience, is_forced=is_sure, least_disk=enough)
 
 
 def last_save_due(job: Job, runner: Host, state: CampusState) -> float | None:

@@ -116,6 +116,8 @@ class Restoring:
         state.clock.reached(state.health.retry_at(job))
         stay = tuning.recheck_seconds if has_failed else tuning.hand_back_seconds
         if not job.is_restore and state.health.retry_at(job) == inf and self._queue.makes_room_for(job):
+            if state.clock.reached(since + tuning.stay_seconds):
+                job.run.reserved = ()  # the broker never says when it lets those hosts go
             state.note(job, JobState.QUEUED, *reasons.making_room(state))
         elif not job.is_restore and state.clock.reached(since + stay):
             state.change(job, HandBack())

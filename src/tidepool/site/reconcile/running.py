@@ -92,7 +92,7 @@ class Running:
         if is_at_work and not is_stopping:
             move = move_from_small_host(job, runner, instance, state) or move
         move = move_from_cut_off(job, runner, has_ended, state) or move
-        if move and move.is_forced:
+        if move and (move.is_forced or move.least_disk):
             job.run.platform = None  # no further snapshot is awaited, so only the saved one binds it
         if has_ended and not move:
             self._restoring.enter(job, RunPhase.FINISHING)
