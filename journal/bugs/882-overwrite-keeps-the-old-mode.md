@@ -9,7 +9,7 @@ State: fixed.
 **Fix.** When told to overwrite, another mode counts too. The file is replaced and not changed, so a hard link to it from elsewhere keeps its mode. Without `--overwrite` it is kept as before, or
 a fetch could not be repeated on a disk that keeps no modes. A directory that is there keeps its own.
 
-**Links into `/data`.** A declared result that was such a link succeeded, and dangled after `fetch`. The host now packs its target (`tests/cli/test_workflows.py`). Doing that for every link would bring home all the data behind the common `ln -s /data/ref ref`, so a folder must be named without a glob. The copy counts towards the quota. It is still open for a VM, whose drives the host never opens.
+**Links into `/data`.** A declared result that was such a link succeeded, and dangled after `fetch`. The host now packs its target (`tests/cli/test_workflows.py`). Doing that for every link would bring home all the data behind the common `ln -s /data/ref ref`, so it must be named without a glob. We first spared only folders, and `*.fa` then charged each job of an array for the whole reference. The copy counts towards the quota. It is still open for a VM, whose drives the host never opens.
 
 **Cost.** On a disk that keeps no modes, `--overwrite` writes such files again.
 

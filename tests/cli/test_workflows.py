@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.files.test_bundles import write
 from tidepool.client import JobSpec
 
@@ -104,11 +106,17 @@ def test_one_rerun_of_a_cancelled_sweep_lets_its_children_go_on(run, submit, cli
     run("wait", child)
 
 
-def test_a_declared_result_that_is_a_link_into_the_data_has_its_content(run, submit, tmp_path):
+BY_A_GLOB = pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="882: it stays a bare link")
+
+
+@pytest.mark.parametrize("name", ["best.txt", pytest.param("b*.txt", marks=BY_A_GLOB)])
+def test_a_declared_result_that_is_a_link_into_the_data_has_its_content(run, submit, tmp_path, name):
     (tmp_path / "ref" / "set").mkdir(parents=True)
     (tmp_path / "ref" / "set" / "a").write_text("best")
     script = "ln -s /data/ref/set/a best.txt; ln -s /data/ref/set chosen; ln -s /data/ref all.txt"
-    job = submit("--data", "ref", "--results", "*.txt", "--results", "chosen", "--", "sh", "-c", script)
+    job = submit(
+        "--data", "ref", *(f"--results={each}" for each in (name, "a*", "chosen")), "--", "sh", "-c", script
+    )
     run("wait", job), run("fetch", job, "got")
     assert (tmp_path / "got/best.txt").read_text() == (tmp_path / "got/chosen/a").read_text() == "best"
     assert (tmp_path / "got/all.txt").is_symlink()

@@ -66,17 +66,15 @@ def _linked_to(
     patterns: Sequence[str],
     place_of: Callable[[bytes], Place | None],
 ) -> Iterator[tuple[bytes, Found]]:
-    """What stands for declared links that would dangle. A glob may match one to a folder by chance."""
+    """What stands for declared links that would dangle. A glob may match one to all the data by chance."""
     matcher = Matcher(links, everything if patterns and any(map(is_link, everything.values())) else {})
-    for pattern in patterns:
+    for pattern in (each for each in patterns if literal(each) == each):
         for path in filter(links.is_link, matcher.match(pattern).named - {b""}):
             if (outside := links.way_from(path).outside) and (place := place_of(outside)):
                 with tree.reading(place):
                     status = (top := place.root / os.fsdecode(place.path)).lstat()
-                if stat.S_ISREG(status.st_mode):
-                    yield path, Found(place, status)
-                elif stat.S_ISDIR(status.st_mode) and literal(pattern) == pattern:
-                    yield path, Found(place, status)
+                yield path, Found(place, status)
+                if stat.S_ISDIR(status.st_mode):
                     yield from ((path + b"/" + each.place.path, each) for each in tree.walk(cursor, top))
 
 
