@@ -3,6 +3,8 @@ import gc
 import os
 import subprocess
 import sys
+import tempfile
+from pathlib import Path
 
 import pytest
 import uvloop
@@ -29,6 +31,13 @@ def pytest_collection_modifyitems(items):
 
 def pytest_collection_finish():
     gc.freeze()  # or each full collection would stop some test for 0.2 s
+
+
+@pytest.fixture
+def memory_path():
+    """For tests that a busy disk could fail. It holds a job, or a file that is rewritten, for seconds."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
 
 
 @pytest.fixture

@@ -1,13 +1,43 @@
 # 4702: tests and checkers were loosened
 
-State: open. Found by independent review of 0.5.0.
+State: partly fixed. Found by independent review of 0.5.0. Each entry was read, and where it could be its old form was run, by someone who had not written it.
 
-The expected failures of 116, 201, 311 and 315 are back, and the simulation demands the move that it had excused for 2758.
+| Entry | Verdict |
+|---|---|
+| P1: a copy that made way | **Sound.** Rule 5 lets it go. A status must first show two others in two labs, which then answer for the save. |
+| P1: a holder that came by a repair | **Sound by reading.** It needs the save on the disk of the holder that was replaced, while that is still down. Fifteen real records with 28,722 claims pass without either excuse, so this one has still met only forged records. |
+| Fault tests pinned to `files` | **Twinned.** 32 live cases marked `both_ways` run under snapshots too, and so does the checkpoint that no host could restore. They found no fault. `drills.run --snapshots` does the same for drills. |
+| Dying relays, slow hosts | **Put back:** the hour, the power-off and the 50 broken transfers. They pass. |
+| A holder that refuses a draft's base | **Put back.** A newer save must follow, once one is due. |
+| `test_check`'s 60 s | **Put back** to 24, with its files in memory. |
+| MPICH over TCP | **Weaker.** It is back as an expected failure: [6700](6700-mpich-finds-no-tcp-device.md). |
+| `test_measured_use`'s 60 s | **Fixed.** One slow look no longer puts off the next. `test_looks_at_the_disk.py` holds it to 2 s, on a clock of its own. |
+| Rot on every holder | **Tightened.** One holder must be named from the first flips. The other's page may be replaced unread, which harms nothing. |
+| A lost neighbour's four seeds | **Weaker.** The old limit is back as an expected failure: [6701](6701-no-draft-during-a-slow-save.md). |
+| Drafts on a full link | **Weaker,** and cannot be put back before 6701 is fixed. Chance decides, so no strict expected failure fits. |
+| A brief fill (225) | **Weaker.** The old test used a tmpfs, and still fails there: [6704](6704-brief-fill-of-a-tmpfs.md). |
+| Open MPI's rank that did not finalize | **Weaker,** until 2931 is fixed. That bug has a strict expected failure, where this test met it by chance. |
+| `recvmsg` under freezes | **Sound.** The guarantees send such a job back. Only the freezer's own kill passes, and the other cases gained a check of their exit status. |
+| R's warning | **Sound.** One exact line is dropped, which the guarantees allow. |
+| Deleted expected failures | **Back:** 116, 201, 202, 311 and 315, and 204 and 222 of `test_known_gaps.py`. |
+| Expected failures turned round | **Back** for 854 and 2555. 1121 follows the rule of 2303, that work thrown away does not count. |
+| A later stage (605) | **Back** under `files`, as `LATER_STAGES`. |
+| A lab's token (955) | **Cannot be.** A token that knows only addresses at which nothing answers can reach nobody. |
+| Eighteen files of 0.4.0's protections | **Partly back,** in `test_unsound_safe_points.py` and `test_emptied_logs.py`. The rest went with their features (4701). 511 still has only a mock. |
+| Waiting for a halt before `recover` | **Sound.** The race of a halt that is shown but not written was fixed in 1b44f499, and has its own test. A `recover` that comes before the halt leaves the pool halted, which loses nothing. |
+| Two procedures' checks | **Sound.** Output with a gap on record must be whole and right, and a recovery is repeated only while `state` asks for it. |
+| Benchmarks | **No tests.** They assert nothing. Their figures hold only for the budgets that they set, and for a reboot that is announced. |
+| The simulation | **Put back,** as below. |
+| Outside suites, upgrade drills | Not judged here. |
 
-Still to do: the two excuses in the checker of P1, and twins under snapshots of the fault tests that save files.
+## The simulation
 
-A second reading of the tests that 0.5.1's fixes changed found seven weaker. Five were tightened again. Of the leftovers' cases, four of a bare `sleep` now succeed on purpose (2553), and new ones cover a real filter. `test_restored_leftovers.py` no longer has process 1 adopt its orphans.
-
-**The simulation.** Every duty has its 130 s again, whatever the links carry. A snapshot that outgrows its host is no excuse. No host is added and no restricted job is cancelled until every job that the pool's own hosts could finish has ended.
+Every duty has its 130 s again, whatever the links carry. A snapshot that outgrows its host is no excuse. No host is added and no restricted job is cancelled until every job that the pool's own hosts could finish has ended.
 Two things stay. A holder of 0.4.0 is upgraded after the last job's end, as nothing else can export a snapshot. Rule 5 lets a copy make way for a snapshot, but only once two other labs really have it.
 `--ill-timed` brings the faults behind 3053, 4405 and 4406, and `tests/chaos/test_ill_timed_faults.py` takes each fix out. It allows 20 s of loss at an agent's stop, since an agent waits for no save of a younger instance.
+
+## Tests that 0.5.1's fixes changed
+
+A second reading found seven weaker. Five were tightened again. Of the leftovers' cases, four of a bare `sleep` now succeed on purpose (2553), and new ones cover a real filter. `test_restored_leftovers.py` no longer has process 1 adopt its orphans.
+
+Random states had stopped lowering the limit on descriptors, and do so again.

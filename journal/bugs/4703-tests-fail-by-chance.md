@@ -1,5 +1,20 @@
 # 4703: tests fail by chance
 
-State: open. Found by independent review of 0.5.0.
+State: partly fixed. Found by independent review of 0.5.0. See also [the earlier record](../tests-that-failed-by-chance.md). These were traced at loads of 50 to 130 on 32 cores.
 
-The causes in [the record of such failures](../tests-that-failed-by-chance.md) have not been removed.
+| Test | Cause | Done |
+|---|---|---|
+| The engine's priority | An agent that is not root gave up if another had the kernel's turn. Only the test tried again. | The agent waits up to 1 s for a turn, before the pause. The test's retry is gone, and a new one refuses three turns. |
+| A guest's self-test | It ran at the lowest priority, so an owner's work could also cost a host its KVM. | It runs at the agent's priority, like the proof of snapshots. |
+| Jobs over their disk | One stalled look put off the next by fifty times as long. | The quicker of the last two looks sets the gap. It costs one more walk of a directory that has just grown. |
+| `check` of later stages | Slow starts used up its 30 restores ([3031](3031-check-may-not-reach-later-stages.md)). | Fixed in the product. A case with slow starts forces it. |
+| `check` of exit 85 | [6703](6703-a-stop-at-exit-85-hangs.md) | Fixed in the product |
+| `check --within`, and `check` of a declined job | Jobs have the disk's idle class, and the verdict goes by the clock. | Their files are in memory. |
+| Flipped bits of a state file | It timed out three times, and takes 1.4 s alone. Probably each rewrite of its file waited for a busy disk. | Its file is in memory. |
+| Any that tells a job to finish | `Path.glob` raised when the host removed a folder meanwhile. | `tests/live_folders.py` |
+
+**Left.**
+
+- `check` and time limits go by the clock, so their tests can fail if a job gets no CPU for seconds. So can `test_vm_pool.py`, whose guest gives way to all other work, as it must.
+- The live tests of drafts must still kill the runner between a draft and the next save ([6701](6701-no-draft-during-a-slow-save.md)).
+- The one failure of `test_four_ranks_in_mid_exchange` whose message was lost has not come again.

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.live_folders import found_in
 from tidepool import process_tree
 from tidepool.client import Client
 from tidepool.local.pool import LocalPool
@@ -19,7 +20,10 @@ PATIENCE_SECONDS = 120
 
 
 class World:
-    def __init__(self, folder, tidepool, stack, options):
+    def __init__(self, folder, tidepool, stack, options, checkpoint):
+        self.snapshots = checkpoint == "snapshot"
+        self.work = "state/work" if self.snapshots else "state"  # a recorder's /work, on its host
+        self.saving = (f"--checkpoint={checkpoint}", f"--env=SAVES={checkpoint}")
         self.folder, self.path = folder, folder / "pool"
         self._tidepool, self._stack = tidepool, stack
         tidepool("local", "up", self.path, *options)
@@ -65,8 +69,15 @@ class World:
     def record(self, *flags, **variables):
         """Submits recorder.sh, which runs until `finish`."""
         settings = [f"--env={name}={value}" for name, value in variables.items()]
-        flags = ("-i", RECORDER, "--checkpoint=files", "--checkpoint-every", "1s", *flags, *settings)
-        return self.submit(*flags, "--", "sh", RECORDER.name)
+        is_saved_by_hand = self.snapshots and "ONE_SAFE_POINT" in variables
+        every = "1h" if is_saved_by_hand else "1s"
+        flags = ("-i", RECORDER, *self.saving, "--checkpoint-every", every, *flags, *settings)
+        job = self.submit(*flags, "--", "sh", RECORDER.name)
+        if is_saved_by_hand:
+            runner = self.node(self.status(job, lambda view: view.state == "running").host)
+            self.until(lambda: any(found_in(runner, f"data/work/*/{self.work}/record")))
+            self.run("save", job)
+        return job
 
     def until(self, condition):
         deadline = time.monotonic() + PATIENCE_SECONDS
@@ -94,7 +105,7 @@ class World:
 
     def tmp_folders(self, host):
         """What its jobs see as /tmp."""
-        return list(self.node(host).glob("data/work/*/*/tmp"))
+        return found_in(self.node(host), "data/work/*/*/tmp")
 
     def tell_to_finish(self, job, host):
         for scratch in self.tmp_folders(host):
@@ -113,6 +124,7 @@ class World:
         assert [line for line in lines if line[2] == "end"] == [lines[-1]]
         granted = {each.epoch: each.resumed_from for each in self.instances(job) if not each.on_trial}
         assert all(granted[int(line[1])] == int(line[3]) for line in lines if line[2] == "start")
+        assert not self.snapshots or [line for line in lines if line[2] == "start"] == lines[:1]
         return lines
 
     def _end(self):
@@ -123,7 +135,13 @@ class World:
 
 
 @pytest.fixture
-def up(tmp_path, tidepool):
+def checkpoint():
+    """How the recorder is saved, unless the test is marked `both_ways`."""
+    return "files"
+
+
+@pytest.fixture
+def up(tmp_path, tidepool, checkpoint):
     """`up(*flags)` gives a `World` of one campus, by default with three labs of one host.
 
     `up(labs=[...])` gives each lab that text from a fleet file.
@@ -137,6 +155,6 @@ def up(tmp_path, tidepool):
                 for number, text in enumerate(settings, 1)
             )
             (tmp_path / "fleet.toml").write_text('[[campus]]\nname = "campus1"\n' + "".join(tables))
-            return World(tmp_path, tidepool, stack, ("--fleet", tmp_path / "fleet.toml", *flags))
+            return World(tmp_path, tidepool, stack, ("--fleet", tmp_path / "fleet.toml", *flags), checkpoint)
 
         yield start

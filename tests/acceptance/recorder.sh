@@ -1,5 +1,5 @@
 # Writes numbered, random lines to both stdout and a file, so that any splice, gap or repeat shows as a
-# difference between them. A test steers it through /tmp, which is never saved.
+# difference between them. A test steers it through /tmp.
 trap 'exit 0' TERM # as many programs do, and with its work unfinished
 
 say() {
@@ -15,7 +15,9 @@ say start "$TIDEPOOL_CHECKPOINT"
 until [ -e "/tmp/finish-$TIDEPOOL_JOB" ]; do
     read -r noise </proc/sys/kernel/random/uuid
     say "$noise"
-    if [ -z "${ONE_SAFE_POINT:-}" ] || [ "$lines" = 2 ] || [ "$TIDEPOOL_EPOCH" != 1 ]; then
+    if [ "${SAVES:-}" = snapshot ]; then
+        :
+    elif [ -z "${ONE_SAFE_POINT:-}" ] || [ "$lines" = 2 ] || [ "$TIDEPOOL_EPOCH" != 1 ]; then
         printf x >&"$TIDEPOOL_FD"
         read -r _ <&"$TIDEPOOL_FD"
     fi

@@ -6,6 +6,7 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
+from tests.acceptance.twins import both_ways
 from tests.server.conftest import use_new_admin_token
 from tidepool.client import Client
 from tidepool.client.deployment import join_pool
@@ -117,6 +118,7 @@ def test_revoking_a_name_that_no_machine_has_fails(up):
 
 
 @pytest.mark.parametrize("witness", ["controller", "holders"])
+@both_ways
 def test_a_job_keeps_the_limits_that_it_was_released_with(up, witness):
     world = up()
     job = world.record("--time-limit", "1h", "--memory", "500MB")

@@ -7,6 +7,7 @@ import shutil
 import aiohttp
 import pytest
 
+from tests.live_folders import found_in
 from tidepool.host.old_peers import COPY_PATH
 from tidepool.host.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
@@ -60,7 +61,7 @@ async def test_a_host_that_talks_nonsense_or_speaks_for_anothers_job_changes_not
     job = world.record(ONE_SAFE_POINT=1)
     before = world.saved(job)
     [name] = set(world.hosts) - {before.host, *(holder.host for holder in before.holders)}
-    [ticket] = (state.parent.name for state in world.node(before.host).glob("data/work/*/state"))
+    [ticket] = (state.parent.name for state in found_in(world.node(before.host), "data/work/*/state"))
     world.local("kill", name)
     me, site, broker, runner = (
         Folder.load(world.node(each)) for each in (name, "campus1-site", "broker1", before.host)

@@ -6,9 +6,11 @@ from contextlib import suppress
 
 import pytest
 
+from tests.acceptance.twins import SAFE_POINT, both_ways
+from tests.live_folders import found_in
+
 pytestmark = pytest.mark.timeout(180)
 
-SAFE_POINT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 MARK = b"a page that never changes. " * 100
 UNTIL_TOLD = f"until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do date +%N > count; {SAFE_POINT}; sleep 0.1; done"
 
@@ -27,11 +29,12 @@ def flip_wherever(folder, content):
     return found
 
 
+@both_ways
 def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
     world = up()
     (world.folder / "fixed").write_bytes(MARK)
     job = world.submit(
-        "--checkpoint=files",
+        *world.saving,
         "-i",
         world.folder / "fixed",
         "--checkpoint-every",
@@ -56,6 +59,7 @@ def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
                 flip_wherever(world.node(host) / "data/copies", MARK)
         return world.host(host).damaged
 
+    world.until(lambda: any(world.host(host).damaged for host in holders))  # from the first flips alone
     world.until(lambda: all(map(is_named, holders)))
     assert time.monotonic() - flipped < 60
     assert world.run("hosts").stdout.count("its disk has damaged checkpoint") == 2
@@ -65,16 +69,17 @@ def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
     before = world.next_save(job)
     world.local("kill", before.host)
     restored = world.node(world.restored(job, before).host)
-    assert [path.read_bytes() for path in restored.glob("data/work/*/state/fixed")] == [MARK]
+    assert [path.read_bytes() for path in found_in(restored, f"data/work/*/{world.work}/fixed")] == [MARK]
 
 
+@both_ways
 def test_output_that_rots_in_the_spool_is_made_again_and_never_committed(up):
     world = up()
     wait = "until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done"
-    job = world.submit("--checkpoint=files", "--", "sh", "-c", f"echo pay-1000; {wait}")
+    job = world.submit(*world.saving, "--", "sh", "-c", f"echo pay-1000; {wait}")
     runner = world.status(job, lambda view: view.state == "running").host
     [spool] = world.until(
-        lambda: [p for p in world.node(runner).glob("data/work/*/stdout") if p.stat().st_size]
+        lambda: [p for p in found_in(world.node(runner), "data/work/*/stdout") if p.stat().st_size]
     )
     flip(spool, 4)
     world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
@@ -90,7 +95,7 @@ def test_cached_software_and_inputs_that_rot_are_fetched_again(up):
     flags = ("--software", world.folder / "tools", "-i", world.folder / "given")
 
     def output():
-        job = world.submit("--checkpoint=files", *flags, "--", "cat", "/software/price", "given")
+        job = world.submit(*world.saving, *flags, "--", "cat", "/software/price", "given")
         world.run("wait", job)
         return world.run("logs", job).stdout
 
@@ -100,10 +105,11 @@ def test_cached_software_and_inputs_that_rot_are_fetched_again(up):
     world.until(lambda: world.host(world.hosts[0]).damaged == 3)
 
 
+@both_ways
 def test_a_job_may_print_many_times_its_disk_and_leaves_no_folder_when_it_is_removed(up):
     world = up()
     script = f"for i in $(seq 200); do head -c 1000000 /dev/zero; {SAFE_POINT}; sleep 0.02; done"
-    job = world.submit("--checkpoint=files", "--disk", "32M", "--", "sh", "-c", script)
+    job = world.submit(*world.saving, "--disk", "32M", "--", "sh", "-c", script)
     view = world.status(job, lambda view: view.is_over or view.state == "held")
     assert (view.state, view.exit_code) == ("succeeded", 0)
     assert len(world.run("logs", job).stdout) == 200_000_000

@@ -7,6 +7,8 @@ from contextlib import suppress
 
 import pytest
 
+from tests.live_folders import found_in
+
 MIB = 1 << 20
 SMALL, ROOMY = "lab1-host1", "lab2-host1"
 LABS = ['labels = ["runner", "small"]\nslots = 2', 'labels = ["runner"]', "", ""]
@@ -40,7 +42,7 @@ def leave_free(disk, size):
 
 def waiting_job(world, disk, script, *flags, kind):
     job = world.submit(f"--checkpoint={kind}", "--label", "runner", *flags, "--", "sh", "-c", WAIT + script)
-    [waiting] = world.until(lambda: list(disk.glob("work/*/*/tmp/waiting")))
+    [waiting] = world.until(lambda: found_in(disk, "work/*/*/tmp/waiting"))
     return job, waiting.with_name("go")
 
 

@@ -11,6 +11,7 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
+from tests.acceptance.twins import both_ways
 from tidepool.client import TidepoolError
 from tidepool.node.authority import public_key_of
 from tidepool.node.create import certify, write_settings
@@ -47,6 +48,7 @@ def test_a_pool_that_was_off_past_expiry_renews_itself_but_not_a_revoked_host(up
     assert not is_renewed(world, revoked)
 
 
+@both_ways
 def test_hosts_and_their_controller_may_change_their_addresses(up):
     world = up()
     moved = [node.name for node in world.pool.nodes if node.role != "broker"]
@@ -62,6 +64,7 @@ def test_hosts_and_their_controller_may_change_their_addresses(up):
     world.finish(job)
 
 
+@both_ways
 def test_a_drained_lab_empties_and_its_time_is_reported(up):
     world = up(labs=4)
     job = world.record()
@@ -81,6 +84,7 @@ def test_a_drained_lab_empties_and_its_time_is_reported(up):
     assert "no user" in world.run("user", "amdin", "--shares", 3, check=False).stderr
 
 
+@both_ways
 def test_a_backup_of_three_brokers_restores_what_it_held_and_reuses_no_id(up, tmp_path):
     world, backup = up("--brokers", 3), tmp_path / "backup"
     brokers = [node.name for node in world.pool.nodes if node.role == "broker"]
@@ -113,6 +117,7 @@ def test_a_backup_of_three_brokers_restores_what_it_held_and_reuses_no_id(up, tm
 
 
 @pytest.mark.parametrize("salvage", [False, True])
+@both_ways
 def test_jobs_carry_on_from_their_latest_saves_after_a_restore(up, tmp_path, salvage):
     world, backup = up(labs=4), tmp_path / "backup"
     broker = world.pool.nodes[0].name

@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.acceptance.twins import both_ways
 from tests.acceptance.unchanged import tell
+from tests.live_folders import found_in
 from tidepool import process_tree
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -22,6 +24,7 @@ def rot(world, host, job):
 
 
 @pytest.mark.parametrize("exits", [False, True])
+@both_ways
 def test_a_woken_instance_commits_nothing_and_is_stopped(up, exits):
     world = up(labs=4)
     job = world.record(ONE_SAFE_POINT=1) if exits else world.record()  # or a refused save ends it first
@@ -36,15 +39,18 @@ def test_a_woken_instance_commits_nothing_and_is_stopped(up, exits):
         world.local("resume", SITE)
     else:
         world.local("resume", stale.host)
-    world.until(lambda: not list(world.node(stale.host).glob("data/work/*/state")))
+    world.until(lambda: not found_in(world.node(stale.host), "data/work/*/state"))
     assert not world.job_processes(stale.host)
     assert world.next_save(job).epoch == successor.epoch
 
     epochs = [int(line[1]) for line in world.finish(job)]
     assert epochs == sorted(epochs)
-    assert set(epochs) == {stale.epoch, successor.epoch}
+    # A restored process keeps its environment.
+    assert set(epochs) == {stale.epoch, stale.epoch if world.snapshots else successor.epoch}
+    assert world.status(job).epoch == successor.epoch
 
 
+@both_ways
 def test_a_job_with_no_good_copy_in_reach_is_stranded_until_one_returns(up):
     world = up()
     job = world.record(ONE_SAFE_POINT=1)
@@ -61,9 +67,11 @@ def test_a_job_with_no_good_copy_in_reach_is_stranded_until_one_returns(up):
     assert len(world.instances(job)) == 1
 
     world.local("start", sound)
-    assert ["start", "1"] in [line[2:] for line in world.finish(job)]
+    assert ["start", "0" if world.snapshots else "1"] in [line[2:] for line in world.finish(job)]
+    assert world.instances(job)[-1].resumed_from == 1
 
 
+@both_ways
 def test_copies_that_rot_after_they_were_vouched_for_are_never_started(up):
     world = up()
     job = world.record(ONE_SAFE_POINT=1)
@@ -79,9 +87,10 @@ def test_copies_that_rot_after_they_were_vouched_for_are_never_started(up):
     assert len(world.instances(job)) == 1
 
 
+@both_ways
 def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
     world = up(labs=4)
-    job = world.record(SILENT_EPOCH=1)
+    job = world.record(SILENT_EPOCH="" if world.snapshots else 1)  # a snapshot would keep the silence
     waiting = world.begin("wait", job)
 
     def power_cut(host):
@@ -116,6 +125,7 @@ def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
     assert world.status(job).retries_used == 0
 
 
+@both_ways
 def test_no_restore_waits_on_idle_hosts_that_fell_silent_with_the_runner(up):
     world = up(labs=6)
     job = world.record(ONE_SAFE_POINT=1)
@@ -126,6 +136,7 @@ def test_no_restore_waits_on_idle_hosts_that_fell_silent_with_the_runner(up):
     world.finish(job)
 
 
+@both_ways
 def test_a_revoked_host_stops_its_job_which_goes_on_elsewhere(up):
     world = up()
     job = world.record()

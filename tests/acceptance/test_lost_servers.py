@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from tests.acceptance.twins import both_ways
 from tests.server.conftest import use_new_admin_token
 from tidepool.client import Client
 from tidepool.host import vault
@@ -15,6 +16,7 @@ from tidepool.model.errors import TidepoolError
 SITE = "campus1-site"
 
 
+@both_ways
 def test_a_broker_that_is_killed_at_any_moment_loses_nothing_and_restarts_no_job(up):
     world, chance = up(labs=4), random.Random(1)
     jobs = [world.record(), world.record()]
@@ -38,10 +40,11 @@ def test_a_broker_that_is_killed_at_any_moment_loses_nothing_and_restarts_no_job
 
 
 @pytest.mark.parametrize(("fault", "repair"), [("pause", "resume"), ("kill", "start")])
+@both_ways
 def test_no_job_restarts_when_the_servers_are_away_for_longer_than_any_request_waits(up, fault, repair):
     world = up()
     job = world.record()
-    [record] = world.node(world.saved(job).host).glob("data/work/*/state/record")
+    [record] = world.node(world.saved(job).host).glob(f"data/work/*/{world.work}/record")
     world.local(fault, "broker1", SITE)
     time.sleep(vault.PATIENCE_SECONDS + 5)  # the fault itself: no request of a host's waits longer
     size = record.stat().st_size
@@ -68,6 +71,7 @@ def test_a_submission_that_is_repeated_across_failovers_makes_one_job(up):
     assert world.run("logs", job).stdout == "once\n"
 
 
+@both_ways
 def test_a_reader_sees_each_byte_once_through_restores_and_a_failover(up):
     world = up("--brokers", "3", labs=4)
     job = world.record()
@@ -106,6 +110,7 @@ def recover_and_use_every_host(world, lost_controller=None):
     return job
 
 
+@both_ways
 def test_a_wiped_ledger_is_recovered_with_no_visit_to_any_host(up):
     world = up()
     lost = world.record()

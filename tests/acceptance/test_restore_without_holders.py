@@ -4,11 +4,13 @@ import shutil
 
 import pytest
 
+from tests.acceptance.twins import both_ways
 from tests.server.conftest import use_new_admin_token
 from tidepool.site.saves_file import SavesFile
 
 
 @pytest.mark.parametrize("controller", ["kept running", "restarted", "wiped"])
+@both_ways
 def test_a_job_does_not_go_on_from_an_older_state_while_its_holders_are_off(up, tmp_path, controller):
     # Without a second controller to vouch for cancellations, every job would be held for that reason.
     two_campuses = ["", "", '[[campus]]\nname = "campus2"', "", "", ""]

@@ -5,18 +5,19 @@ import shutil
 import pytest
 
 from tests.acceptance.test_after_a_restore import BROKER, SITE, back_up, has_heard_of
+from tests.acceptance.twins import SAFE_POINT, both_ways
 
-COUNT = """
+COUNT = f"""
 until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do
     echo x; echo x >>count
-    printf x >&$TIDEPOOL_FD; read -r _ <&$TIDEPOOL_FD; sleep 0.1
+    {SAFE_POINT}; sleep 0.1
 done
 echo failing >&2; exit 3
 """
 
 
 def count(world):
-    return world.submit("--checkpoint=files", "--checkpoint-every", "1s", "--", "sh", "-c", COUNT)
+    return world.submit(*world.saving, "--checkpoint-every", "1s", "--", "sh", "-c", COUNT)
 
 
 def fetch(world, job, name):
@@ -40,6 +41,7 @@ def restore(world, job, *, salvage=True):
 
 @pytest.mark.parametrize("how", ["cancelled", "fetched and cancelled", "failed"])
 @pytest.mark.parametrize("backup_has", ["nothing", "an older export"])
+@both_ways
 def test_the_last_checkpoint_of_a_job_that_stopped_since_the_backup_is_salvaged(up, how, backup_has):
     world = up()
     job = count(world)
@@ -70,6 +72,7 @@ def test_the_last_checkpoint_of_a_job_that_stopped_since_the_backup_is_salvaged(
     assert fetch(world, resumed, "resumed").startswith(files + "x")
 
 
+@both_ways
 def test_without_salvage_an_older_checkpoint_does_not_pass_for_a_cancelled_jobs_last(up):
     world = up()
     world.saved(job := count(world))

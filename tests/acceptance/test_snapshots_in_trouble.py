@@ -29,7 +29,10 @@ def test_a_declined_job_runs_on_and_says_why_until_it_can_be_saved(up):
     finish(world, job)
 
 
-def test_check_passes_an_unchanged_program_and_names_what_declines_another(tidepool, tmp_path):
+def test_check_passes_an_unchanged_program_and_names_what_declines_another(
+    tidepool, tmp_path, memory_path, monkeypatch
+):
+    monkeypatch.setenv("TMPDIR", str(memory_path))  # the verdict goes by the clock
     counts = "import time\nfor step in range(40): print(step); time.sleep(0.1)"
     (job := tmp_path / "job.toml").write_text(
         'command = ["python3", "job.py"]\ninputs = ["job.py"]\ncheckpoint = "snapshot"'

@@ -8,7 +8,7 @@ from tidepool.host import memory_folders
 
 OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"
-WITHIN = "--within=60s"  # of the clock. A resumed run gets an eighth, which must outlast a busy disk's stall.
+WITHIN = "--within=24s"  # of the clock. A resumed run gets an eighth, so these jobs keep off the disk.
 WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
 
 
@@ -17,12 +17,12 @@ def counting(step, start=LOAD, until=12, save="echo $n > n", offer=OFFER, end=":
 
 
 @pytest.fixture
-def check(tmp_path, tidepool):
+def check(tmp_path, memory_path, tidepool):
     def run(script, *flags, more="", kind="files"):
         more += f'\ncheckpoint = "{kind}"'
         (tmp_path / "run.sh").write_text(script)
         (tmp_path / "job.toml").write_text(f'command = ["sh", "run.sh"]\ninputs = ["run.sh"]\n{more}')
-        (scratch := tmp_path / "scratch").mkdir()
+        (scratch := (memory_path if WITHIN in flags else tmp_path) / "scratch").mkdir()
         environment = os.environ | {"TMPDIR": str(scratch)}
         done = tidepool("check", tmp_path / "job.toml", *flags, check=False, env=environment)
         assert not list(scratch.iterdir())
@@ -212,6 +212,11 @@ LATER_STAGES = {
         "wrongly",
     ),
     "the last cannot start again": (":", f"{LOAD}; [ $n -lt 40 ] || exit 3", "fails after a restore"),
+    "nor can it, and every start but the first is slow": (
+        ":",
+        f"{LOAD}; [ $n = 0 ] || sleep 1; [ $n -lt 40 ] || exit 3",
+        "fails after a restore",
+    ),
 }
 
 

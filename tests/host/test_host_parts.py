@@ -186,8 +186,8 @@ async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeyp
             await stalled.receive()
 
 
-def test_no_flipped_bit_of_a_state_file_is_believed(tmp_path):
-    known, path = Known(15, Stamp(9, "term", "seal"), ("site:1",)), tmp_path / "known.json"
+def test_no_flipped_bit_of_a_state_file_is_believed(memory_path):
+    known, path = Known(15, Stamp(9, "term", "seal"), ("site:1",)), memory_path / "known.json"
     write_checked(path, known)
     content = path.read_bytes()
     for bit in range(8 * len(content)):

@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import subprocess
+from itertools import product
 
 import pytest
 
@@ -13,18 +14,27 @@ from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="6704: a tmpfs counts nothing")
 
-@pytest.mark.parametrize("is_filled", [True, False])
-@pytest.mark.parametrize("kind", ["ext4", "btrfs"])
+
+@pytest.mark.parametrize(
+    ("kind", "is_filled"),
+    [*product(["ext4", "btrfs"], [True, False]), ("tmpfs", False), pytest.param("tmpfs", True, marks=UNSEEN)],
+)
 async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(
     mount, tmp_path, monkeypatch, kind, is_filled
 ):
-    if not (signal_watch.is_available() and shutil.which(f"mkfs.{kind}")):
+    if not (signal_watch.is_available() and (kind == "tmpfs" or shutil.which(f"mkfs.{kind}"))):
         pytest.skip(f"it needs BPF and mkfs.{kind}")
     # That thread would now and then look just during the fill.
     monkeypatch.setattr(HostDisk, "_keep_sampling", lambda _: None)
-    subprocess.run(f"truncate -s 400M image && mkfs.{kind} -q image", shell=True, cwd=tmp_path, check=True)
-    disk = mount(tmp_path / "disk", "-o", "loop", tmp_path / "image")
+    if kind == "tmpfs":
+        disk = mount(tmp_path / "disk", "-t", "tmpfs", "-o", "size=400M", "none")
+    else:
+        subprocess.run(
+            f"truncate -s 400M image && mkfs.{kind} -q image", shell=True, cwd=tmp_path, check=True
+        )
+        disk = mount(tmp_path / "disk", "-o", "loop", tmp_path / "image")
     (work := disk / "work").mkdir()
     for name in ("go", "tried"):
         os.mkfifo(work / name)

@@ -200,6 +200,7 @@ def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
         pool.run(pool.clock.now + 0.05)
     job = drafting[0]
     holder, refused = pool.desktops[job.pace.drafts_to.name], job.record.next_number
+    saves = job.record.checkpoint.number
     holder.handle(events.DiskMeasured(0, 0))
     for checkpoint in list(holder.store.shelves[job.id].copies):
         holder.store.drop(job.id, checkpoint)
@@ -208,3 +209,6 @@ def test_a_holder_that_refuses_the_base_of_a_draft_is_not_asked_again_at_once():
         pool.transfers.end(carriage, TransferFault.NO_BASE)
     pool.run(pool.clock.now + 120)
     assert pool.accounts.refusals["full"] < 20 and pool.protected(job.id).number >= refused
+    job.spec = replace(job.spec, checkpoint_every=60)  # the budget alone allows no save for an hour
+    pool.run(pool.clock.now + 120)
+    assert job.record.checkpoint.number > saves and pool.accounts.refusals["full"] < 20

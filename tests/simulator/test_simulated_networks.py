@@ -23,8 +23,8 @@ def figures_of(**changes):
 @pytest.mark.parametrize("closed", [1 / 3, 1])
 def test_jobs_are_saved_and_restored_within_the_budgets_while_relays_die(closed):
     kills = Fault(5.0, Action.KILL_RELAY, "controllers", every=120.0)
-    figures = figures_of(firewalls=Firewalls(nat=True, closed=closed), faults=(kills,), duration=900.0)
-    assert figures["failed_transfers"]["unreachable"] and figures["failed_transfers"]["broken"] > 20
+    figures = figures_of(firewalls=Firewalls(nat=True, closed=closed), faults=(*TINY.faults, kills))
+    assert figures["failed_transfers"]["unreachable"] and figures["failed_transfers"]["broken"] > 50
     assert figures["restores"] and figures["unfinished"] == 0 and figures["lost_percent"] < 5
     assert max(figures["worst_link_use"].values()) <= 1
 
@@ -32,7 +32,7 @@ def test_jobs_are_saved_and_restored_within_the_budgets_while_relays_die(closed)
 def test_fewer_transfers_crawl_once_slow_hosts_are_known(monkeypatch):
     def seconds_of_crawling():
         slow = Fault(300.0, Action.SLOW, "hosts", count=4)
-        return figures_of(faults=(slow,), churn=Churn(), duration=600.0)["failed_transfers"]["busy"]
+        return figures_of(faults=(slow,), churn=Churn())["failed_transfers"]["busy"]
 
     learning = seconds_of_crawling()
     monkeypatch.setattr(Speeds, "crawled", lambda *_: None)

@@ -100,10 +100,12 @@ def test_a_job_that_no_host_has_the_disk_to_restore_says_so():
     assert "a host that lends 192" in pool.status(job).reason
 
 
-def test_a_checkpoint_that_no_host_could_restore_is_not_called_saved(monkeypatch):
+@pytest.mark.parametrize("checkpoint", ["files", "snapshot"])
+def test_a_checkpoint_that_no_host_could_restore_is_not_called_saved(monkeypatch, checkpoint):
     pool = Pool(desktops(16, 16, 16, 16), longest_interval_seconds=5.0)
-    job = pool.saved_job(checkpoint="files")
+    pool.until_state(job := pool.submit(checkpoint=checkpoint), "running")
     monkeypatch.setattr(pool.runner(job).agent, "has_room_for", lambda *_: True)  # as in its memory
+    pool.until_saved(job)
     grown(pool, job, 96)
     pool.run(20)
     number = pool.status(job).saved_checkpoint

@@ -238,7 +238,7 @@ def setting():
             lambda: os.umask(randrange(64)),
             lambda: (os.mkdir(name := new_name()), os.chdir(name)),
             lambda: libc.prctl(15, choice([b"a b", b") (", b"line\n"])),
-            lambda: resource.setrlimit(resource.RLIMIT_MSGQUEUE, (1000, choice([1000, 2000]))),
+            lower_limits,
             lambda: signal.setitimer(randrange(3), 9999, randrange(99)),
             lambda: files.append(os.open("/usr/bin/env", os.O_PATH)),
         ]
@@ -271,8 +271,17 @@ def process():
     yield (
         os.getcwd(),
         resource.getrlimit(resource.RLIMIT_MSGQUEUE),
+        resource.getrlimit(resource.RLIMIT_NOFILE),
         [signal.getitimer(n)[1] for n in range(3)],
     )
+
+
+def lower_limits():
+    limits = 1000, choice([1000, 2000])
+    resource.setrlimit(resource.RLIMIT_MSGQUEUE, limits)
+    # Only a little, since descriptors that any of the user's processes has in flight count against it.
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft - 2, hard - 1))
 
 
 def chosen_by_the_kernel():

@@ -11,16 +11,6 @@ from tidepool.host.runtime import autogroups
 pytestmark = pytest.mark.skipif(not autogroups.are_used(), reason="this kernel has no autogroups")
 
 
-@pytest.fixture(autouse=True)
-def patient_changes(monkeypatch):
-    def set_nice(pid, nice, once=autogroups.set_nice):
-        while not once(pid, nice):  # an ordinary user's turn may go to another test
-            pass
-        return True
-
-    monkeypatch.setattr(autogroups, "set_nice", set_nice)
-
-
 def nices(job):
     init, *_, command = job.launch.use.pids()
     return [int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1]) for pid in (init, command)]
@@ -62,3 +52,21 @@ async def test_a_look_that_began_before_the_snapshot_leaves_the_engine_alone(sta
     while len(looks) < before + 2:  # so one whole look has followed
         await asyncio.sleep(0.01)
     assert nices(job) == [0, 19]
+
+
+async def test_a_snapshot_waits_for_its_turn_to_change_a_priority(start, monkeypatch):
+    """The kernel gives all ordinary users one turn in 0.1 s."""
+    job = await start(python="move()", launch={"gives_way": True})
+    await job.at_move()
+    assert await job.until(lambda: nices(job) == [19, 19])
+    turns, change = iter([False] * 3), autogroups.set_nice
+    monkeypatch.setattr(autogroups, "set_nice", lambda *what: next(turns, True) and change(*what))
+    await freeze(job)
+    assert nices(job) == [0, 19]
+
+
+async def test_but_not_for_ever(start, monkeypatch):
+    job = await start(python="move()", launch={"gives_way": True})
+    await job.at_move()
+    monkeypatch.setattr(autogroups, "set_nice", lambda *_: False)
+    await freeze(job)

@@ -107,6 +107,10 @@ async def test_two_writers_of_sqlite(exact, journal):
         "mpirun.openmpi --mca btl tcp,self --mca btl_tcp_if_include lo",
         "mpirun.mpich",
         "mpirun.mpich -genv MPIR_CVAR_NOLOCAL 1",
+        pytest.param(
+            "mpirun.mpich -genv MPIR_CVAR_NOLOCAL 1 -genv UCX_TLS tcp",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="6700: UCX finds no device"),
+        ),
     ],
 )
 async def test_four_ranks_in_mid_exchange(exact, tmp_path, command):

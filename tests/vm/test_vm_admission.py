@@ -1,5 +1,6 @@
 """How the broker binds a VM to a flavour and an image, and what a job file may say of them."""
 
+import os
 from collections import Counter
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool import process_tree
 from tidepool.client.job_file import JobFile
 from tidepool.host.runtime.choice import Runtimes
 from tidepool.host.runtime.host_disk import HostDisk
@@ -187,6 +189,20 @@ async def test_a_host_whose_kvm_does_not_work_emulates(fake_kvm, tmp_path, monke
 async def test_the_self_test_needs_no_avx(tmp_path):
     (emulated,) = await VmRuntime().flavours(tmp_path)
     assert await self_test.problem_with(emulated, tmp_path) == ""
+
+
+async def test_the_test_guest_does_not_give_way_to_work_that_could_starve_it(tmp_path, monkeypatch):
+    nices, save = set(), self_test._save
+
+    async def noting(guest, *folders):
+        for pid in process_tree.tree(os.getpid()):
+            if process_tree.read_fields(f"/proc/{pid}/status").get("Name", "").startswith("qemu"):
+                nices.add(os.getpriority(os.PRIO_PROCESS, pid))
+        return await save(guest, *folders)
+
+    monkeypatch.setattr(self_test, "_save", noting)
+    await self_test.problem_with(*await VmRuntime().flavours(tmp_path), tmp_path)
+    assert os.nice(0) in nices
 
 
 @pytest.mark.parametrize("lost", ["memory", "devices"])

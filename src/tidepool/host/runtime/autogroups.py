@@ -15,6 +15,7 @@ LOWEST_NICE = 19
 LOOK_SECONDS = 1.0
 QUICK_SECONDS = 0.002  # a look that takes no longer is not worth waking a thread for
 REST_SECONDS = 0.1  # the kernel allows an ordinary user no more changes than that
+TURN_SECONDS = 1.0  # the longest wait for a turn, as any user of the machine can take them all
 
 
 def are_used() -> bool:
@@ -30,6 +31,13 @@ def set_nice(pid: int, nice: int) -> bool:
     except OSError as error:
         return not isinstance(error, BlockingIOError)
     return True
+
+
+async def set_nice_in_turn(pid: int, nice: int) -> bool:
+    deadline = time.monotonic() + TURN_SECONDS
+    while not (is_set := set_nice(pid, nice)) and time.monotonic() < deadline:
+        await asyncio.sleep(REST_SECONDS / 10)
+    return is_set
 
 
 async def keep_lowest(pids: Callable[[], list[int]], gives_way: Callable[[int], bool]) -> None:

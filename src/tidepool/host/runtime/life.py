@@ -124,6 +124,8 @@ class Life(ABC, Generic[R]):
         return self._verdict
 
     async def _rest_between_runs(self) -> None:
+        if self._verdict:  # it came while the logs were noted, and nothing would wake this again
+            return
         self._go_on.clear()
         self._announce(SafePoint(exited=True))
         await self._go_on.wait()

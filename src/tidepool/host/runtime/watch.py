@@ -29,7 +29,7 @@ class Watch:
         self._bwrap, self._launch, self._cgroup = bwrap, launch, cgroup
         self._began = time.monotonic()
         self._slept = time.clock_gettime(time.CLOCK_BOOTTIME) - self._began
-        self._next_disk_check = 0.0
+        self._next_disk_check = self._disk_check_seconds = 0.0
         self._kernel_kills = host_memory.kernel_kills()
         self._killer: host_memory.Killer | None = None
         self._next_search = self._unhurried_at = 0.0
@@ -92,7 +92,9 @@ class Watch:
             return None
         began = time.monotonic()
         verdict = usage.check_disk(self._bwrap, self._launch, pids)
-        cost = time.monotonic() - began
+        seconds = time.monotonic() - began
+        # One slow look may have met a stall of the machine, and says nothing of the directory.
+        cost, self._disk_check_seconds = min(seconds, self._disk_check_seconds), seconds
         gap = max(min(cost / DISK_CHECK_SHARE, self._age() * GAP_OF_AGE), cost / YOUNG_DISK_CHECK_SHARE)
         self._next_disk_check = time.monotonic() + min(gap, MAX_DISK_CHECK_GAP_SECONDS)
         return verdict

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from tidepool import linux, process_tree
-from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime import autogroups, bubblewrap
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.init.supervision import REQUEST
 from tidepool.host.runtime.interface import Launch
@@ -60,11 +60,11 @@ class SnapshotRun(Run):
         return [pid for pid, each in statuses.items() if not each or not 0 < _inner_pid(each) <= REAPER_PID]
 
     async def _ask(self, request: str) -> tuple[str, str]:
+        if request == "dump" and not self._has_ended and self._gives_way_by_sessions():
+            # At the lowest priority, an owner's work stretched a pause of 0.05 s to 2. The job stays lowest.
+            self._is_dumping = await autogroups.set_nice_in_turn(self._process.pid, 0)
         if self._has_ended:
             return "", ""
-        if request == "dump" and self._gives_way_by_sessions():
-            # At the lowest priority, an owner's work stretched a pause of 0.05 s to 2. The job stays lowest.
-            self._is_dumping = self.set_session_nice(0)
         self._answer = asyncio.get_running_loop().create_future()
         with suppress(ConnectionError):
             self._reports.send(request.encode())

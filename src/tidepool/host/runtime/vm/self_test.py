@@ -74,7 +74,8 @@ class _SelfTest:
         command = qemu.self_test_command(self._flavour, MEMORY_MIB, f"{bubblewrap.CONTROL}/kernel")
         monitor = monitors_launch(launch, command=command)
         files = monitor.control_files | {"kernel": self_test_guest.kernel()}
-        return dataclasses.replace(monitor, control_files=files)
+        # Or a minute of an owner's work would pass for a fault of KVM.
+        return dataclasses.replace(monitor, control_files=files, gives_way=False)
 
 
 @asynccontextmanager
