@@ -10,6 +10,8 @@ Whether a mapping was made through a descriptor is asked of the kernel, which jo
 
 Two mappings are compared in the same way. Nothing shows which of two open files holds a lock once both descriptors are closed: `/proc/locks` names only the inode and the taker, and the one test is to unmap one, which would end the lock. The first fix gave it to both, so it lasted too long. That snapshot is now declined, unless each has a lock of its own.
 
+A lock may also be taken after a restore, through a descriptor that was mapped before it. So the first 64 mappings of the job's open files get their descriptor's open file back, locked or not. Later ones, and those of memfds, do not.
+
 On read-only mounts the first fix kept no such lock. An flock is now kept there if its taker lives. An OFD lock names no taker, so on the host's files it cannot be told from another job's (5302), and is kept only through a descriptor.
 
 Tests: tests/snapshot/test_mapped_locks.py, and "POSIX locks through an inherited descriptor" in tests/snapshot/test_shared_state.py.

@@ -84,3 +84,9 @@ def span(kind, at=time.time_ns()): return struct.pack('hhqqi4x', kind, 0, at, 1,
 with open("/usr/bin/ptx") as file: fcntl.fcntl(file, fcntl.F_OFD_SETLK, span(0)); new(P, 2, file.fileno())
 move(); assert fcntl.fcntl(open("/usr/bin/ptx"), fcntl.F_OFD_GETLK, span(1))[0] == fcntl.F_RDLCK"""
     await moved(PROGRAM + program)
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+async def test_a_lock_that_is_taken_after_a_restore_is_held_by_an_older_mapping(moved, taker):
+    program = "at = new(2 * P, 1, file := os.open('f', 2)); move(); take(file); os.close(file); assert is_locked() and drop(at) and not is_locked()"
+    await moved(PROGRAM + TAKERS[taker] + TOOLS + program)

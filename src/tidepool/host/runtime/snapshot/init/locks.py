@@ -45,7 +45,8 @@ class MappedLocks(Part):
             left = [*(Counter(lock for its, lock in listed if its == name) - Counter(shown)).elements()]
             if name in own and file.way and not any(lock[1] for lock in shown + left):  # its taker has ended
                 left += _feel(file.way)
-            if shown or left:
+            may_be_locked = name in own and descriptors and len(self._questions) + len(views) <= _FEW
+            if shown or left or (may_be_locked and all(map(_is_plain, descriptors))):
                 self._files.append((left, views, descriptors))
                 self._ask(job, views, descriptors, bool(left))
 
@@ -89,6 +90,11 @@ def _name(mapping: Mapping) -> str:
 def _is_own(file: MappedFile) -> bool:
     is_read_only = file.way and os.statvfs(file.way).f_flag & os.ST_RDONLY
     return file.views[0][1].path.startswith((*TOPS, "/memfd:")) and not is_read_only
+
+
+def _is_plain(each: Descriptor) -> bool:
+    """Whether any host can open it again as it is."""
+    return each.target.startswith(TOPS) and not int(each.info["flags"], 8) & (os.O_DIRECT | os.O_PATH)
 
 
 def _feel(path: str) -> "list[Lock]":
