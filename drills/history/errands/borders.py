@@ -87,7 +87,8 @@ def _run_pair(scene: Scene, pool: Client, campuses: tuple[str, ...]) -> Marked:
 
 def _search(scene: Scene, host: NodeEntry) -> Iterator[tuple[str, str]]:
     """Disks and memory are sampled. The log has every job that the host was ever to be given."""
-    for file in Path(host.dir).glob("data/**/*"):
+    walk = os.walk(Path(host.dir, "data"))  # `glob` would raise if a folder went meanwhile
+    for file in (Path(folder, name) for folder, _, names in walk for name in names):
         with suppress(OSError):
             if file.is_file():
                 yield from (("disk", mark.decode()) for mark in _MARK.findall(file.read_bytes()))

@@ -1,6 +1,7 @@
 """Rule 14 as a user meets it, again and again while nodes fail: shared inputs, removal and quotas."""
 
 import asyncio
+import glob
 import tempfile
 import time
 from collections.abc import Callable
@@ -68,7 +69,10 @@ class _Keeper:
         self._remove(second)
         self._is_charged_nothing()
         vaults = [shelves.vault_of(broker.dir) / self._user for broker in self._scene.nodes("broker")]
-        self._until("the removed files are gone", lambda: not any(any(v.glob("*/*")) for v in vaults))
+        self._until(
+            "the removed files are gone",
+            lambda: not any(glob.glob("*/*", root_dir=v, include_hidden=True) for v in vaults),
+        )
 
     def overflow(self) -> None:
         """Inputs that do not fit are refused. A job whose files do not is held, and later loses nothing."""
