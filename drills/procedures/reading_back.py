@@ -13,6 +13,7 @@ from drills.procedures.machines import READER, READER_LABEL, STEP_SECONDS, Machi
 from drills.procedures.users import Job, Owed
 from drills.real.answers import WrongAnswer
 from drills.real.version import Refused
+from tidepool.broker.core.lost_saves import HAS_ENDED
 from tidepool.client import Client, JobState, Stream
 from tidepool.model.views import JobView
 
@@ -41,6 +42,10 @@ def _fate(machines: Machines, client: Client, job: Job) -> str:
     view = _at_rest(client, job.id)
     if view.state is JobState.HELD and view.reason.startswith("Every copy of checkpoint") and not is_owed:
         return "held, as the copies of its backed-up save are gone"
+    if view.state is JobState.HELD and view.reason == HAS_ENDED and not is_owed:
+        if not view.may_lack_end and not machines.new("logs", job.id).startswith(job.output):
+            raise WrongAnswer(f"the salvaged output of job {job.id} lacks some that was read")
+        return "held, as it had ended since the backup"
     if view.state is not JobState.SUCCEEDED or (is_owed and view.saved_checkpoint < job.saved):
         raise WrongAnswer(f"job {job.id} is {view.state} at save {view.saved_checkpoint}: {view.reason}")
     try:

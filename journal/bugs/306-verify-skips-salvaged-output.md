@@ -17,4 +17,5 @@ State: fixed.
 **Tests.** `test_verify_refuses_salvaged_output_that_has_rotted` in `tests/server/test_backup_losses.py`, and the two tests of gaps in `tests/vault/test_vault_damage.py`.
 
 **Salvaged output whose only broker was down** was left out of a backup, on the word of a majority that had not caught up. The pool's keys now name the broker that a restore salvaged to, and a backup needs that broker's word on each gap.
-So while it is down and not revoked, a pool with such gaps takes no backup. The test is the last but one of `tests/vault/test_vault_damage.py`.
+At first that lasted for good, so no backup could be taken while it was down, as independent testing of this fix showed. A broker now notes when that one has filled its vault, and then does without it.
+The tests are the last but one of `tests/vault/test_vault_damage.py`, and `tests/server/test_backups_after_a_salvage.py`.

@@ -6,6 +6,7 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import Set
+from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
@@ -32,6 +33,7 @@ PATH = "/peers"
 DIAL_BACK_PATH = "/peers/dial-back"
 RETIRED = "The pool was restored from a backup without you. Stop, and move this folder aside."
 FILLING = "This broker's vault is catching up with the files of {}."
+HAS_SALVAGE_FILE = "has-salvage"  # once the broker that a restore salvaged to has filled this vault
 REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
 SURVEY_SECONDS = 0.25
 ANSWER_SECONDS = 1.0
@@ -108,7 +110,10 @@ def read_roster(folder: Folder) -> Roster:
 
 
 class BrokerPeers:
-    def __init__(self, folder: Folder, session: aiohttp.ClientSession, restored_at: float = 0.0) -> None:
+    def __init__(
+        self, folder: Folder, session: aiohttp.ClientSession, restored_at: float = 0.0, salvaged_to: str = ""
+    ) -> None:
+        self._salvaged_to = salvaged_to
         self._restored_at = restored_at
         self.roster = read_roster(folder)
         self.standing = Standing()
@@ -388,6 +393,10 @@ class BrokerPeers:
         self._objections.pop(address, None)
         if self.vault_run in report.filled:
             self._filled_by.add(address)
+            if self.roster.brokers.get(self._salvaged_to) == address:
+                with suppress(OSError):  # and tried again at the next report
+                    (self._folder.data / HAS_SALVAGE_FILE).touch()
+                    self._salvaged_to = ""
         return report
 
     def _report(self) -> Report:

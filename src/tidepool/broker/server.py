@@ -76,7 +76,8 @@ class Broker:
         self._folder = folder
         self._session = session
         self._signer = Signer(folder.pool_keys().secret)
-        self._peers = peers.BrokerPeers(folder, session, folder.pool_keys().restored_at)
+        pool_keys = folder.pool_keys()
+        self._peers = peers.BrokerPeers(folder, session, pool_keys.restored_at, pool_keys.salvaged_to)
         self._vault = vault
         self._leadership = Leadership(self._build_core, Notes(folder), VaultStore(vault.reach, self._peers))
         self._ledger = LedgerService(folder, session, self._peers, self._leadership, vault)

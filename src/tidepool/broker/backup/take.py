@@ -24,7 +24,7 @@ from tidepool.broker.ledger.gateway import Gateway, get
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.ledger.spare import sound_records
-from tidepool.broker.peers import read_roster
+from tidepool.broker.peers import HAS_SALVAGE_FILE, read_roster
 from tidepool.broker.replication.process import client_endpoint, make_credentials
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.leader_client import voters
@@ -71,9 +71,10 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
     roster = read_roster(broker)
     routes = {name: broker.route_to(address) for name, address in roster.brokers.items()}
     its_voters = voters(broker.name, routes, roster.replicated)
+    salvaged_to = "" if (broker.data / HAS_SALVAGE_FILE).exists() else keys.salvaged_to
     async with (
         client_session(client_context(files), broker.source_ip) as session,
-        aclosing(Reader(target.vault, session, routes, its_voters, keys.salvaged_to)) as reader,
+        aclosing(Reader(target.vault, session, routes, its_voters, salvaged_to)) as reader,
     ):
         missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):
