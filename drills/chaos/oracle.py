@@ -213,9 +213,10 @@ class Oracle:
         """One capture may be made ahead of its turn, since a time limit cannot wait. None is proposed so."""
         self.uploading(run, epoch)
         is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
-        may_be_ahead = is_near_limit and not run.captured_ahead
+        may_be_ahead = is_near_limit and run.captured_ahead in (0, number)
         self.proposing(run.job, epoch, number - 1 if may_be_ahead else number)
-        run.captured_ahead |= is_ahead
+        if is_ahead:
+            run.captured_ahead = number
 
     def proposing(self, job: JobId, epoch: int, number: int) -> None:
         in_turn = number <= self._answered.get((job, epoch), 0) + 1

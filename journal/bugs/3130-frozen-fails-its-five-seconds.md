@@ -18,4 +18,7 @@ It opens a connection for every request that waits at a paused broker. In the se
 **A wrong guess.** We first blamed the threads that read disks. The stalls remained without them, so that change was not kept.
 In the second run, the two slow jobs that we looked at had just started, and went 24 and 27 s without a first save. They probably had no CPU, but that was not measured.
 
-**To do.** Give the timed submissions a process of their own, with as many kept connections, and see that it still fails without 2991's fix. A cap on open requests would be simpler, but would have hidden 2991.
+**A process of their own** was then built for the timed submissions. In one run, on four cores of an overloaded machine, they took 2.9 s after both pauses of the leader. P1 to P4 held, and the drill still failed, by one save of 5.5 s ([419](419-five-seconds-missed.md)).
+The change is not kept yet, as it has had no run beside the unchanged drill.
+
+**To do.** Keep that change once it is seen that it still fails without 2991's fix. A cap on open requests would be simpler, but would have hidden 2991.

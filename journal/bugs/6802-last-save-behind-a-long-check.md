@@ -1,6 +1,6 @@
 # 6802: a time limit or a stopping agent does not wait for a long check
 
-State: open. A trial in which the time limit waits up to ten minutes for the check passed the tests of the core, and was not run on a pool. Nothing was tried for a stopping agent.
+State: open for a stopping agent, for which nothing was tried. A time limit now waits up to ten minutes for the check, while the job runs on. That passes the tests of the core and the simulation, and a long check was not run on a pool.
 
 **Found by.** Independent testing of the core, with [6800](6800-captures-reread-all-data.md). A time limit's last save was missed behind a capture of 63 s.
 

@@ -8,7 +8,6 @@ from tidepool.host.core import events
 from tidepool.model.spec import Bundle
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6802: it is killed before its last capture")
 def test_the_last_save_is_taken_though_an_earlier_capture_outlasts_the_limit():
     host = Script(spec=replace(SPEC, software=Bundle("ab" * 32, 2**30)), time_limit=100.0).run()
     host.wait(40)
@@ -17,3 +16,14 @@ def test_the_last_save_is_taken_though_an_earlier_capture_outlasts_the_limit():
     host.captured(FIRST)
     assert (host.step(events.SafePoint) + host.wait(5)).startswith("Capture")
     assert host.instance.phase.name == "FINISHING"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6802: its last capture waits for the check")
+def test_a_stopping_agent_captures_though_an_earlier_capture_is_still_being_checked():
+    host = Script(spec=replace(SPEC, software=Bundle("ab" * 32, 2**30))).run()
+    host.wait(40)
+    host.step(events.SafePoint)
+    host.wait(30)
+    host.tell(events.Leaving())
+    host.wait(10)
+    assert "Capture" in host.step(events.SafePoint)

@@ -60,6 +60,7 @@ LAST_SAVE_SECONDS = (
     30.0,
 )  # the least and the most ahead of a time limit, for a job that answers at once
 URGENT_TURN_SECONDS, LONGEST_TURN_SECONDS = 2.0, 120.0  # that a snapshot waits for the host's others
+LONGEST_CHECK_SECONDS = 600.0  # for which a time limit waits
 SLOW_SNAPSHOT_SECONDS = 60.0
 SLOW_SNAPSHOT = "A snapshot has been under way for over a minute. The host may be too busy."
 
@@ -124,12 +125,12 @@ class Instance:
         self._retry_seconds = 0.0  # the latest gap after a capture that failed
         self._due: Due | None = None
         self._due_at = inf
-        self._due_shown = self._is_piled_up = False
+        self._due_shown = self._is_piled_up = self._was_capturing = False
         self._interval = order.spec.checkpoint_every or ASSUMED_INTERVAL_SECONDS
         self._last_safe_point = 0.0
         self._owes_capture = self.origin is None
         self._has_safe_point = record.resumable is not None
-        self._shown_at = self._captured_at = -inf
+        self._shown_at = self._captured_at = self._checked_at = -inf
         self._answer_seconds = 0.0  # the longest from being due to a safe point
         self._last_call_at = inf  # for a safe point before its time limit
         self._last_call_patience = inf  # for which that waits for the answer to an earlier capture
@@ -395,6 +396,9 @@ class Instance:
             self._doubted_until = min(self._doubted_until, now + FAILURE_DOUBT_SECONDS)
             if self._has_come(self._doubted_until, now):
                 self._doubted_until = None
+        if self._was_capturing:
+            self._checked_at = now
+        self._was_capturing = self._capturing
         limit = None if self._parting else record.time_limit
         if limit is not None:
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
@@ -439,11 +443,18 @@ class Instance:
 
     def _is_past(self, limit: float, now: float) -> bool:
         """An agent that was paused over the limit first hears whether the command ended meanwhile."""
-        if self._stood_at < limit:
+        if self._stood_at < limit or self._awaits_last_save(limit, now):
             return False
         if self._kill_at is None and self._has_come(limit, now):
             self._kill_at = now + LATE_SECONDS if now > limit + LATE_SECONDS else now
         return self._kill_at is not None and self._has_come(self._kill_at, now)
+
+    def _awaits_last_save(self, limit: float, now: float) -> bool:
+        """An earlier capture's check of the software and data must not use up the time for it."""
+        if self._kill_at is not None or self._captured_at >= self._last_call_at or not self.spec.mounted:
+            return False
+        until = inf if self._capturing else self._checked_at + 2 * self._last_call_patience
+        return until > limit and not self._has_come(min(until, limit + LONGEST_CHECK_SECONDS), now)
 
     def _finish(self, outcome: Outcome, now: float) -> None:
         self.phase = Phase.FINISHING
