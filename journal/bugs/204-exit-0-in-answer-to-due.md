@@ -42,12 +42,6 @@ offering and the wrapper's `exec`. Three expected failures in `test_known_gaps.p
 
 **Tests.** `tests/runtime/test_unsound_safe_points.py`.
 
-## Filters
-
-That fix never saved a job behind `| grep` or `| sed`. Now `safe_points/filters.py` accepts a filter whose arguments show that it keeps nothing from line to line, once glibc's buffer in it is empty.
-If the buffer holds lines, the host sets the flag that `stdbuf -oL` would, so the next offer is taken. The bytes that come out are the same. A shell's loop and `python -u` are accepted once they have printed, and any sums in them are the job's own to save.
-`sort`, `gzip`, `mawk` and filters under musl are still declined. The test is `test_a_job_is_saved_behind_a_filter_that_works_line_by_line`.
-
 ## Failed attempt at the open part
 
 The command was started again if it ended with 0 within 5 s of a save that it had looked for. But a sound job that was saved in its last step then printed its total twice, with no fault, and succeeded. It was not kept.

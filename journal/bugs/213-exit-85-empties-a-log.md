@@ -41,3 +41,5 @@ If at the end the file lacks those lines, and no other has them, the job fails. 
 
 **Two holes, found by independent testing of the core.** Any newer packed file passed for the log, unread, and a log behind a filter other than `tee` was not noted. Packed files are now searched, and pipes followed to their ends.
 The test is `test_a_job_succeeds_only_if_its_earlier_lines_were_kept`.
+
+Following every filter then failed sound jobs, as independent testing found: `gzip` and `awk 'END {...}'` write though the program has printed nothing. Only filters that pass lines on are followed, and a packed file counts only if it holds some.

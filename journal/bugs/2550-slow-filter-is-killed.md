@@ -52,3 +52,5 @@ and a script's read of a few bytes only from a file or a piped stdin.
 **Moving files,** as independent testing of the core found, raises no count of bytes, so such a loop was killed as idle. The host now looks for changed files whenever a leftover has run.
 
 **Failed attempt at the rest.** The host waited for any leftover that was in a timed sleep. A forgotten watchdog, `(sleep 5; echo TIMEOUT >result) &`, then overwrote a sound job's result, and the job succeeded. It makes the same calls as a worker that rests.
+
+Independent testing of that found that a poller's lock file then kept its job. Without a written byte, only changes of names and modes now count.

@@ -131,7 +131,14 @@ async def test_one_that_the_host_keeps_from_printing_is_not_idle(start, monkeypa
 UNDUMPABLE = "import ctypes, time\nctypes.CDLL(None).prctl(4, 0)\nwhile True: time.sleep(0.3)"
 
 
-@pytest.mark.parametrize("script", ['while [ "$(date)" ]; do sleep 0.7; done &', 'python3 -c "$0" &'])
+@pytest.mark.parametrize(
+    "script",
+    [
+        'while [ "$(date)" ]; do sleep 0.7; done &',
+        "until [ -e task ]; do : >lock; sleep 0.7; done &",
+        'python3 -c "$0" &',
+    ],
+)
 async def test_one_that_only_polls_is_idle(start, monkeypatch, script):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 4.0)
     monkeypatch.setattr(leftovers, "TRICKLE_SECONDS", 8.0)

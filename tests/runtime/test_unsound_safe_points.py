@@ -37,14 +37,19 @@ async def test_output_that_a_filter_may_hold_declines_the_offer(start, monkeypat
         await job.sandbox.freeze()
 
 
+async def test_so_does_an_unfinished_line_in_grep(start, monkeypatch):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 0.1)
+    job = await start(f"(printf 'line\\nhalf'; sleep 0.3; {OFFER}) | grep --line-buffered l")
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="output"):
+        await job.sandbox.freeze()
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=Declined, reason="6305: it may hold an unfinished line")
+
+
 @pytest.mark.parametrize(
-    "after",
-    [
-        "sed s/a/b/",
-        "grep -v x",
-        "grep --line-buffered l | cut -c1-9 | tr a b",
-        "while read l; do echo $l; done",
-    ],
+    "after", ["grep -v x", "grep --line-buffered l | tr a b", pytest.param("sed s/a/b/", marks=UNSEEN)]
 )
 async def test_a_job_is_saved_behind_a_filter_that_works_line_by_line(start, monkeypatch, after):
     monkeypatch.setattr(sandbox, "REST_SECONDS", 0.3)
@@ -137,6 +142,9 @@ async def test_a_job_that_never_started_again_may_rewrite_its_output(start):
         ("{} >out || exit; echo state | gzip >state.gz", False),
         ("{} | grep e >out", False),
         ("{} | tail -1 >out", True),
+        ("{} | grep late | gzip >out.gz; [ $? = 0 ] || exit 85", True),
+        ("{} | gzip >out.gz", False),
+        ("{} | awk 'END {{print NR}}' >out", True),
         ("gzip out; {} >out", True),
         ("tar -cJf old.tar.xz out; {} >out", True),
         ("python3 -m zipfile -c old.zip out; {} >out", True),

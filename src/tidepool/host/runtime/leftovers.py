@@ -11,7 +11,7 @@ import sys
 import termios
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -50,6 +50,7 @@ class Leftovers:
         on_work: Callable[[], object] = int,
         holds: Callable[[], int] = int,
         inputs: "Inputs | None" = None,
+        listing: Callable[[], int] = int,
     ) -> "Leftovers":
         """Blocks. No time counts while the host holds them up, and no work once the command has failed.
 
@@ -60,6 +61,7 @@ class Leftovers:
         waited = stirred_at = worked_at = computed_at = 0.0
         seen_holds, settled_at = holds(), 0.0
         has_written, searched_at, since = False, 0.0, time.time()
+        has_run, listed_at, listed = False, 0.0, listing()
         monitors: set[int] = set()
         while left := pids() or pids():  # one pass can miss an orphan on its way to a new parent
             before, looked_at = looked_at, time.monotonic()
@@ -75,7 +77,10 @@ class Leftovers:
                 if seen_holds != (seen_holds := holds()) or is_held():
                     settled_at = waited + 2 * gap
                 counts = waited > settled_at and not has_failed
-                has_written |= activity.has_run(left) and counts  # to move or delete a file writes no byte
+                has_run |= activity.has_run(left) and counts
+                if has_run and counts and waited - max(listed_at, worked_at) >= GRACE_SECONDS / 5:
+                    has_output |= listed != (listed := listing())  # to move or delete a file writes no byte
+                    has_run, listed_at = False, waited
                 if has_output or (has_woken and counts):
                     stirred_at = waited
                 if (
@@ -206,15 +211,23 @@ class _Activity:
 
 
 def has_changed(paths: Iterable[str], since: float) -> bool:
-    """Whether any of them has, or anything in them. No link is followed."""
+    """Whether any of them has, or anything in them."""
+    return any(found.st_ctime >= since for _, found in _everything_in(paths))
+
+
+def listing_of(paths: Iterable[str]) -> int:
+    """It ignores times, which a poller's lock or heartbeat changes."""
+    return sum(hash((path, found.st_mode)) for path, found in _everything_in(paths))
+
+
+def _everything_in(paths: Iterable[str]) -> Iterator[tuple[str, os.stat_result]]:
+    """No link is followed."""
     waiting = list(paths)
     while waiting:
         with suppress(OSError):
-            if (found := os.lstat(path := waiting.pop())).st_ctime >= since:
-                return True
+            yield (path := waiting.pop()), (found := os.lstat(path))
             if stat.S_ISDIR(found.st_mode):
                 waiting += (f"{path}/{name}" for name in os.listdir(path))
-    return False
 
 
 def _runs_programs(pid: int) -> bool:

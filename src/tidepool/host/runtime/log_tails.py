@@ -44,7 +44,10 @@ class Tails:
             if self._is_result(path) and len(tails) < MOST_LOGS:
                 with suppress(OSError), open_under(self._work, path) as file:
                     status, known = os.fstat(file.fileno()), self._tails.get(key := os.fsencode(path))
-                    if status.st_size and (not known or known.is_in(file)):
+                    has_lines = (
+                        any(_unpacked(file, path)) if PurePath(path).suffix in _UNPACKERS else status.st_size
+                    )
+                    if has_lines and (not known or known.is_in(file)):
                         offset = file.seek(max(status.st_size - TAIL_BYTES, 0))
                         tails[key] = Tail(file.read(TAIL_BYTES), offset, status.st_mtime_ns)
         self._store(tails)

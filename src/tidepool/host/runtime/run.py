@@ -19,7 +19,7 @@ from tidepool.host.runtime import autogroups, bubblewrap, inside, usage
 from tidepool.host.runtime.cgroups import JobCgroup
 from tidepool.host.runtime.host_disk import NO_ROOM
 from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.leftovers import Inputs, Leftovers, has_changed
+from tidepool.host.runtime.leftovers import Inputs, Leftovers, has_changed, listing_of
 from tidepool.host.runtime.log_tails import MOST_LOGS
 from tidepool.host.runtime.signal_watch import UNWATCHED, SignalWatch
 from tidepool.host.tasks import in_thread
@@ -200,6 +200,7 @@ class Run(ABC):
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
             lambda: self._holds,
             self._inputs,
+            partial(listing_of, list(map(str, self._written_places()))),
         )
         thread.shutdown(wait=False)
         report = asyncio.create_task(self._next_report())  # others come first, as the job is still saved

@@ -7,6 +7,7 @@ from tidepool.host.runtime.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
 from tidepool.host.runtime.init.procfs import live_pids, read_proc, status_of
 
 PLACES = ("/work", "/tmp", "/var/tmp", "/dev/shm")
+_PASS_LINES_ON = b"awk bzip2 cat cut gawk grep gzip mawk sed sort tr ts uniq xz zstd".split()
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
 TICK_SECONDS = 0.01  # a file's time may lag by that
 
@@ -134,9 +135,19 @@ def logs_of(pid: str) -> "list[str]":
     for pipe in (each for each in map(_target, links) if each.startswith("pipe:")):
         for other in [other for other, stdin in stdins.items() if stdin == pipe]:
             del stdins[other]
-            numbers = {b"tee\n": range(1, 16), b"tail\n": range(0)}.get(read_proc(other, "comm"), range(1, 2))
-            links += [f"/proc/{other}/fd/{number}" for number in numbers]  # `tail` is meant to drop lines
+            links += [f"/proc/{other}/fd/{number}" for number in _ways_on(other)]
     return list(filter(None, map(unappended_log, links)))
+
+
+def _ways_on(pid: str) -> range:
+    """The descriptors to which a filter passes lines. One that sums them up writes even if it had none."""
+    name, words = read_proc(pid, "comm").strip(), read_proc(pid, "cmdline").split(b"\0")
+    counts = name == b"grep" and any(
+        each == b"--count" or (each[:1] == b"-" != each[1:2] and b"c" in each) for each in words
+    )
+    if name not in _PASS_LINES_ON or counts or any(b"END" in each or b"$p" in each for each in words):
+        return range(1, 16 if name == b"tee" else 1)
+    return range(1, 2)
 
 
 def unappended_log(link: str) -> str:

@@ -6,15 +6,10 @@ import struct
 from contextlib import suppress
 
 from tidepool import process_tree
-from tidepool.host.runtime.init.scripts import SHELLS
 
-_SUBSTITUTION = r"s(?P<by>[/|#,@:])(?:(?:\\.|(?!(?P=by))[^\\])*(?P=by)){2}[gIp\d]*"
-_LINE_BY_LINE = re.compile(rf"(?:(?:/(?:\\.|[^/\\])*/!? ?)?(?:[dp]|{_SUBSTITUTION})[;\s]*)+")
 _REMEMBERS = {  # arguments with which it carries something from line to line
     "grep": r"^-[a-zA-Z]*[ABCbclLmnz\d]|^--(count|max|files|null|line-n|byte|.*context)",
-    "cut": r"^-z|^--zero",
-    "tr": r"(?!)",
-    "gawk": r"END|NR|getline|\+\+|--|[^=!<>]=[^=]|[>|]|^-f",
+    "tr": r"^-[a-zA-Z]*s|^--squeeze",
 }
 _STREAM = struct.Struct("I28x3Q56xi")  # of glibc's FILE: flags, where it writes, and the descriptor
 _MAGIC, _LINE_BUFFERED = b"\xad\xfb", 0x200
@@ -23,20 +18,13 @@ _MAGIC, _LINE_BUFFERED = b"\xad\xfb", 0x200
 def has_passed_all_on(pid: int) -> bool:
     """One that gathers lines in glibc's buffer is told to pass each on, from its next."""
     name = process_tree.read(f"/proc/{pid}/comm").strip()
-    if name in ("cat", "tee", "ts"):
+    if name in ("cat", "tee"):
         return True
     with suppress(OSError):
         program = os.path.basename(os.readlink(f"/proc/{pid}/exe"))
         words = process_tree.read(f"/proc/{pid}/cmdline").split("\0")[1:-1]
-        if program in SHELLS or (program.startswith("python") and "-u" in words[:1]):
-            return _prints_as_it_reads(pid)
-        if program == "sed":
-            scripts = [each for each in words if not re.fullmatch(r"-[Eenru]+|--unbuffered", each)]
-            return all(map(_LINE_BY_LINE.fullmatch, scripts)) and _empties_its_buffer(pid)
-        if program in _REMEMBERS:
-            return not any(re.search(_REMEMBERS[program], each) for each in words) and _empties_its_buffer(
-                pid
-            )
+        if program in _REMEMBERS and not any(re.search(_REMEMBERS[program], each) for each in words):
+            return _empties_its_buffer(pid) and (program == "tr" or _is_between_lines(pid))
     return False
 
 
@@ -44,9 +32,15 @@ def _awaits_input(pid: int) -> bool:
     return process_tree.read(f"/proc/{pid}/syscall").startswith(("0 0x0 ", "63 0x0 "))  # x86_64's, or arm64's
 
 
-def _prints_as_it_reads(pid: int) -> bool:
-    """It has no buffer. One that has printed nothing may be adding its lines up."""
-    return _awaits_input(pid) and process_tree.read_fields(f"/proc/{pid}/io").get("wchar", "0") != "0"
+def _is_between_lines(pid: int) -> bool:
+    """`grep` reads to just after any unfinished line. Of `sed`, `awk` or a script, nothing tells."""
+    call = process_tree.read(f"/proc/{pid}/syscall").split()
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        return (
+            len(call) > 3
+            and _awaits_input(pid)
+            and os.pread(memory.fileno(), 1, int(call[2], 16) - 1) == b"\n"
+        )
 
 
 def _empties_its_buffer(pid: int) -> bool:

@@ -20,7 +20,7 @@ from tidepool import process_tree
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
-from tidepool.host.runtime.leftovers import Leftovers, has_changed
+from tidepool.host.runtime.leftovers import Leftovers, has_changed, listing_of
 from tidepool.host.runtime.log_tails import Tails
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, Drive
 from tidepool.model.job_paths import (
@@ -186,6 +186,7 @@ class Job:
             stopped,
             has_failed,
             self._has_output_since,
+            listing=partial(listing_of, list(map(os.path.realpath, (WORK, *SCRATCH)))),
         )
         waiter = threading.Thread(
             target=lambda: found.append(wait(self._is_output_held, on_work)), daemon=True
