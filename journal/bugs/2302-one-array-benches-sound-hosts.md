@@ -26,3 +26,5 @@ On that real pool no host was then benched, and 171 of its 200 jobs failed. Befo
 **The array's own jobs** then failed, where they used to wait. Now a job that would be blamed is first tried once on a host where its array works, and claims no other slot meanwhile.
 For a missing program, that is a host whose last start of the array has lasted 5 s or ended otherwise. For other exits, it is one that has run a job which failed elsewhere, so those that fail twice before then still fail.
 A new controller must learn this afresh.
+
+Independent testing of that fix found that one row's mistyped command then waited hours for a sibling's host. So a failed start waits only if at least two of the array's jobs have failed so, and more than are running.

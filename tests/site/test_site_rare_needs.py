@@ -4,6 +4,7 @@ import pytest
 
 from drills.chaos.layout import grid
 from drills.chaos.program import Program
+from drills.chaos.worker import Worker
 from tests.chaos.scripted import Pool
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_hosts import SHORT, benched
@@ -56,3 +57,15 @@ def test_jobs_that_wait_for_the_host_with_their_program_keep_no_other_from_the_q
     assert not any(each.state in FINAL_STATES for each in pool.oracle.records.values())
     endings.clear()
     pool.until_state(pool.submit(), "running", 10)
+
+
+def test_one_job_with_a_wrong_command_does_not_wait_for_the_hosts_of_its_siblings(monkeypatch):
+    async def execute(worker, usual=Worker._execute):
+        if worker.run.job.endswith(".2"):
+            worker._agent.process.after(0.5, worker._exit, Outcome(Cause.EXITED, 127))
+        else:
+            await usual(worker)
+
+    monkeypatch.setattr(Worker, "_execute", execute)
+    pool = Pool(grid("north", 4, 2))
+    pool.until_state(f"{pool.submit(array=3)}.2", "failed", 30)

@@ -96,6 +96,15 @@ class _ArrayHealth:
     good: set[Host] = field(default_factory=set)
     bad: set[Host] = field(default_factory=set)  # its program failed there
     starts: dict[Host, float] = field(default_factory=dict)  # its last start there counts as good from then
+    unstarted: set[JobId] = field(default_factory=set)  # its jobs that have failed to start somewhere
+
+    def mostly_fails_to_start(self, array: JobId) -> bool:
+        """If more of its jobs run than have failed to, the commands of those are likelier at fault."""
+        holdings = (each for host in self.starts for each in host.holdings.values() if each.instance)
+        running = sum(
+            submission_of(each.job) == array and each.job not in self.unstarted for each in holdings
+        )
+        return len(self.unstarted) > max(running, 1)
 
     @property
     def has_rare_needs(self) -> bool:
@@ -283,6 +292,7 @@ class Health:
                 self._array_of(job).bad.add(host)
             if kind is Kind.START:
                 self._array_of(job).starts.pop(host, None)
+                self._array_of(job).unstarted.add(job.id)
 
     def ran_well(self, job: Job, host: Host) -> None:
         """Its instance there has succeeded, or has run for `proof_seconds`."""
@@ -335,7 +345,8 @@ class Health:
         if array is None or submission_of(job.id) == job.id:
             return {}
         tried = self.failed_on(job)
-        hosts = array.starts if kind is Kind.START else {}
+        is_missing = kind is Kind.START and array.mostly_fails_to_start(submission_of(job.id))
+        hosts = array.starts if is_missing else {}
         if kind is Kind.EXIT and array.good.isdisjoint(tried) and array.has_rare_needs:
             hosts = dict.fromkeys(array.good, -inf)
         lately = self._clock.now - self._tuning.cheap_rerun_seconds
