@@ -42,7 +42,7 @@ HAS_ENDED = (
     "`tidepool release` goes on from that, and replaces the later output."
 )
 LISTED_COUNTER = "listed"  # the latest era in which the controllers listed every saved job that was not over
-LISTED_UNTIL_COUNTER = "listed-until"  # or each that was saved by this millisecond, in an era: /ERA follows
+LISTED_UNTIL_COUNTER = "listed-until"  # or each that was saved by this millisecond, as /ERA/CAMPUS says
 
 
 class LostSaves:
@@ -74,7 +74,7 @@ class LostSaves:
             self._outbox.boundary()
             self._jobs.put(family, old, _as_ended(old))
 
-    def hold_unlisted(self, until: float, *, are_current: bool) -> None:
+    def hold_unlisted(self, until: dict[CampusName, float], *, are_current: bool) -> None:
         """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
         for jobs in list(self._jobs.on_campus.values()):
             for family, old in filter(None, map(self._jobs.find, list(jobs))):
@@ -83,17 +83,18 @@ class LostSaves:
                     self._outbox.boundary()
                     self._jobs.put(family, old, _as_ended(old))
         # A list from a disk may lack a job that had only just been saved.
-        counter, value = (LISTED_COUNTER, self._era) if are_current else (self._until, ceil(until * 1000))
-        self._outbox.boundary()
-        self._outbox.skip(counter, value - self._outbox.last_issued(counter))
+        marks = {self._until(campus): ceil(at * 1000) for campus, at in until.items()}
+        for counter, value in ({LISTED_COUNTER: self._era} if are_current else marks).items():
+            self._outbox.boundary()
+            self._outbox.skip(counter, value - self._outbox.last_issued(counter))
 
-    @property
-    def _until(self) -> str:
-        return f"{LISTED_UNTIL_COUNTER}/{self._era}"
+    def _until(self, campus: CampusName) -> str:
+        return f"{LISTED_UNTIL_COUNTER}/{self._era}/{campus}"
 
-    def _would_be_listed(self, save: CommittedSave) -> bool:
+    def _would_be_listed(self, save: CommittedSave, *campuses: CampusName) -> bool:
         last = self._outbox.last_issued
-        return last(LISTED_COUNTER) == self._era or 0 < save.saved.at * 1000 <= last(self._until)
+        until = min(last(self._until(campus)) for campus in campuses)
+        return last(LISTED_COUNTER) == self._era or 0 < save.saved.at * 1000 <= until
 
     def _as_signed(self, job: JobId, save: CommittedSave) -> CommittedSave | None:
         """A holder of 0.4.0 notes no platform, and a MAC of 0.5.0 does not spell it out."""
@@ -158,7 +159,7 @@ class LostSaves:
             needs, time_limit = raised(old.needs, old.time_limit, limits)
             new = replace(new, needs=needs, time_limit=time_limit)
         read = submission.spec.read_jobs
-        if self._is_unlisted(old) and self._would_be_listed(save):
+        if self._is_unlisted(old) and self._would_be_listed(save, campus, old.campus or campus):
             new = _as_ended(new)
         elif submission.has_read_lost_results(new):
             new = transitions.held(new, transitions.read_lost_results(read), code=Reason.LEDGER_RECOVERED)

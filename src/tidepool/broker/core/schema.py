@@ -99,7 +99,7 @@ class Review(Struct, frozen=True):
     has_new_token: bool = False  # the user admin has been given one
     lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
     lacks_lists: bool = False  # nor even those that it had written to its disk
-    listed_until: float = 0.0  # as in `SiteHello`, of any of them
+    lists_until: dict[str, float] = {}  # `SiteHello.listed_until`, by campus
 
 
 class Attendance(Struct, frozen=True):

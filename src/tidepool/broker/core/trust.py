@@ -235,6 +235,9 @@ class LedgerTrust:
             doubt = replace(doubt, away=tuple(sorted({*doubt.away, name})))
         if doubt.review:
             review = _reviewed(doubt.review, name, stamp, has_all, hello)
+            if member := self._members.get(name):
+                until = max(hello.listed_until, review.lists_until.get(member.campus, 0.0))
+                review = replace(review, lists_until=review.lists_until | {member.campus: until})
             lacks_list = hello.was_away if hello.lacks_list is None else hello.lacks_list
             if name not in doubt.review.heard and (lacks_list or not self._saw_the_end(review, stamp)):
                 review = replace(review, lacks_saves=True, lacks_lists=True)
@@ -380,7 +383,7 @@ class LedgerTrust:
 
     def _conclude(self, review: Review) -> None:
         if not review.lacks_lists:
-            self._lost_saves.hold_unlisted(review.listed_until, are_current=not review.lacks_saves)
+            self._lost_saves.hold_unlisted(review.lists_until, are_current=not review.lacks_saves)
         if review.lacks_saves:
             self._unheard.hold_jobs()
         if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation
@@ -462,5 +465,4 @@ def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, hel
     if has_all and was_there:
         wants_admin = hello.was_away and (review.wants_admin or not review.is_covered)
         review = replace(review, is_covered=True, wants_admin=wants_admin)
-    listed_until = max(review.listed_until, hello.listed_until)
-    return replace(review, heard=tuple(sorted({*review.heard, name})), listed_until=listed_until)
+    return replace(review, heard=tuple(sorted({*review.heard, name})))
