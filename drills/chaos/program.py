@@ -57,7 +57,7 @@ class State(Struct, frozen=True, omit_defaults=True):
     @property
     def bundle(self) -> Bundle:
         """Of its files, in the vault."""
-        return Bundle(digest_of(("files", self.lines)), self.size)
+        return Bundle(digest_of(("files", self.lines, self.size)), self.size)
 
 
 def digest_of(value: object) -> str:
