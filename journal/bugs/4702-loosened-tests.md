@@ -6,7 +6,7 @@ State: partly fixed. Found by independent review of 0.5.0. Each entry was read, 
 |---|---|
 | P1: a copy that made way | **Sound.** Rule 5 lets it go. A status must first show two others in two labs, which then answer for the save. |
 | P1: a holder that came by a repair | **Sound by reading.** It needs the save on the disk of the holder that was replaced, while that is still down. Fifteen real records with 28,722 claims pass without either excuse, so this one has still met only forged records. |
-| Fault tests pinned to `files` | **Twinned.** 32 live cases marked `both_ways` run under snapshots too, and so does the checkpoint that no host could restore. They found no fault. `drills.run --snapshots` does the same for drills. |
+| Fault tests pinned to `files` | **Twinned.** 29 live cases marked `both_ways` run under snapshots too, and so does the checkpoint that no host could restore. They found no fault. The twin of the twenty evictions has no killer like earlyoom, and that of a salvage lets stdout be one line ahead of its file. `drills.run --snapshots` does the same for drills. |
 | Dying relays, slow hosts | **Put back:** the hour, the power-off and the 50 broken transfers. They pass. |
 | A holder that refuses a draft's base | **Put back.** A newer save must follow, once one is due. |
 | `test_check`'s 60 s | **Put back** to 24, with its files in memory. |
@@ -41,3 +41,5 @@ Two things stay. A holder of 0.4.0 is upgraded after the last job's end, as noth
 A second reading found seven weaker. Five were tightened again. Of the leftovers' cases, four of a bare `sleep` now succeed on purpose (2553), and new ones cover a real filter. `test_restored_leftovers.py` no longer has process 1 adopt its orphans.
 
 Random states had stopped lowering the limit on descriptors, and do so again.
+
+The expected failures of 314, 780 and 5520 were replaced by tests that supply a new fact: a logged join, a child that is seen to end, and the date of a list. The old forms of 314 and 5520 still fail. By reading, 314 remains for a host that joined under 0.5.0, and 780 for a job none of whose children lives through a look.

@@ -17,6 +17,7 @@ from tidepool.model.errors import UNEXPECTED
 
 RECORDER = Path(__file__).with_name("recorder.sh")
 PATIENCE_SECONDS = 120
+BEGUN_BYTES = 16  # over one line of output. A snapshot, unlike a safe point, may come before any.
 
 
 class World:
@@ -75,7 +76,8 @@ class World:
         job = self.submit(*flags, "--", "sh", RECORDER.name)
         if is_saved_by_hand:
             runner = self.node(self.status(job, lambda view: view.state == "running").host)
-            self.until(lambda: any(found_in(runner, f"data/work/*/{self.work}/record")))
+            record = f"data/work/*/{self.work}/record"
+            self.until(lambda: any(each.stat().st_size >= BEGUN_BYTES for each in found_in(runner, record)))
             self.run("save", job)
         return job
 
@@ -95,7 +97,8 @@ class World:
         return self.status(job, lambda view: view.saved_checkpoint > before and view.state == "running")
 
     def saved(self, job):
-        return self.status(job, lambda view: view.saved_checkpoint)
+        least = BEGUN_BYTES * self.snapshots
+        return self.status(job, lambda view: view.saved_checkpoint and view.output_bytes >= least)
 
     def restored(self, job, before):
         return self.status(job, lambda view: view.epoch > before.epoch and view.state == "running")

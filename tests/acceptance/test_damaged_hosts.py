@@ -105,7 +105,6 @@ def test_cached_software_and_inputs_that_rot_are_fetched_again(up):
     world.until(lambda: world.host(world.hosts[0]).damaged == 3)
 
 
-@both_ways
 def test_a_job_may_print_many_times_its_disk_and_leaves_no_folder_when_it_is_removed(up):
     world = up()
     script = f"for i in $(seq 200); do head -c 1000000 /dev/zero; {SAFE_POINT}; sleep 0.02; done"

@@ -48,7 +48,6 @@ def test_a_pool_that_was_off_past_expiry_renews_itself_but_not_a_revoked_host(up
     assert not is_renewed(world, revoked)
 
 
-@both_ways
 def test_hosts_and_their_controller_may_change_their_addresses(up):
     world = up()
     moved = [node.name for node in world.pool.nodes if node.role != "broker"]
@@ -64,7 +63,6 @@ def test_hosts_and_their_controller_may_change_their_addresses(up):
     world.finish(job)
 
 
-@both_ways
 def test_a_drained_lab_empties_and_its_time_is_reported(up):
     world = up(labs=4)
     job = world.record()

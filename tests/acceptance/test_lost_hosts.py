@@ -41,7 +41,10 @@ def test_a_woken_instance_commits_nothing_and_is_stopped(up, exits):
         world.local("resume", stale.host)
     world.until(lambda: not found_in(world.node(stale.host), "data/work/*/state"))
     assert not world.job_processes(stale.host)
-    assert world.next_save(job).epoch == successor.epoch
+    before = world.status(job).saved_checkpoint
+    if exits and world.snapshots:  # it is saved only by hand
+        world.run("save", job)
+    assert world.status(job, lambda view: view.saved_checkpoint > before).epoch == successor.epoch
 
     epochs = [int(line[1]) for line in world.finish(job)]
     assert epochs == sorted(epochs)
@@ -115,7 +118,8 @@ def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
         process_tree.send_signal(max(world.job_processes(host), key=score), signal.SIGTERM)
 
     view = world.status(job, lambda view: view.state == "running")
-    for evict in [power_cut, shutdown_that_spares_the_agent, reclaim, like_earlyoom] * 5:
+    last = reclaim if world.snapshots else like_earlyoom  # which might pick the rehearsal of a snapshot
+    for evict in [power_cut, shutdown_that_spares_the_agent, reclaim, last] * 5:
         evict(view.host)
         world.restored(job, view)
         view = world.next_save(job)

@@ -66,10 +66,17 @@ def test_the_last_checkpoint_of_a_job_that_stopped_since_the_backup_is_salvaged(
     assert world.status(job).saved_checkpoint == last
     assert fetch(world, job, "after") == files
     logs = world.run("logs", job, check=False)
-    assert (logs.stdout, logs.returncode) == (files, how == "failed")  # nothing tells where that one's ended
+    assert logs.returncode == (how == "failed")  # nothing tells where that one's ended
+    assert logs.stdout in (files, files + "x\n" * world.snapshots)  # which may come between the two `echo`s
     resumed = world.run("rerun", "--resume", job).stdout.strip()
-    world.saved(resumed)
-    assert fetch(world, resumed, "resumed").startswith(files + "x")
+    if world.snapshots and how == "failed":  # its snapshot may have been told to fail already
+        end = world.status(resumed, lambda v: v.is_over or (v.host and world.tell_to_finish(job, v.host)))
+        world.client.fetch(resumed, world.folder / "end")
+        printed = logs.stdout + world.run("logs", resumed).stdout
+        assert (end.exit_code, (world.folder / "end/count").read_text()) == (3, printed)
+    else:
+        world.saved(resumed)
+        assert fetch(world, resumed, "resumed").startswith(files + "x")
 
 
 @both_ways

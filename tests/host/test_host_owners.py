@@ -246,7 +246,7 @@ def test_nor_are_those_of_a_job_that_sets_sa_nocldwait(machine, monkeypatch):
         machine.charge(child, 0)
         machine.spend(100)
         loads.append(machine.senses.other_cores())
-    assert loads[-1] == 0
+    assert loads[2:] == [0, 0]
 
 
 @pytest.mark.parametrize("wrong_by", [-(10**9), 10**9])
