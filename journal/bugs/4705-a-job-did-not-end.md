@@ -8,6 +8,8 @@ State: fixed. Found by independent review of 0.5.0.
 
 **Fix.** The agent lists every thread that it has parked. It costs nothing. A snapshot that 0.5.0 took so cannot be mended, as the count of written bytes is gone.
 
+The same hunt then ended all of 382 jobs rightly, with 152 later instances.
+
 **Wrong guess.** We had put it down to 4102 or 4214. It may well be the cause of [2631](2631-a-composed-job-never-ended.md)'s two sightings.
 
 **Test.** `tests/snapshot/test_late_parking.py`.
