@@ -155,3 +155,14 @@ Each of these has defeated another system's snapshots. The tests are in `tests/s
 | Clocks; inode numbers | `test_snapshot_contract.py`, `test_identity.py` |
 | Locks; shared memory; huge sparse mappings | `test_kernel_state.py`, `test_memory.py` |
 | An upgrade of the sandbox | `test_released_snapshots.py`, and [a run between two commits](snapshot-platforms.md#later-releases) |
+
+## Composed jobs after 0.5.0
+
+`python -m drills.composed --at-once 4` at b2cb755c, on a machine with a load of 60 to 130 on 32 cores:
+
+| Seeds | As | Faults | Restores | Right |
+|---|---|---|---|---|
+| 63000 to 63299 | root | 872 | 413 | 300 of 300 |
+| 63300 to 63599 | An ordinary user | 898 | 402 | 300 of 300 |
+
+A job also counts as right if it is failed for a log that its own exit with 85 empties, and leaves what it does outside.
