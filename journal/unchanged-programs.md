@@ -166,3 +166,19 @@ Each of these has defeated another system's snapshots. The tests are in `tests/s
 | 63300 to 63599 | An ordinary user | 898 | 402 | 300 of 300 |
 
 A job also counts as right if it is failed for a log that its own exit with 85 empties, and leaves what it does outside.
+
+## With nothing trimmed
+
+At 16b441f3, at a load of about 100, the suites got back all of asyncio, `socketserver` and `ioctl`, which skips itself without a terminal. The masks of the suites, of Dask and of Java were left off. That was before restores were compared with their dumps.
+
+**34 of 36 programs** were identical after ten restores, and none was seen declined. PARI needed a second run, having ended after nine. **9 of 12 suites** were identical, through 120 restores.
+
+| The others | Difference | Cause |
+|---|---|---|
+| MrBayes | None, but it ended after seven restores, and then after nine. | It outruns its losses. |
+| Java | `Picked up JAVA_TOOL_OPTIONS` on stderr | The pool tells Java the job's size so. |
+| CPython's files | Three tests of extended attributes and one of priorities are skipped, and `test_fcntl_64_bit` fails. | The sandbox refuses those attributes and `F_NOTIFY`, and runs at the lowest priority. |
+| CPython's processes | One test passes that is skipped outside. | The run outside was root's. |
+| Perl's operators | Three verdicts of `alarm.t` | It goes by the wall clock, and saw 21 and 127 s. Each first capture came 15 to 23 s after its restore, probably for [comparing its software with the disk](cached-data.md#the-disk). |
+
+The suites of sockets, asyncio, `multiprocessing` and Perl's modules were each declined at times, for a connection not yet accepted, or datagrams or descriptors on their way.

@@ -5,7 +5,6 @@
 #: mask = [
 #:   '.*ExtendedAttributeTests.*', '.*xattr.*', '.*test_fcntl_64_bit.*',  # the sandbox refuses those, and F_NOTIFY
 #:   '.*test_set_get_priority.*',  # skipped at the lowest priority
-#:   '.*test_chown_without_permission.*',  # depends on /etc/passwd
 #: ]
 unset PYTHONDONTWRITEBYTECODE
 python3 cpython.py os posix shutil pathlib tempfile glob fileio file fcntl ioctl mmap stat filecmp \
