@@ -12,3 +12,14 @@ It found bugs 5109, 5111 and 5112. 5111 was a race, which a rehearsal can pass b
 
 - **Not compared:** `F_GETFL` no longer shows `O_TMPFILE` after a restore, and a pipe may have more room, as its content is packed.
 - **Two of the nine declines did not repeat.** The engine could not pass descriptors (`ETOOMANYREFS`). Presumably the user's other sandboxes had more in flight than the job's own limit of 1,000. The generator no longer lowers that limit.
+
+## Between file systems
+
+With `TIDEPOOL_TEST_DISKS`, each snapshot and restore went to any of three disks of 1 GB, with ext4, XFS and btrfs. Every restore was also [compared](comparing-restored-jobs.md).
+
+| Seeds | Exact | Declined (5112) | Differed | Saved and not restored |
+|---|---|---|---|---|
+| 10000 to 10149 | 148 | 1 | 1, bug 6104 | 0 |
+| 20000 to 21449, after its fix | 1,441 | 5 | 4 | 0 |
+
+In those four the undisturbed twin ran beside the other, and took an flock on `/usr/bin/env` first (5302). The twins now run in turn, and the four are exact.

@@ -30,11 +30,12 @@ def folders(tmp_path, seed):
 @pytest.mark.parametrize("seed", SEEDS)
 async def test_a_random_state_resumes_as_if_it_had_never_moved(folders, start, seed):
     command = ("python3", "states.py", str(seed))
-    plain, moved = await start(command, inputs=INPUTS), await start(command, inputs=INPUTS, folders=folders)
+    plain = await start(command, inputs=INPUTS)
     while await plain.at_move():
         plain.go_on()
     wanted = await plain.finish()
     assert (wanted.outcome, wanted.stderr) == (Outcome(Cause.EXITED, 0), "")
+    moved = await start(command, inputs=INPUTS, folders=folders)  # only now, as both may lock a host's file
     while await moved.at_move():
         await moved.rehearse()
         await moved.restore(await moved.save())
