@@ -18,3 +18,5 @@ State: partly fixed. Found by independent review of 0.5.0. See also [the earlier
 - `check` and time limits go by the clock, so their tests can fail if a job gets no CPU for seconds. So can `test_vm_pool.py`, whose guest gives way to all other work, as it must.
 - The live tests of drafts must still kill the runner between a draft and the next save ([6701](6701-no-draft-during-a-slow-save.md)).
 - The one failure of `test_four_ranks_in_mid_exchange` whose message was lost has not come again.
+
+`test_scrubbing_repairs_what_nobody_reads[packed]` failed once under a load of 200. By reading, a late copy and the catch-up each stored the blob, and the test spoiled only the second, which needs no repair. The tests that spoil a blob now wait for its copies first.

@@ -104,6 +104,7 @@ async def test_a_host_moves_on_from_a_paused_leader(three, tmp_path):
 async def test_a_rotten_copy_is_never_served_and_is_replaced(three, where):
     job = three.run_job()
     [receipt] = await three.print(three.host(), job, b"precious")
+    await three.settle()  # or a late copy and the catch-up may each store it
     await three.catch_up()
     good = three.blobs("b3")[receipt.after.digest].read_bytes()
     for name in ("b1", "b2"):
@@ -115,6 +116,7 @@ async def test_a_rotten_copy_is_never_served_and_is_replaced(three, where):
 @pytest.mark.usefixtures("either_way")
 async def test_scrubbing_repairs_what_nobody_reads(three):
     [receipt] = await three.print(three.host(), three.run_job(), b"precious")
+    await three.settle()  # or a late copy and the catch-up may each store it
     await three.catch_up()
     file = three.blobs("b2")[receipt.after.digest]
     good = file.read_bytes()

@@ -10,6 +10,7 @@ import functools
 import gc
 import io
 import marshal
+import operator
 import os
 import pickle
 import re
@@ -238,6 +239,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_own = kind.__module__ == "__main__" or kind.__module__ in self._own
         if not (is_own and kind.__dictoffset__) or kind in copyreg.dispatch_table:
             return NotImplemented
+        if kind.__module__ in self._own and isinstance(kind, EnumMeta) and value.name in kind.__members__:
+            return operator.getitem, (kind, value.name)  # most Pythons would look a copy of its value up
         reduced, restore = value.__reduce_ex__(self.proto), getattr(kind, "__setstate__", None)
         if (
             getattr(restore, "__qualname__", "") == "ndarray.__setstate__" and len(reduced) == 3
