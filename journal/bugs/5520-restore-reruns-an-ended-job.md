@@ -14,7 +14,7 @@ State: fixed, unless a controller was lost too.
 
 **Cost.** One more write for each saved job after a restore.
 
-**A restarted controller's list** may be two seconds old, so at first it counted only against jobs that were saved at the backup. It now carries the time of the latest save that it has ever had, and counts against every save up to then. That compares leaders' clocks, so a difference between them widens the two seconds.
+**A restarted controller's list** may be two seconds old, so at first it counted only against jobs that were saved at the backup. It now carries the time of the latest save that it has ever had, and counts against its campus's saves up to then. At first one campus's list spoke for all, which held a live job, as independent testing of this fix showed. That compares leaders' clocks, so a difference between them widens the two seconds.
 
 **Left.** A lost controller has no list. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
 

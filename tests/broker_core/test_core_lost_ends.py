@@ -19,6 +19,7 @@ def restore(pool, backup, *listed, lacks_list=False, **more):
         pool.restart()
         saves = listed if campus == "north" else ()
         hello = replace(hello_of(campus, stamp, []), saves=saves, lacks_list=lacks_list, **more)
+        hello = replace(hello, listed_until=1e9) if campus == "south" else hello  # it says nothing of north
         pool.core.sites.connect(f"{campus}-site", hello)
         pool.flush()
     pool.core.trust.hear_administrator(stamp, 0)

@@ -1,0 +1,16 @@
+# Procedures and upgrades on a pool with a backlog
+
+The drills' pools held only single jobs. `drills/real/backlog.py` adds 66 finished jobs and 130 queued ones, enough to be packed, and a rerun.
+From 0.5.0 on it also adds a snapshot with a draft, a sweep that a rerun has mended, and two readers of it. All is read back afterwards.
+
+| Run | Code | Result |
+|---|---|---|
+| `drills.upgrade --old 4a366ebd --length 400` | 2cd7ca38 or just after | 35 jobs right, and 200 of the backlog |
+| `drills.upgrade --old e6ae0a1 --length 400` | Likewise | 38 jobs right, and 197 of the backlog |
+| `drills.procedures --seed 7` | ae1fca79 | 24 of 25 passed. No result: restore-f0639de |
+
+`restore-0.5.0` first failed, on a job that was held as ended. The old ledger showed that it had succeeded since the backup, so the pool did as the manual says. The drill now accepts that hold for a job that may have ended, and checks its salvaged output.
+
+The first draft took from one to nine minutes, so the drill in CI runs with `--no-backlog`. The draft is seen before the procedure starts, and may have been saved by the time of a fault.
+
+`tests/broker_core/test_core_kinds_of_record.py` wants a decision on an upgrade, a restore, a salvage and a merge for each table, section, withdrawal, and field of a submission or a job. It failed when the table `unvouched` was added.
