@@ -38,6 +38,6 @@ Independent testing of jobs' ends met it again. No new way was found: `solve --r
 
 **Cause.** A pipe's content is gone once it is read, so a new start looked like the next case.
 
-**Fix.** Process 1 reads the calling script (`init/scripts.py`). If every step that pipes to the program is repeated until it succeeds, or its code is compared with 85 in a `while` loop, the next run is a new start. A script that it cannot read so keeps to the safe side.
+**Fix.** Process 1 reads the calling script (`init/scripts.py`). If every step that pipes to the program is repeated until it succeeds, or its code is compared with 85 in a `while` loop, the next run is a new start. The input must be an `echo` or a here-string, in a loop that sets no variable: independent testing showed that a loop over cases otherwise passed for a retry. A script that it cannot read so keeps to the safe side.
 
 **Test.** `test_a_program_with_piped_input_may_resume_without_reading_a_file`.

@@ -34,3 +34,5 @@ While the command runs, the host also notes for which process each pipe was the 
 **Left.** A compiled monitor that logs, or a loop with a `break`, still looks like a slow worker. The pipes of a guest, or of a process that lived between two looks, are not known.
 
 **Tests.** The last three of `tests/runtime/test_leftovers.py`.
+
+Independent testing found that a working subshell could pass for the monitor in the same script. A process now counts as one only once it is seen in a sleep that occurs nowhere but in such a loop.

@@ -199,6 +199,7 @@ async def test_a_stray_monitor_neither_fails_nor_holds_its_job(start, monkeypatc
     "loop",
     [
         "while read n; do sleep 0.4; done <in",
+        "for n in $(cat in); do echo >>log; timeout 0.4 tail -f /dev/null; done",
         "cat in | while read n; do sleep 0.4; done",
         "for n in $(cat in); do echo >>log; sleep 0.4; done",
         "while :; do echo >>log; sleep 0.4; [ $((n += 1)) = 15 ] && break; done",

@@ -121,6 +121,7 @@ async def test_a_script_may_answer_85_with_other_arguments(start):
         ("while ! {} <<<12\ndo :; done", True),
         ("while :; do echo 12 | {}; [ $? -eq 85 ] || break; done", True),
         ("for n in 1 2; do echo $n | {}; [ $? = 85 ] && echo later; done; :", False),
+        ("n=1; while [ $n -le 2 ]; do echo $n | {}; [ $? = 85 ]; n=$((n+1)); done", False),
         ("until :; do :; done; echo 1 | {0}; until echo 2 | {0}; do :; done", False),
     ],
 )

@@ -3,7 +3,7 @@
 import os
 import re
 
-from tidepool.host.runtime.init.procfs import read_proc
+from tidepool.host.runtime.init.procfs import read_proc, status_of
 
 MOST_BYTES, LONGEST_LINE = 1 << 16, 2000
 SHELLS = ("sh", "dash", "bash", "ksh", "zsh", "busybox")
@@ -11,15 +11,15 @@ _QUOTED = re.compile(r"""(?<!\S)#.*|'[^']*'|"(?:\\.|[^"\\])*"|\\.|\\\n""")
 _KEYWORD = re.compile(r"(?:^|[;&|({\n]|\b(?:do|then|else)\b)[ \t]*(for|while|until|done)\b")
 _FOR_EVER = re.compile(r"while\s+(:|true|\[ 1 \]|sleep \S+?)\s*[;\n]")
 _WAY_OUT = re.compile(r"\b(break|exit|return|raise|quit|exec|kill)\b")
+_MOVES_ON = re.compile(r"\b(for|read|shift|let|set|eval|source)\b|\w\+?=(?!\$\?)|\$\(|\(\(|`")
 _TESTS_FOR_85 = re.compile(r"(=|-eq|-ne)\s*85\b")
 
 
 def repeats_after_85(pid: str, words: "list[bytes]") -> bool:
     """Whether that script pipes input to the program with these words only in loops that wait out its 85."""
     program, text = _script_of(pid)
-    if program.startswith("python"):
-        calls = [each for each in _while_blocks(text) if _TESTS_FOR_85.search(each) and "for " not in each]
-        return 0 < text.count("input=") <= sum(each.count("input=") for each in calls)
+    if program not in SHELLS:
+        return False
     text = _unquoted(text)
     name = re.escape(os.path.basename(os.fsdecode(words[0])))
     named = re.compile(rf"(?<![\w.-]){name}(?![\w.-])|\|\s*\$")
@@ -35,23 +35,32 @@ def never_ends(pid: str) -> bool:
     if program.startswith("python"):
         loops = [each for each in _while_blocks(text) if re.match(r"\s*while (True|1):", each)]
         has_way_out = any(map(_WAY_OUT.search, loops))
-        return not has_way_out and 0 < text.count("sleep(") == sum(each.count("sleep(") for each in loops)
+        is_asleep = "nanosleep" in read_proc(pid, "wchan").decode() and status_of(pid, b"Threads") == "1"
+        return (
+            is_asleep
+            and not has_way_out
+            and 0 < text.count("sleep(") == sum(each.count("sleep(") for each in loops)
+        )
     text = _unquoted(text)
-    sleep = "sleep"
+    sleep = "(?!)"  # a subshell that is not asleep may be in any part of the text
     for child in read_proc(pid, f"task/{pid}/children").decode().split():
         if found := re.fullmatch(rb"sleep\0([\w.]+)\0", read_proc(child, "cmdline")):
             sleep = rf"sleep +({re.escape(found[1].decode())}(?![\w.])|[^\d. ])"
     loops = [loop for start, end in _loops(text) if re.search(sleep, loop := text[start:end])]
-    return bool(loops) and all(_FOR_EVER.match(each) and not _WAY_OUT.search(each) for each in loops)
+    are_all = len(re.findall(sleep, text)) == len(re.findall(sleep, "\n".join(loops)))
+    return (
+        bool(loops) and are_all and all(_FOR_EVER.match(each) and not _WAY_OUT.search(each) for each in loops)
+    )
 
 
 def _is_repeated(text: str, start: int, end: int) -> bool:
     step = text[start:end]
+    loop = next((text[first:last] for first, last in _loops(text) if first < end < last), "")
+    if _MOVES_ON.search(loop) or not re.search(r"\b(echo|printf)\b|<<", step):
+        return False
     if re.match(r"\s*((do|then|else)\s+)?(until|while\s+!)\s", step):
         return "||" not in step and bool(re.match(r"[;\s]*do\b", text[end:]))
-    loop = next((text[first:last] for first, last in _loops(text) if first < end < last), "")
-    is_tested = _TESTS_FOR_85.search(loop) or re.search(r"&&\s*break\s*$", step)
-    return bool(is_tested) and not re.match(r"for\b|while[^;\n]*\bread\b", loop)
+    return bool(loop and (_TESTS_FOR_85.search(loop) or re.search(r"&&\s*break\s*$", step)))
 
 
 def _loops(text: str) -> "list[tuple[int, int]]":
