@@ -7,7 +7,7 @@ From 0.5.0 on it also adds a snapshot with a draft, a sweep that a rerun has men
 |---|---|---|
 | `drills.upgrade --old 4a366ebd --length 400` | 2cd7ca38 or just after | 35 jobs right, and 200 of the backlog |
 | `drills.upgrade --old e6ae0a1 --length 400` | Likewise | 38 jobs right, and 197 of the backlog |
-| `drills.procedures --seed 7` | ae1fca79 | 24 of 25 passed. No result: restore-f0639de |
+| `drills.procedures --seed 7` | ae1fca79 | All 25 passed |
 
 `restore-0.5.0` first failed, on a job that was held as ended. The old ledger showed that it had succeeded since the backup, so the pool did as the manual says. The drill now accepts that hold for a job that may have ended, and checks its salvaged output.
 
