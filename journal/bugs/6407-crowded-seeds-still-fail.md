@@ -2,7 +2,7 @@
 
 State: open. No fix has been tried for the last four seeds.
 
-**Found by** the fault simulation, once its excuses were gone ([4702](4702-loosened-tests.md)). Seeds 98000000 to 98002999 ran with `--networks --snapshots --streams --crowd --ill-timed`, while fixes were being made. Nine failed. The aim of 10,000 was not reached.
+**Found by** the fault simulation, once its excuses were gone ([4702](4702-loosened-tests.md)). Seeds 98000000 to 98003499 ran with `--networks --snapshots --streams --crowd --ill-timed`, while fixes were being made. Nine failed. The aim of 10,000 was not reached.
 
 | Seed | Cause | State |
 |---|---|---|
