@@ -29,7 +29,7 @@ def pending(each: _socket.socket) -> int:
     failed_tries, round_trip = _TRIES_AND_ROUND_TRIP.unpack(info)
     if not round_trip:  # it never connected
         return 0 if failed_tries else errno.ECONNREFUSED
-    if failed_tries:
+    if failed_tries or each.getsockopt(_TCP, _socket.TCP_USER_TIMEOUT):  # which a full window can pass too
         return 0
     return errno.EPIPE if _has_had_its_end(each) else errno.ECONNRESET
 
