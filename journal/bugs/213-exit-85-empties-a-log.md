@@ -43,3 +43,5 @@ If at the end the file lacks those lines, and no other has them, the job fails. 
 The test is `test_a_job_succeeds_only_if_its_earlier_lines_were_kept`.
 
 Following every filter then failed sound jobs, as independent testing found: `gzip` and `awk 'END {...}'` write though the program has printed nothing. Only filters that pass lines on are followed, and a packed file counts only if it holds some.
+
+**Filters.** A list of those that pass lines on let `perl -pe`, `nl` and `grep -v PENDING` lose rows, as independent testing of that fix showed. Every filter is now followed unless it is known only to sum up.

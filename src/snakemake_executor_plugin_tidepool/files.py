@@ -21,7 +21,7 @@ MOST_OTHER_NAMES = 5_000  # in folders that nothing was seen to use
 SMALL_BYTES = 256 << 10
 _WORD = re.compile(r"""[^\s'"`;|&<>()=,]+""")
 _QUOTED = re.compile(r"""'([^']+)'|"([^"]+)\"""")
-_COMMENT = re.compile(r"(?m)(^|\s)#.*")
+_COMMENT = re.compile(r"""(?m)('[^'\n]*'|"[^"\n]*")|(?:^|\s)#.*""")
 _NEVER_LISTED = (".snakemake", "__pycache__", ".git")
 
 
@@ -142,7 +142,9 @@ def _named_within(scripts: set[Path]) -> set[Path]:
     for script in found:
         if script in scripts or _is_a_script(script):
             words = list(
-                filter(_is_near, _words_in(_COMMENT.sub("", os.fsdecode(script.read_bytes())).splitlines()))
+                filter(
+                    _is_near, _words_in(_COMMENT.sub(r"\1", os.fsdecode(script.read_bytes())).splitlines())
+                )
             )
             paths = filter(_is_small, (*words, *(os.path.join(script.parent, each) for each in words)))
             found += sorted(absolute(paths).difference(found))

@@ -103,10 +103,15 @@ class _Submitter:
             _fill(own, [known.get(name) or IOFile(name, rule=job.rule) for name in names], places)
         scope = (body := job.rule.run_func).__globals__
         self._scope = scope
+        made: dict[
+            tuple[int, bytes], tuple[object, object]
+        ] = {}  # so that names which share a value still do
         for module, variables in told["variables"].items():
             mine = scope if module == SNAKEFILE else getattr(sys.modules.get(module), "__dict__", {})
             for name, pickled in variables.items():
-                self._set(mine, name, pickled)
+                if (key := (id(mine.get(name)), pickled)) not in made:
+                    made[key] = mine.get(name), self._loaded(mine.get(name), pickled)
+                mine[name] = made[key][1]
         if job.threads == told["threads"]:
             job._resources = type(job.resources)(fromdict=dict(job.resources.items()) | told["resources"])
         job._params = None  # they may follow from all those
@@ -137,17 +142,6 @@ class _Submitter:
             if pickle.dumps(own) == pickle.dumps(theirs):
                 return own
         return theirs
-
-    def _set(self, scope: dict[str, Any], name: str, pickled: bytes) -> None:
-        own: Any = scope.get(name)
-        theirs: Any = self._loaded(own, pickled)
-        if theirs is not own and type(own) is type(theirs) is dict:
-            own.clear()
-            own.update(theirs)
-        elif type(own) is type(theirs) is list:
-            own[:] = theirs
-        else:
-            scope[name] = theirs
 
     def _settled(self, own: Any, theirs: Any) -> Any:
         """The submitter's value, but for absolute paths, which each machine knows best itself."""

@@ -436,6 +436,9 @@ from tidepool.client import Executor
 class Bad(Exception):
     def __init__(self, row, why): super().__init__(why)
 skipped = [Bad(1, "empty")]
+class Scratch:
+    def __del__(self): deleted.append(1)
+deleted, scratch = [], Scratch()
 deep = functools.cache(lambda n: n and deep(n - 1) + 1)
 def call(todo):
     import late
@@ -448,6 +451,7 @@ with Executor(inputs=["in"]) as pool:
     assert pool.submit(lambda: eval("1")).result() == 1
     got = set(pool.map(call, [set(map(str, range(count))) for count in [50_000] + [0] * 30]))
 assert got == {(True, 400, plain.OUT, "A", "first")}, got
+assert not deleted
 """
 
 

@@ -409,7 +409,14 @@ rule one:
 
 
 def test_wildcards_stay_text_and_a_prefix_and_a_tool_beside_the_snakefile_are_sent(both_ways):
-    both_ways({"Snakefile": ODD_NAMES, "run/env.sh": b"K=3", "tool": b'echo "$@"'})
+    both_ways(
+        {
+            "Snakefile": ODD_NAMES,
+            "run/env.sh": b"K=3",
+            "run/head": b"1",
+            "tool": b'echo "$@ #"; cat head; true',
+        }
+    )
 
 
 HELPER = b"""
@@ -422,6 +429,8 @@ def seen(given=UNSET):
 """
 WITH_A_HELPER = b"""
 from helper import OPTIONS, seen
+ALL = ["a", "b"]
+CHOSEN = ["b"] if os.environ.get("K") else ALL
 rule last:
     input: "data/mid"
     output: "out"
@@ -433,7 +442,7 @@ rule first:
     group: "g"
     run:
         OPTIONS["more"] = 5
-        text = str(seen())
+        text = str([seen(), CHOSEN, ALL])
         open(output[0], "w").write(text)
 """
 

@@ -142,6 +142,7 @@ async def test_a_job_that_never_started_again_may_rewrite_its_output(start):
     [
         ("{} >out || exit; echo state | gzip >state.gz", False),
         ("{} | grep e >out", False),
+        ("{} | grep -v PENDING | nl >out", False),
         ("{} | tail -1 >out", True),
         ("{} | grep late | gzip >out.gz; [ $? = 0 ] || exit 85", True),
         ("{} | gzip >out.gz", False),

@@ -43,7 +43,8 @@ class InOrder:
     """A set's persistent id, as a pickler asks about sets in no other way. It is unpickled as the set."""
 
     def __init__(self, value: set[Any] | frozenset[Any]) -> None:
-        self._value = value
+        self._value, items = value, list(value)
+        self.is_needed = any(type(each) is not int for each in items) or list(set(items)) != items
 
     def __reduce__(self) -> tuple[Any, ...]:
         plain, items = type(self._value), list(self._value)
@@ -52,8 +53,8 @@ class InOrder:
 
 def stand_in(value: Any, known: dict[int, InOrder]) -> InOrder | None:
     """`known` keeps one set one."""
-    if type(value) in _KINDS and len(value) > 1 and id(value) not in known:
-        items = list(value)
-        if any(type(each) is not int for each in items) or list(set(items)) != items:
-            known[id(value)] = InOrder(value)
-    return known.get(id(value))
+    if type(value) not in _KINDS or len(value) < 2:
+        return None
+    if id(value) not in known:
+        known[id(value)] = InOrder(value)
+    return known[id(value)] if known[id(value)].is_needed else None

@@ -1,6 +1,5 @@
 """Gives each call the `inputs` as they are when it is made."""
 
-import logging
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -34,7 +33,7 @@ class CurrentInputs:
             self.latest, self._sent = first.with_inputs(self._inputs), now
 
     def _look(self) -> Iterator[tuple[object, ...]]:
-        logs = set(_own_logs())
+        logs = set(own_output())  # which would change between any two calls
         given = self._inputs.values() if isinstance(self._inputs, Mapping) else self._inputs
         for top in (os.fspath(each) for each in given if isinstance(each, str | os.PathLike)):
             below = (os.path.join(folder, name) for folder, _, names in os.walk(top) for name in names)
@@ -43,13 +42,3 @@ class CurrentInputs:
                     status = os.stat(path)
                     if (status.st_dev, status.st_ino) not in logs:
                         yield path, status.st_size, status.st_ctime_ns, status.st_ino
-
-
-def _own_logs() -> Iterator[tuple[int, int]]:
-    """They would change between any two calls."""
-    yield from own_output()
-    for logger in (logging.root, *logging.root.manager.loggerDict.values()):
-        for handler in getattr(logger, "handlers", ()):
-            with suppress(AttributeError, OSError):
-                status = os.stat(handler.baseFilename)
-                yield status.st_dev, status.st_ino

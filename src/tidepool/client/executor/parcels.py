@@ -91,7 +91,7 @@ class Packing:
             )
             if not (new := {id(each): each for each in owners if id(each) not in self._stated}):
                 if memo := states.memo.copy():
-                    memo |= {key: memo[id(each)] for key, each in states.sets.items()}
+                    memo |= {key: memo[id(each)] for key, each in states.sets.items() if each.is_needed}
                     self._places = self._places | {
                         key: _Place(bool(self._before), index, each)
                         for key, (index, each) in memo.items()
@@ -145,13 +145,6 @@ def _has_its_name(value: Any) -> bool:
     for name in value.__qualname__.split("."):
         found = getattr(found, name, None)
     return found is value
-
-
-def _plainly(value: object) -> bytes:
-    try:
-        return pickle.dumps(value)
-    except Exception:
-        return pickle.dumps(None)
 
 
 class _Call(NamedTuple):
@@ -246,6 +239,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             getattr(restore, "__qualname__", "") == "ndarray.__setstate__" and len(reduced) == 3
         ):  # it drops attributes
             return *reduced[:2], (reduced[2], vars(value)), None, None, arrival.finish_array
+        if kind.__reduce__.__qualname__ == "BaseException.__reduce__" and not isinstance(
+            kind.__new__, FunctionType
+        ):
+            return kind.__new__, (kind, *value.args), vars(value)  # its own `__init__` may take others
         if not restore and isinstance(reduced, tuple) and 2 < len(reduced) < 6 and reduced[2] is vars(value):
             return (*(*reduced, None, None)[:5], arrival.adopt)
         return reduced
@@ -304,7 +301,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return False
         try:
             _Pickler(self._own, None, is_state=self._is_state, is_trial=True).dump(value)
-            pickle.loads(_plainly(value))  # as an exception with arguments of its own cannot be
         except Exception:
             return False
         return True

@@ -7,7 +7,6 @@ from tidepool.host.runtime.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
 from tidepool.host.runtime.init.procfs import live_pids, read_proc, status_of
 
 PLACES = ("/work", "/tmp", "/var/tmp", "/dev/shm")
-_PASS_LINES_ON = b"awk bzip2 cat cut gawk grep gzip mawk sed sort tr ts uniq xz zstd".split()
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
 TICK_SECONDS = 0.01  # a file's time may lag by that
 
@@ -145,9 +144,10 @@ def _ways_on(pid: str) -> range:
     counts = name == b"grep" and any(
         each == b"--count" or (each[:1] == b"-" != each[1:2] and b"c" in each) for each in words
     )
-    if name not in _PASS_LINES_ON or counts or any(b"END" in each or b"$p" in each for each in words):
-        return range(1, 16 if name == b"tee" else 1)
-    return range(1, 2)
+    at_the_end = b"END" if name.endswith(b"awk") else b"$p" if name == b"sed" else b""
+    if counts or name in (b"tail", b"wc") or (at_the_end and any(at_the_end in each for each in words)):
+        return range(0)
+    return range(1, 16 if name == b"tee" else 2)
 
 
 def unappended_log(link: str) -> str:
