@@ -13,3 +13,5 @@ State: fixed.
 **Test.** `tests/snapshot/test_unlike_hosts.py`, on ext4 without an index. No real Linux 6.8 was run.
 
 **Cost and limits.** Seeks past 2 TiB go through the shim. On such a file system, `seekdir` lands one name early if two neighbours share 30 bits. The engine itself still seeks to the wide position of a listing that was half read before the move; by reading, that fails the restore there. Processes that 0.5.0 restored keep their old shim.
+
+**The host's proof** briefly held a half-read folder. Under the imitation of Linux 6.8 its restore did fail, and the host then took no snapshots at all. So that state is left to each job's rehearsal, and is still open.

@@ -46,7 +46,7 @@ async def test_one_disturbed_proof_does_not_withdraw_snapshots(tmp_path, monkeyp
 
 
 FAULTS = {
-    "folders": "os.rename('many/' + seen[0], 'many/other')",
+    "folders": "os.rename('many/' + listed[0][0], 'many/other')",
     "clocks": "time.clock_gettime = lambda clock: readings[clock] - 1",
     "locks": "os.close(os.open('lockf', 0))",
     "pipes": "os.read(reader, 1)",

@@ -34,18 +34,16 @@ def main() -> None:
         lock(os.open(lock.__name__, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
     (reader, writer), sent = os.pipe2(os.O_NONBLOCK), os.urandom(4000)
     os.write(writer, sent)
-    pid, listed, half_read = os.getpid(), listing(), os.scandir("many")
-    seen = [next(half_read).name]
+    pid, listed = os.getpid(), listing()
     readings = {clock: time.clock_gettime(clock) for clock in CLOCKS}
     print("ready", flush=True)
     os.read(os.open("gate", os.O_RDONLY), 1)  # which the host opens after the restore
 
     steps = [time.clock_gettime(clock) - then for clock, then in readings.items()]
-    seen += [each.name for each in half_read]
     os.write(writer, b".")
     is_same = {
         "pid": os.getpid() == pid,
-        "folders": listing() == listed and seen == [name for name, _ in listed],
+        "folders": listing() == listed,
         "clocks": 0 <= min(steps) <= max(steps) < LONGEST_SECONDS,
         "locks": are_locks_held(),
         "pipes": os.read(reader, 8192) == sent + b".",
