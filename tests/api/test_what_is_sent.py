@@ -1,6 +1,7 @@
 """No half-written input is submitted, and nothing but what was named leaves the machine without a word."""
 
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -52,7 +53,39 @@ def test_an_input_whose_writer_only_rests_is_refused(ada, tmp_path, monkeypatch,
         ada.submit(SPEC, inputs=[tmp_path / "download"])
 
 
-@pytest.mark.xfail(strict=True, reason="4612: a writer that closes its file between writes is not seen")
+APPENDERS = {
+    "sh": "for n in 1 2 3; do echo $n >>data/log; echo; sleep 1000; done",
+    sys.executable: "import time\nopen('data/log', 'a').write('1'); print(flush=True); time.sleep(1000)",
+}
+
+
+@pytest.mark.parametrize("language", APPENDERS, ids=["sh", "python"])
+@pytest.mark.parametrize("is_a_file", [False, True])
+def test_an_input_that_a_loop_appends_to_is_watched_and_refused(
+    ada, tmp_path, monkeypatch, language, is_a_file
+):
+    write(tmp_path, {"data/other": b"", "loop": APPENDERS[language].encode()})
+    command = [language, *(["loop"] if is_a_file else ["-c", APPENDERS[language]])]
+    # The loop's next write, which comes only once the longer watch has begun.
+    monkeypatch.setattr(stillness.log, "warning", lambda *_: (tmp_path / "data/log").write_text("1 and 2"))
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, start_new_session=True) as writer:
+        writer.stdout.readline()
+        try:
+            with pytest.raises(TidepoolError, match=r"log.* changed while"):
+                ada.submit(SPEC, inputs=[tmp_path / "data"])
+        finally:
+            os.killpg(writer.pid, signal.SIGKILL)
+
+
+def test_an_input_just_saved_by_an_editor_is_not_waited_for(ada, tmp_path, caplog):
+    script = ["sh", "-c", "echo 1 >notes; echo; read _"]
+    with subprocess.Popen(script, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as editor:
+        editor.stdout.readline()
+        ada.submit(SPEC, inputs=[tmp_path / "notes"])
+    assert "may still write" not in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="4612: a writer that has closed its file and awaits input is not seen")
 def test_an_input_whose_writer_rests_with_it_closed_is_refused(ada, tmp_path):
     script = ["sh", "-c", "echo 1 >>log; echo; read _; echo 2 >>log"]
     with subprocess.Popen(script, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from tidepool.files.resting_writers import resting_writers
 from tidepool.files.tree import Found, reading
 from tidepool.model.errors import Code, TidepoolError
 
@@ -16,6 +17,7 @@ NAMED_FILES = 10
 RECENT_SECONDS = 86_400
 RESTING_SECONDS = 60
 WATCH_SECONDS = 2.0
+SUSPECT_SECONDS = 20.0  # since the last change, while a program that may have made it is at work
 STILL_SECONDS = (
     0.5  # since the last change, for writers that /proc does not show or that close between writes
 )
@@ -58,6 +60,24 @@ def watch_writers(listed: Iterable[Found]) -> None:
         log.warning("Process %s still has %r open for writing, so it may be incomplete.", process, path)
     ages = (time.time() - files[path].status.st_mtime for path in recent)
     time.sleep(STILL_SECONDS - min((age for age in ages if 0 <= age < STILL_SECONDS), default=STILL_SECONDS))
+    _outwait_resting_writers({path: files[path] for path in recent - {each.path for each in opened}})
+
+
+def _outwait_resting_writers(files: dict[str, Found]) -> None:
+    young = {
+        path: found.status.st_mtime
+        for path, found in files.items()
+        if stat.S_ISREG(found.status.st_mode) and 0 <= time.time() - found.status.st_mtime < SUSPECT_SECONDS
+    }
+    others = set(filter(str.isdigit, _names_in("/proc"))).difference(_callers()) if young else ()
+    for path, process in list(resting_writers(young, others)):
+        if (until := young[path] + SUSPECT_SECONDS) > time.time():
+            log.warning(
+                "Process %s may still write to %r. Waiting up to %d s.", process, path, SUSPECT_SECONDS
+            )
+        while time.time() < until and os.path.exists(f"/proc/{process}/cwd"):
+            require_unchanged([files[path]], folders=False)
+            time.sleep(0.1)
 
 
 def _by_path(listed: Iterable[Found]) -> dict[str, Found]:
