@@ -1,6 +1,6 @@
 # 223: a cleaner of `/dev/shm` took a job's old inputs unseen
 
-State: open for a cleaner that picks by name or size, which has an expected failure.
+State: fixed.
 
 **Found by.** Independent testing of copies. `find -mtime +1 -delete` took half of a job's samples, and it succeeded with a sum of 15 for
 55.
@@ -13,9 +13,19 @@ checkpoint.
 **Wrong turns.** Giving them the time of the oldest input would spare more jobs, but a job can unpack older files at any moment. inotify
 does not say who deleted a file, and fanotify needs root.
 
-**What remains.** A cleaner that picks by name or size passes the canaries by, like anything else that a host's administrator does to a
+**What remained.** A cleaner that picks by name or size passed the canaries by, like anything else that a host's administrator does to a
 job's files. The service has a private `/dev/shm`, and meets no cleaner.
 
 **Cost.** Each pass of such a cleaner now costs an agent that was started by hand its jobs in memory, even those with no old file.
 
 **Test.** `tests/host/test_troubled_disks.py::test_a_cleaner_of_old_files_is_noticed`.
+
+## Cleaners that pick by name or size
+
+**Fix.** To find a file, a cleaner must list the canaries' folders, which nothing of ours does. That stamps their access time. If any of the job's folders has changed since, the job goes back to its checkpoint.
+
+**Cost.** The job's own changes look the same. So outside the service, a `du` or `find` over `/dev/shm` by root or the agent's user sends back a job in memory that then makes or deletes a file.
+
+**Limit.** Someone who is given the path of the job's directory, and deletes within it, searches nothing else. That is as on a disk.
+
+**Test.** `test_a_cleaner_that_picks_by_name_or_size_is_noticed`. It replaces an expected failure that deleted by the exact path, which no cleaner knows.

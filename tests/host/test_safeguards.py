@@ -15,3 +15,9 @@ def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(monkeypatch):
     monkeypatch.setattr(signal_watch, "is_available", lambda: True)
     assert not why_unsafe(Path("/dev/shm"))
     assert "is on proc" in why_unsafe(Path("/proc"))
+
+
+def test_a_folder_on_a_tmpfs_is_unsafe_where_its_pages_cannot_be_counted(monkeypatch):
+    monkeypatch.setattr(signal_watch, "is_available", lambda: True)
+    monkeypatch.setattr("tidepool.host.runtime.brief_fills.counts_pages", lambda: False)
+    assert "is on tmpfs" in why_unsafe(Path("/dev/shm"))

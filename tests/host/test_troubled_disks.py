@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -250,13 +251,23 @@ async def test_the_remains_of_a_broken_transfer_go_once_their_job_is_removed(poo
         await asyncio.sleep(0.02)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="223: it passes the canaries by")
-def test_a_cleaner_that_picks_by_name_is_noticed(tmp_path, monkeypatch):
-    monkeypatch.setattr(memory_folders, "ROOT", tmp_path)
+@pytest.mark.parametrize(
+    ("cleaner", "does_harm"),
+    [
+        ("find -name '*.tmp' -delete", True),
+        ("find -type f -size +1 | xargs rm", True),
+        ("rm */*/*/*.tmp", True),
+        ("find -name core -delete; du", False),
+    ],
+)
+def test_a_cleaner_that_picks_by_name_or_size_is_noticed(tmp_path, monkeypatch, mount, cleaner, does_harm):
+    monkeypatch.setattr(memory_folders, "ROOT", root := mount(tmp_path / "shm", "-t", "tmpfs", "none"))
     folder = memory_folders.MemoryFolder()
-    (write(folder.directory, {"state.tmp": b"1"}) / "state.tmp").unlink()
     try:
-        with pytest.raises(OSError, match="cleaned"):
+        write(folder.directory, {"run/state.tmp": bytes(999)})
+        folder.require_intact()
+        subprocess.run(f"sleep 0.05; {cleaner}", shell=True, cwd=root, check=True)
+        with pytest.raises(OSError, match="cleaned") if does_harm else nullcontext():
             folder.require_intact()
     finally:
         folder.remove()

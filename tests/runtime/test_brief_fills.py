@@ -14,12 +14,10 @@ from tidepool.host.runtime.interface import Launch
 from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="6704: a tmpfs counts nothing")
-
 
 @pytest.mark.parametrize(
     ("kind", "is_filled"),
-    [*product(["ext4", "btrfs"], [True, False]), ("tmpfs", False), pytest.param("tmpfs", True, marks=UNSEEN)],
+    list(product(["ext4", "btrfs", "tmpfs"], [True, False])),
 )
 async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(
     mount, tmp_path, monkeypatch, kind, is_filled

@@ -6,7 +6,7 @@ import os
 import struct
 from pathlib import Path
 
-_XFS = 0x58465342
+_XFS, _TMPFS = 0x58465342, 0x01021994
 _BTRFS, _ZFS, _BCACHEFS = 0x9123683E, 0x2FC12FC1, 0xCA451A4E
 _FS_IOC_FIEMAP = 0xC020660B
 _REQUEST, _EXTENT = struct.Struct("QQIII4x"), struct.Struct("QQQ32x")
@@ -19,6 +19,10 @@ _libc = ctypes.CDLL(None)
 def copies_on_write(path: Path) -> bool:
     """Then even a write to an allocated block needs free space."""
     return _kind_of(path) in (_BTRFS, _ZFS, _BCACHEFS)
+
+
+def is_in_memory(path: Path) -> bool:
+    return _kind_of(path) == _TMPFS
 
 
 def is_local(path: Path) -> bool:

@@ -6,19 +6,25 @@ Each is locked while its agent lives. So any agent of the same user can free tho
 import fcntl
 import os
 import shutil
+import stat
 import tempfile
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.host.runtime.bubblewrap import give_to_jobs
+from tidepool.host.runtime.folders import walk
+from tidepool.host.runtime.snapshot.layout import IMAGE
 
 ROOT = Path("/dev/shm")
 _PREFIX = "tidepool-job-"
+LONGEST_CLEANING_SECONDS = 600.0  # from finding a file to deleting it
 
 
 class MemoryFolder:
-    def __init__(self) -> None:
+    def __init__(self, has_image: bool = False) -> None:
+        self.has_image = has_image
         unnamed = Path(tempfile.mkdtemp(dir=ROOT))  # out of a sweep's sight until it is locked
         self._lock = os.open(unnamed, os.O_RDONLY | os.O_DIRECTORY)
         fcntl.flock(self._lock, fcntl.LOCK_EX)
@@ -41,6 +47,24 @@ class MemoryFolder:
         """Others clean /dev/shm and heed no lock, as logind does when its user logs out."""
         if not all(canary.exists() for canary in self._canaries):
             raise OSError(f"Another program has cleaned the job's files out of {ROOT}")
+        if self._may_be_cleaned():
+            raise OSError(
+                f"Another program has searched {ROOT}, and may have cleaned out a file of the job's"
+            )
+
+    def _may_be_cleaned(self) -> bool:
+        """A search stamps the canaries' folders, and a deletion stamps the job's, whoever made it."""
+        folders, now = [canary.parent for canary in self._canaries], time.time()
+        if not (searched_at := min(filter(None, (each.stat().st_atime for each in folders)), default=0)):
+            return False
+        if now > searched_at + LONGEST_CLEANING_SECONDS:
+            for folder in folders:
+                os.utime(folder, (0, 0))
+        ours = str(self.directory / IMAGE) if self.has_image else None
+        return any(
+            stat.S_ISDIR(status.st_mode) and status.st_ctime >= searched_at and path != ours
+            for path, status in walk(self.directory)
+        )
 
     def remove(self) -> None:
         with suppress(OSError):  # then it is left to a sweep

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from tidepool.host.runtime import signal_watch
+from tidepool.host.runtime import brief_fills, signal_watch
 
 # On these, `host_disk.py` knows of every moment at which a write could have been refused.
 WATCHED_FILE_SYSTEMS = ("ext4", "xfs", "btrfs", "tmpfs")
@@ -17,7 +17,8 @@ def why_unsafe(folder: Path) -> str:
     """Empty if it is safe. It blocks."""
     if not signal_watch.is_available():
         return NO_BPF
-    if (kind := _file_system(folder)) not in WATCHED_FILE_SYSTEMS:
+    kind = _file_system(folder)
+    if kind not in WATCHED_FILE_SYSTEMS or (kind == "tmpfs" and not brief_fills.counts_pages()):
         return f"Its folder is on {kind}, where a refused write can go unseen. Use ext4, XFS or btrfs."
     return ""
 

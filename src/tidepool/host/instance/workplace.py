@@ -74,7 +74,7 @@ class Workplace:
         await in_thread(self.folder.mkdir, parents=True)
         most = self.order.record.needs.disk + self.order.spec.extra_disk
         if memory_room and Space.of(memory_folders.ROOT).beyond(2) >= most:
-            folder = self._in_memory = memory_folders.MemoryFolder()
+            folder = self._in_memory = memory_folders.MemoryFolder(self.order.spec.snapshots)
             self.borrowed.push_async_callback(in_thread, folder.remove)
             self.directory, self.memory_room = folder.directory, memory_room
         else:

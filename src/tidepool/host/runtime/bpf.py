@@ -1,12 +1,14 @@
 """Just enough of the kernel's BPF to run a small program at a tracepoint. All of it goes with the process."""
 
 import ctypes
+import fcntl
 import os
 import struct
 
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine, -1)
 _CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _ATTACH = 0, 1, 2, 3, 5, 17
-_HASH, _RAW_TRACEPOINT = 1, 17
+_HASH, _TRACE_EVENT, _RAW_TRACEPOINT = 1, 5, 17
+_SET_PROGRAM = 0x40042408
 _WRITE_ONLY = 16
 _LICENCE = b"Apache-2.0"  # so the helpers that read the kernel's memory are not for us
 FRAME = 10  # the register that points past the stack
@@ -62,12 +64,15 @@ class Program:
     def add(self, register: int, value: int) -> None:
         self._steps.append((0x07, register, 0, 0, value))
 
+    def shift_left(self, register: int, by_register: int) -> None:
+        self._steps.append((0x6F, register, by_register, 0, 0))
+
     def add_at(self, pointer: int, register: int) -> None:
         """Atomically."""
         self._steps.append((0xDB, pointer, register, 0, 0))
 
     def load(self, register: int, pointer: int, offset: int, size: int = 8) -> None:
-        self._steps.append(({4: 0x61, 8: 0x79}[size], register, pointer, offset, 0))
+        self._steps.append(({1: 0x71, 4: 0x61, 8: 0x79}[size], register, pointer, offset, 0))
 
     def store(self, slot: int, register: int) -> None:
         self._steps.append((0x7B, FRAME, register, -8 * slot, 0))
@@ -98,7 +103,23 @@ class Program:
         self.call(helper)
 
     def attach(self, tracepoint: str) -> None:
-        """The label `end` is added. Raises OSError if the kernel refuses."""
+        """Raises OSError if the kernel refuses."""
+        program, name = self._load(_RAW_TRACEPOINT), ctypes.create_string_buffer(tracepoint.encode())
+        try:
+            _call(_ATTACH, struct.pack("QI", ctypes.addressof(name), program))
+        finally:
+            os.close(program)
+
+    def attach_to_event(self, event: int) -> None:
+        """One from `trace_events.py`. Register 6 then points to its fields."""
+        program = self._load(_TRACE_EVENT)
+        try:
+            fcntl.ioctl(event, _SET_PROGRAM, program)
+        finally:
+            os.close(program)
+
+    def _load(self, kind: int) -> int:
+        """The label `end` is added."""
         self.label("end")
         self.set(0, 0)
         self._steps.append((0x95, 0, 0, 0, 0))
@@ -106,13 +127,8 @@ class Program:
         for at, (operation, register, source, offset, value) in enumerate(self._steps):
             offset = self._labels[offset] - at - 1 if isinstance(offset, str) else offset
             code += struct.pack("BBhI", operation, register | source << 4, offset, value & 0xFFFFFFFF)
-        buffers = [ctypes.create_string_buffer(each) for each in (code, _LICENCE, tracepoint.encode())]
-        steps, licence, name = map(ctypes.addressof, buffers)
-        program = _call(_LOAD, struct.pack("2I2Q", _RAW_TRACEPOINT, len(self._steps), steps, licence))
-        try:
-            _call(_ATTACH, struct.pack("QI", name, program))
-        finally:
-            os.close(program)
+        buffers = [ctypes.create_string_buffer(each) for each in (code, _LICENCE)]
+        return _call(_LOAD, struct.pack("2I2Q", kind, len(self._steps), *map(ctypes.addressof, buffers)))
 
 
 def _call(command: int, attributes: bytes) -> int:

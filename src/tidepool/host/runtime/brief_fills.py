@@ -2,16 +2,19 @@
 
 On ext4 that is a count of freed blocks: the disk never had less free than it has now, less those.
 On btrfs it is a count of the times that it refused writers. It needs the same rights as `signal_watch.py`.
+On a tmpfs it is a count of freed pages, which needs root. The service has a tmpfs that nobody can fill.
 """
 
 import os
+import re
 import tempfile
 import threading
 from contextlib import suppress
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 
-from tidepool.host.runtime import bpf
+from tidepool.checkpoint import file_systems
+from tidepool.host.runtime import bpf, trace_events
 from tidepool.host.runtime.bpf import EQUAL, FIND, PUT, UNEQUAL, Program, Table
 
 MAX_DISKS = 256
@@ -25,6 +28,7 @@ class _Kernel:
 
     def __init__(self) -> None:
         self.counts, self.enrolling = Table(MAX_DISKS), Table(MAX_DISKS)
+        self.pages = Table(MAX_DISKS)  # by the minor number of a tmpfs
         self._devices = Table(MAX_DISKS, is_secret=True)
         with suppress(FileNotFoundError):  # this kernel has not loaded that file system
             self._enrol().attach("ext4_mballoc_free")
@@ -34,6 +38,28 @@ class _Kernel:
             (code := Program()).set(7, _A_REFUSAL)
             self._count(code).attach("btrfs_fail_all_tickets")
             self._enrol().attach("btrfs_space_reservation")
+
+    @cached_property
+    def counts_pages(self) -> bool:
+        """Only once it is needed, as it slows the agent's exit."""
+        with suppress(OSError):
+            self._count_pages()
+            return True
+        return False
+
+    def _count_pages(self) -> None:
+        text = trace_events.describe("filemap/mm_filemap_delete_from_page_cache")
+        fields = {name: int(at) for name, at in re.findall(r"(\w+);\soffset:(\d+)", text)}
+        (code := Program()).set(7, 1)
+        if "order" in fields:  # from Linux 5.17
+            code.load(1, 6, fields["order"], size=1)
+            code.shift_left(7, 1)
+        code.load(1, 6, fields["s_dev"], size=4)
+        code.store(_KEY, 1)
+        code.use(self.pages, FIND, _KEY)
+        code.jump_if(0, EQUAL, 0, "end")
+        code.add_at(0, 7)
+        code.attach_to_event(trace_events.open_event(int(text.partition("ID:")[2].split()[0])))
 
     def _enrol(self) -> Program:
         code, namespace = Program(), os.stat("/proc/self/ns/pid")
@@ -79,13 +105,21 @@ def load(agent: int) -> _Kernel | None:
         return None
 
 
+def counts_pages() -> bool:
+    return bool((kernel := load(os.getpid())) and kernel.counts_pages)
+
+
 class Freed:
     """Counts the bytes that are freed on a folder's disk. Where the kernel will not, it stays at 0."""
 
     def __init__(self, folder: Path) -> None:
         self._device, self._block = folder.stat().st_dev, os.statvfs(folder).f_frsize
         self._counts: Table | None = None
-        if kernel := load(os.getpid()):
+        if (kernel := load(os.getpid())) and file_systems.is_in_memory(folder) and kernel.counts_pages:
+            self._device, self._counts = os.minor(self._device), kernel.pages
+            if not kernel.pages.get(self._device):
+                kernel.pages.put(self._device, 1)
+        elif kernel:
             with suppress(OSError):  # a disk that is full now is seen anyway, and may be enrolled already
                 self._enrol(kernel, folder)
 

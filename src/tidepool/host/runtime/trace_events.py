@@ -1,0 +1,36 @@
+"""Opens one of the kernel's trace events, whose fields a BPF program may read. It needs root."""
+
+import ctypes
+import os
+import struct
+from contextlib import ExitStack
+
+_PERF_EVENT_OPEN = {"x86_64": 298, "aarch64": 241}.get(os.uname().machine, -1)
+_FSOPEN, _FSCONFIG, _FSMOUNT, _CREATE = 430, 431, 432, 6
+_TRACEPOINT, _CLOSE_ON_EXEC = 2, 8
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def describe(event: str) -> str:
+    """Its number and fields, from a mount of tracefs that is in no folder."""
+    with ExitStack() as stack:
+        stack.callback(os.close, kind := _call(_FSOPEN, b"tracefs", 1))
+        _call(_FSCONFIG, kind, _CREATE, None, None, 0)
+        stack.callback(os.close, top := _call(_FSMOUNT, kind, 1, 0))
+        with open(os.open(f"events/{event}/format", os.O_RDONLY, dir_fd=top)) as file:
+            return file.read()
+
+
+def open_event(number: int) -> int:
+    """On one core, but a program that is attached to it runs on all."""
+    attributes = struct.pack("2IQ48x", _TRACEPOINT, 64, number)
+    return _call(_PERF_EVENT_OPEN, attributes, -1, min(os.sched_getaffinity(0)), -1, _CLOSE_ON_EXEC)
+
+
+def _call(*arguments: int | bytes | None) -> int:
+    result: int = _libc.syscall(
+        *(ctypes.c_long(each) if isinstance(each, int) else each for each in arguments)
+    )
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
