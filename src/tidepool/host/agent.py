@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.core.instance import LEAVING_SECONDS
 from tidepool.host.exports import Exports
 from tidepool.host.inputs import INPUTS_PATH, Inputs
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
+from tidepool.host.last_saves import wait_for_last_saves
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.link import ControllerLink
@@ -227,9 +227,11 @@ class Agent:
     async def stop(self) -> None:
         """Has the jobs saved, kills them, says that they are lost, and ends every task (rule 12)."""
         self.tell(events.Leaving())
-        deadline = self._clock.now() + LEAVING_SECONDS
-        while self.has_jobs and self.link.is_connected and not self._over and self._clock.now() < deadline:
-            await asyncio.sleep(0.05)
+        await wait_for_last_saves(
+            lambda: self.has_jobs and self.link.is_connected and not self._over,
+            self._inputs.is_checking,
+            self._clock.now,
+        )
         self.tell(events.Shutdown())
         if not self._over:
             self._over = True

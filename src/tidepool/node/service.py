@@ -15,6 +15,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
 
 USER = "tidepool"
+CALL_SECONDS = 720  # a stopping agent may check its jobs' data for ten minutes
 HOME = Path("/var/lib/tidepool")
 UNITS = Path("/etc/systemd/system")
 PACKAGE = Path("/usr/lib/tidepool")
@@ -104,9 +105,18 @@ def stop_joining() -> None:
 
 
 def tell_systemd_ready() -> None:
-    if address := os.environ.pop("NOTIFY_SOCKET", None):
+    _tell_systemd(b"READY=1", os.environ.pop("NOTIFY_SOCKET", None))
+
+
+def ask_systemd_for_time(seconds: float) -> None:
+    """From now, in which to stop."""
+    _tell_systemd(b"EXTEND_TIMEOUT_USEC=%d" % (seconds * 1e6), os.environ.get("NOTIFY_SOCKET"))
+
+
+def _tell_systemd(message: bytes, address: str | None) -> None:
+    if address:
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
-            line.sendto(b"READY=1", address)
+            line.sendto(message, address)
 
 
 def is_the_services(folder: Path) -> bool:
@@ -160,7 +170,7 @@ def _program() -> Path:
 
 def _call(*command: str, advice: str = "") -> None:
     try:
-        subprocess.run(command, check=True, capture_output=True, text=True, timeout=120, cwd="/")
+        subprocess.run(command, check=True, capture_output=True, text=True, timeout=CALL_SECONDS, cwd="/")
     except (OSError, subprocess.SubprocessError) as error:
         why = (getattr(error, "stderr", "") or str(error)).strip()
         raise TidepoolError(

@@ -64,7 +64,7 @@ LONGEST_CHECK_SECONDS = 600.0  # for which a time limit waits
 SLOW_SNAPSHOT_SECONDS = 60.0
 SLOW_SNAPSHOT = "A snapshot has been under way for over a minute. The host may be too busy."
 
-LEAVING_SECONDS = 20.0  # that a stopping agent waits for last saves. Its service is killed after 30.
+LEAVING_SECONDS = 20.0  # that a stopping agent waits for last saves, besides its checks
 WORTH_A_LAST_SAVE_SECONDS = 5.0  # of work. A stop comes once, so it may be keener than a move.
 SETTLED_SECONDS = 600.0
 MOVING_INTO_MEMORY = "it rewrites its files so fast that they are being moved into memory"
