@@ -21,7 +21,7 @@ TABLES = {
     "term": (KEPT, OURS),
     "floors halt doubt": ("a new era, under review", OURS),
     "counter skipped": ("jumps", "skips what the other may have issued"),
-    "merged": (KEPT, "notes what came back"),
+    "merged twin": (KEPT, "notes what came back"),
     "withdrawal": ("later ones come from controllers and old ledgers", OURS),
     "owed": (KEPT, "the other's withdrawals, to be repeated"),
     "unheard": ("every host, if a controller's list may be old", OURS),
@@ -63,6 +63,7 @@ JOBS = {
     "saved holders former_holders output gaps": ("a later signed save is taken back", WITH_ITS_JOB),
     "listed_in has_lost_end": ("set by the controllers' lists", WITH_ITS_JOB),
     "salvaged_end": ("dropped for a later save", WITH_ITS_JOB),
+    "twin_of": (KEPT, "set in the new job that has the other ledger's output"),
     "lost_reads_epoch": (KEPT, "set if it read results that the pool lacks"),
 }
 KINDS = {
@@ -79,7 +80,7 @@ UPGRADE = {
     "tables": {
         "term floors halt doubt counter skipped merged withdrawal owed unheard unvouched user": AS_STORED,
         "token issued demoted join unused member barred audit tab usage group caller plan drain": AS_STORED,
-        "posting attendance given-up submission history job inputs kept": AS_STORED,
+        "posting attendance given-up submission history job inputs kept twin": AS_STORED,
         "offer": "replaced when its host reports",
         "volume": "its queued jobs' demands are worked out again",
     },
@@ -95,14 +96,14 @@ UPGRADE = {
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch salvaged_end": AS_STORED,
+        "lost_reads_epoch salvaged_end twin_of": AS_STORED,
     },
 }
 SALVAGE = {
     "tables": {
         "floors halt doubt counter skipped merged owed unheard unvouched user token issued": NOT_READ,
         "demoted join unused barred audit tab usage group caller offer plan drain posting": NOT_READ,
-        "attendance given-up submission history inputs kept": NOT_READ,
+        "attendance given-up submission history inputs kept twin": NOT_READ,
         "term": "tells which old ledger went furthest",
         "job volume": "for the jobs that the backup has as unfinished",
         "member": "those jobs' holders are let in",
@@ -115,7 +116,7 @@ SALVAGE = {
         "id user failures exit_code results use footprint faults faults_until failed_starts": NOT_READ,
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
         "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
-        "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
+        "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end twin_of": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",
         "state output": "a job that has ended is held, with all its output",
     },

@@ -6,9 +6,7 @@ from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_access import revoke_unheard_and_restore
 from tests.broker_core.test_core_lost_ends import restore, save
-from tests.broker_core.test_core_lost_writes import commit_other_output, give_up
 from tests.broker_core.test_core_trust import give_back, restart_a_running_pool
-from tests.server.test_merged_ledgers import merge
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 
@@ -68,17 +66,6 @@ def test_an_old_disk_commits_no_save():
     roll_back_every_node(pool, earlier)
     pool.save(job)
     assert pool.record(job).saved is None
-
-
-@is_open(reason="921: one id cannot have two outputs")
-def test_a_merge_keeps_the_end_of_a_job_that_both_sides_ran_on():
-    pool = Pool()
-    job, old = pool.running(), pool.ledger.copy()
-    pool.end(job)
-    lost = give_up(pool, old)
-    commit_other_output(pool, job)
-    merge(pool, lost)
-    assert pool.record(job).state == "succeeded"
 
 
 @is_open(reason="5528: a stamp of 0.5.0 covers no count")

@@ -7,7 +7,9 @@ from tests.broker_core.test_core_lost_writes import commit_other_output, give_up
 from tests.broker_core.test_core_open_faults import roll_back_every_node
 from tests.broker_core.test_core_trust import restart_a_running_pool
 from tests.server.test_merged_ledgers import merge
-from tidepool.broker.core import recover
+from tidepool.broker.core import merging, recover
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.model import site_messages as site
 
 
@@ -101,3 +103,47 @@ def test_a_merge_takes_back_no_output_that_the_pool_has_committed_since():
     ours = pool.record(job)
     merge(pool, lost)
     assert pool.record(job) == ours
+
+
+def ids(pool):
+    return sorted((each.id for each in pool.core.reports.jobs("ada").jobs), key=int)
+
+
+@pytest.mark.parametrize("dies_after", range(4))
+@pytest.mark.parametrize(("array", "ends"), [(None, True), (None, False), (1, True)])
+def test_a_job_that_printed_on_both_sides_keeps_both_outputs(monkeypatch, array, ends, dies_after):
+    monkeypatch.setattr(merging, "CUT_AT_WRITES", 1)
+    pool, task = Pool(), ".0" if array else ""
+    job = start(pool, (first := pool.submit(array=array)) + task)
+    old = pool.ledger.copy()
+    assert not pool.save(job) and not (ends and pool.end(job))
+    theirs, lost = pool.record(job), give_up(pool, old)
+    pool.report("north", "north-a2", "north-b1", "north-c1")
+    assert not pool.claim(job, "north-a2")
+    commit_other_output(pool, job)
+    ours = pool.record(job)
+    for batches in (dies_after, None, None):
+        merge(pool, lost, batches)
+    [_, twin] = ids(pool)
+    assert pool.record(job) == ours and pool.record(twin + task).output == theirs.output != ours.output
+    view = pool.status(twin + task)
+    assert view.state == ("succeeded" if ends else "cancelled") and f"job {job} as it was" in view.reason
+
+    pool.core.control.cancel("ada", first)
+    for removed in (first, twin):
+        pool.wait(1)
+        pool.core.control.remove("ada", removed)
+        [verdict] = AskVerdicts((Namespace.of_job("ada", job),)).put_to(pool.core).verdicts
+        assert (verdict.gone, verdict.final_output) == (removed == twin, None)
+    merge(pool, lost)
+    assert not ids(pool)
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_ledger_that_is_only_behind_with_a_job_makes_no_twin(ends):
+    pool = Pool()
+    assert not pool.save(job := pool.running())
+    behind = list(pool.ledger.items())
+    assert not pool.save(job) and not (ends and pool.end(job))
+    merge(pool, behind)
+    assert ids(pool) == [job]

@@ -1,10 +1,16 @@
 """The jobs of a broker that was given up come back, even if the pool has taken others meanwhile."""
 
+import asyncio
+from pathlib import Path
+from tempfile import mkdtemp
+
 import pytest
 
 from tests.broker_core.harness import Pool, commit, refused
 from tests.server.test_damaged_and_copied_folders import roll_back_whole_disks
 from tests.server.test_newest_disk import founded_from, wait_for_every_job
+from tidepool.broker.backup.folder import BackupFolder
+from tidepool.broker.backup.take import take_backup
 from tidepool.broker.core import merging
 from tidepool.broker.recovery import recover, start_without
 from tidepool.model.errors import Code
@@ -127,3 +133,39 @@ def test_on_a_real_pool_results_can_be_fetched_and_queued_jobs_run(brokers, tmp_
             assert client.wait(job, timeout=60).state == "succeeded"
             client.fetch(job, tmp_path / name)
             assert b"".join(client.logs(job)) == (tmp_path / name / "out").read_bytes() == b"irreplaceable"
+
+
+def test_a_job_that_succeeded_on_both_sides_keeps_both_results(brokers, tmp_path):
+    pool = brokers(2, hosts=1)
+    pool.wait_until_ready()
+    with pool.client() as client:
+
+        def answer(job):
+            assert client.wait(job, timeout=60).state == "succeeded"
+            client.fetch(job, folder := Path(mkdtemp(dir=tmp_path)))
+            assert b"".join(client.logs(job)) == (folder / "out").read_bytes()
+            return (folder / "out").read_bytes()
+
+        client.admin.drain("lab1")
+        job = client.submit(JobSpec(("sh", "-c", "date +%N | tee out")))
+        pool.wait_until_ready()
+        old = {"broker2": pool.photograph("broker2")}
+        client.admin.undrain("lab1")
+        theirs = answer(job)
+        pool.pool.kill(*pool.names)
+        roll_back_whole_disks(pool, old)
+        start_without(pool.folder("broker2"), {"broker1"})
+        pool.pool.start("broker2")
+        pool.wait_until_halted("broker2")
+        recover(pool.folder("broker2"))
+        pool.submit(1, "broker2")
+        client.admin.undrain("lab1")
+        ours = answer(job)
+        pool.pool.start("broker1")
+        pool.eventually(lambda: len(list(client.jobs())) == 3)
+        [twin] = [each.id for each in client.jobs() if "given up" in each.reason]
+        assert answer(twin) == theirs != ours == answer(job)
+        client.remove(job)
+        assert answer(twin) == theirs
+        summary = asyncio.run(take_backup(pool.folder("broker2"), BackupFolder(tmp_path / "backup")))
+        assert summary.vault_bytes and not summary.lost

@@ -12,7 +12,8 @@ from tidepool.broker.vault.catch_up import PUSHES_AT_ONCE
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs
 from tidepool.model.errors import Code
-from tidepool.model.spec import Bundle
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.spec import Bundle, JobSpec
 
 DIGEST, BLOB = blobs.encode(b"finished jobs")
 FILE = Namespace.of_ledger_file(f"7-{DIGEST}")
@@ -119,3 +120,16 @@ async def test_a_folder_of_such_a_name_is_no_ledger(one):
     aside.unlink()
     aside.mkdir()
     assert not await left_by_a_round(one)
+
+
+async def test_other_output_of_a_job_that_it_knows_stays_though_the_job_is_over(one):
+    aside, job = one.path / "ledger/set-aside-9-term", Namespace.of_job("ada", "1")
+    one.running["b1"].replicas.disk.put(job, DIGEST, BLOB)
+    aside.parent.mkdir()
+    _write(aside, Salvage(Disk(1, 9, {}, True), with_checksum([("format", b"2"), ("submission/1", b"1")])))
+    one.core.storage.record = lambda _: JobRecord("1", "ada", 1, JobState.SUCCEEDED, JobSpec(("x",)).needs)
+    await left_by_a_round(one)
+    assert one.blobs("b1")
+    aside.unlink()
+    await left_by_a_round(one)
+    assert not one.blobs("b1")

@@ -328,6 +328,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     lost_reads_epoch: int = 0  # up to this one, it read results that only a given-up broker had
     has_lost_end: bool = False  # it ended in writes that the ledger has lost, as far as the pool can tell
     salvaged_end: tuple[Output, tuple[Gap, ...]] | None = None  # from its release until an instance starts
+    twin_of: JobId = ""  # the job that this was in a ledger that has been merged
+
+    @property
+    def files_under(self) -> JobId:
+        """Whose namespace in the vault has its output and results."""
+        return self.twin_of or self.id
 
     @property
     def has_outlived_its_copies(self) -> bool:

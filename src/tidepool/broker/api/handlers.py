@@ -130,8 +130,8 @@ async def _read_output(call: Call, record: JobRecord, stream: Stream, offset: in
     try:
         for gap in record.gaps:
             if (gap.stream, gap.before.length) == (stream, offset):
-                await call.vault(Vault.require_join, record.user, record.id, gap)
-        return await call.vault(Vault.output_part, record.user, record.id, head, offset, in_gap)
+                await call.vault(Vault.require_join, record.user, record.files_under, gap)
+        return await call.vault(Vault.output_part, record.user, record.files_under, head, offset, in_gap)
     except TidepoolError as error:
         if error.code is Code.NOT_FOUND and (in_gap or error.next_offset):
             await call.run(lambda core, user: core.storage.for_owner(user, record.id))  # or it was removed

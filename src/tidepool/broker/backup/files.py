@@ -52,7 +52,10 @@ class Inventory:
         self.only_partial: set[Need] = set()  # of jobs that were cut short, and had printed nothing
         for job in self._jobs():
             if job.output != Output() or _files_of(job):
-                need = Need(Namespace.of_job(job.user, job.id), job.output, _files_of(job), job.gaps)
+                record = job if isinstance(job, JobRecord) else self.core.storage.for_owner(job.user, job.id)
+                need = Need(
+                    Namespace.of_job(job.user, record.files_under), job.output, _files_of(job), job.gaps
+                )
                 self.needs.append(need)
                 if job.output == Output() and not job.results:
                     self.only_partial.add(need)
@@ -69,6 +72,14 @@ class Inventory:
                     yield job
                 else:
                     yield from reports.recorded_tasks(user, job.id)
+
+
+def by_namespace(needs: Iterable[Need]) -> dict[Namespace, list[Need]]:
+    """A job shares its own with its twins."""
+    grouped: dict[Namespace, list[Need]] = {}
+    for need in needs:
+        grouped.setdefault(need.namespace, []).append(need)
+    return grouped
 
 
 def _paged(read: Callable[..., JobPage]) -> Iterator[JobView]:
@@ -126,11 +137,11 @@ class Reader:
         for namespace in set(self.disk.namespaces()) - {need.namespace for need in needs}:
             self.disk.remove(namespace)
 
-    async def trim(self, need: Need) -> None:
+    async def trim(self, namespace: Namespace, needs: list[Need]) -> None:
         """Not if it has a hole, behind which anything may be wanted."""
-        digests, holes = await self._contents.referred_to(*need)
-        if not holes:
-            self.disk.trim(need.namespace, digests)
+        referred = [await self._contents.referred_to(*need) for need in needs]
+        if not any(holes for _, holes in referred):
+            self.disk.trim(namespace, {digest for digests, _ in referred for digest in digests})
 
     async def read_ledger_file(self, name: str) -> bytes:
         namespace = Namespace.of_ledger_file(name)

@@ -16,12 +16,12 @@ class Summary(Struct, frozen=True):
 
 def summarise(backup: Backup, inventory: Inventory, reader: Reader) -> Summary:
     jobs = sum(inventory.core.reports.pool().jobs.values())
-    found = {str(need.namespace): reader.found[need] for need in inventory.needs}
+    found = [(str(need.namespace), reader.found[need]) for need in inventory.needs]
     return Summary(
         backup.taken_at,
         backup.broker.name,
         jobs,
-        sum(each.size for each in found.values()),
-        sorted(name for name, each in found.items() if each.lost),
-        sorted(name for name, each in found.items() if each.in_gaps),
+        sum(each.size for _, each in found),
+        sorted({name for name, each in found if each.lost}),
+        sorted({name for name, each in found if each.in_gaps}),
     )

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import aiohttp
 
-from tidepool.broker.backup.files import Inventory, Reader
+from tidepool.broker.backup.files import Inventory, Reader, by_namespace
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
@@ -58,9 +58,9 @@ async def _give_room_back(target: BackupFolder) -> None:
     needs = Inventory(kept.records, kept.pool_keys).needs if kept else []
     async with aiohttp.ClientSession() as session, aclosing(Reader(target.vault, session, {}, {})) as reader:
         reader.remove_others(needs)
-        for need in needs:
+        for namespace, its in by_namespace(needs).items():
             with suppress(TidepoolError, OSError):
-                await reader.trim(need)
+                await reader.trim(namespace, its)
 
 
 async def _take(broker: Folder, target: BackupFolder) -> Summary:
@@ -99,9 +99,11 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
             raise TidepoolError(
                 Code.UNAVAILABLE, "Jobs were removed faster than they were copied. Try again."
             )
-        needs = {need.namespace: need for need in inventory.needs if need.namespace in lost}
+        needs = by_namespace(need for need in inventory.needs if need.namespace in lost)
         for old in Inventory(earlier.records, keys).needs if earlier and lost else ():
-            if old.namespace in needs and await reader.hides(needs[old.namespace], old):
+            if old.namespace in needs and all(
+                [await reader.hides(each, old) for each in needs[old.namespace]]
+            ):
                 raise TidepoolError(
                     Code.CONFLICT,
                     f"The pool has lost output of {old.namespace} that {target.path} still has, so that is "

@@ -9,9 +9,10 @@ from functools import cache
 from typing import TypeAlias
 
 import msgspec
+from blake3 import blake3
 from msgspec.structs import replace
 
-from tidepool.broker.core import transitions
+from tidepool.broker.core import transitions, twins
 from tidepool.broker.core.archive import rows_in
 from tidepool.broker.core.audit import pages_to_add
 from tidepool.broker.core.core import BrokerCore
@@ -20,6 +21,7 @@ from tidepool.broker.core.family import Volume
 from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, WITHDRAWAL_COUNTER
 from tidepool.broker.core.schema import (
+    LEAST_SKIP,
     Account,
     Inputs,
     Kept,
@@ -32,11 +34,11 @@ from tidepool.broker.core.schema import (
 from tidepool.broker.core.storage import UPLOAD_COUNTER
 from tidepool.broker.core.stored_jobs import StoredJobs
 from tidepool.broker.signer import Signer
-from tidepool.model.ids import UserName
-from tidepool.model.job import FINAL_STATES, Head, JobRecord, JobState, Stream
+from tidepool.model.ids import JobId, UserName, submission_of
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Output
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle
-from tidepool.model.views import InstanceView, Member, Role
+from tidepool.model.views import Member, Role
 from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
 Writes: TypeAlias = dict[str, bytes | None]
@@ -71,6 +73,13 @@ class _Merger:
         self._outcome = outcome
         self._removed_there = cache(self._their_jobs.removed_tasks)
         self._unpacked: set[str] = set()
+        self._succeeded: set[JobId] = set()
+        self._last_number = max(
+            each.row(Table.COUNTER, SUBMISSION_COUNTER, int) or 0 for each in (ours, theirs)
+        )
+        if ours.raw(Table.UNVOUCHED):  # the next ids may have been given already
+            chance = int.from_bytes(blake3(_encode(sorted(ours.raw(Table.TERM)))).digest())
+            self._last_number += LEAST_SKIP + chance % LEAST_SKIP
         self._floors = ours.floors()
         self._skipped = SkippedNumbers(ours)
         self._keys = {
@@ -96,6 +105,7 @@ class _Merger:
             yield from self._submission(number, self._their_jobs.rows(number))
         for number in sorted(set(self._their_jobs.numbers()).difference(lost)):
             yield from self._successes(number)
+            yield from self._twin(number)
         for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):
             if self._skipped.has(WITHDRAWAL_COUNTER, withdrawal.number) and not self._is_of_a_server(
                 withdrawal
@@ -137,31 +147,57 @@ class _Merger:
             return
         if ours.is_waiting or ours.gathered != theirs.gathered:  # it may not read the same here
             return
-        records, rows = self._our_jobs.records(number), self._their_jobs.rows(number)
+        our_rows, rows = self._our_jobs.rows(number), self._their_jobs.rows(number)
+        records = self._our_jobs.records(number)
         for task, later in self._their_jobs.records(number).items():
             record = records.get(task)
             state = record.state if record else None if task in records else ours.rest
             if not (later and later.state is JobState.SUCCEEDED and state and state not in FINAL_STATES):
                 continue
             history = rows.get(key := Table.HISTORY.key(later.id))
-            if record is None or self._leads_to(record, later, history):
+            if record is None or twins.leads_to(record, our_rows.get(key), later, history):
+                self._succeeded.add(later.id)
                 version = max(later.version, record.version if record else self._floors.version) + 1
                 ended = replace(later, version=version, export=None)
                 yield self._unpack(number)
                 yield {Table.JOB.key(later.id): _encode(ended), key: history}
 
-    def _leads_to(self, record: JobRecord, later: JobRecord, history: bytes | None) -> bool:
-        """Whether its output so far is the start of the other's: one instance committed both."""
-        if all(record.output.head(each) in (Head(), later.output.head(each)) for each in Stream):
-            return True
-        if not (history and (saved := record.checkpoint)):
-            return False
-        ours = self._ours.row(Table.HISTORY, record.id, list[InstanceView]) or []
-        starts = [(each.epoch, each.host, each.started_at) for each in ours if each.epoch == saved.epoch]
-        return any(
-            (each.epoch, each.host, each.started_at) in starts and each.saved_checkpoint >= saved.number
-            for each in msgspec.msgpack.decode(history, type=list[InstanceView])
-        )
+    def _twin(self, number: int) -> Iterator[Writes]:
+        """Of those jobs that both ledgers know, and whose output or results would otherwise be lost."""
+        volumes = self._our_jobs.volume_of_single(number), self._their_jobs.volume_of_single(number)
+        if volumes[1] and (
+            not volumes[1].stored_bytes or (volumes[0] and volumes[0].rows == volumes[1].rows)
+        ):
+            return
+        ours, theirs = self._our_jobs.submission(number), self._their_jobs.submission(number)
+        if not (ours and theirs and (ours.user, ours.at) == (theirs.user, theirs.at)):
+            return
+        our_rows, rows = self._our_jobs.rows(number), self._their_jobs.rows(number)
+        records, others = self._our_jobs.records(number), {}
+        for task, other in self._their_jobs.records(number).items():
+            record = records.get(task)
+            was_removed = record is None and task in records
+            if not (other and (other.results or other.output != Output())) or was_removed:
+                continue
+            key = Table.HISTORY.key(other.id)
+            is_here = (
+                record is not None
+                and other.results in (None, record.results)
+                and twins.leads_to(other, rows.get(key), record, our_rows.get(key))
+            )
+            if not (is_here or self._has_come_back(other)):
+                others[task] = other
+        if others:
+            self._last_number += 1
+            yield {Table.COUNTER.key(SUBMISSION_COUNTER): _encode(self._last_number)}
+            *first, last = twins.rows_of_twin(self._last_number, ours, others, rows)
+            yield from first
+            yield last | _claim(SUBMISSION_COUNTER, self._last_number)
+
+    def _has_come_back(self, record: JobRecord) -> bool:
+        twin = self._ours.row(Table.TWIN, twins.name_of(record), str)
+        is_whole = twin and f"{SUBMISSION_COUNTER}/{submission_of(twin)}" in self._ours.raw(Table.MERGED)
+        return bool(is_whole) or record.id in self._succeeded
 
     def _as_reader(self, number: int, submission: Submission) -> tuple[Submission, bool]:
         """It waits again unless it would read what it did. Also whether part of an array has gone since."""

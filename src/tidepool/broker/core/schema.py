@@ -38,6 +38,7 @@ class Table(StrEnum):
     COUNTER = "counter"  # what is counted: the last number issued
     SKIPPED = "skipped"  # counter/first: the last of some numbers that a given-up broker may have issued
     MERGED = "merged"  # a set-aside ledger's name, or the counter/number of what came back from one: True
+    TWIN = "twin"  # job id/hash of its output and results in a merged ledger: the job that has those now
     GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
     UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
     UNVOUCHED = "unvouched"  # True, if every server has restarted since the last job was taken

@@ -63,6 +63,9 @@ class Storage:
         self.default_container: Bundle | None = None
         self.container_lender: UserName = ""
         self._skipped = outbox.skipped
+        self._twins: defaultdict[JobId, list[JobId]] = defaultdict(list)
+        for name, twin in snapshot.rows(Table.TWIN, str):
+            self._twins[name.partition("/")[0]].append(twin)
         for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
@@ -90,6 +93,10 @@ class Storage:
 
     def was_removed(self, job: JobId) -> bool:
         return self._jobs.was_removed(job) and self._is_own(SUBMISSION_COUNTER, int(submission_of(job)))
+
+    def has_twin(self, job: JobId) -> bool:
+        """Whose files are kept with that job's, even once it has been removed."""
+        return any(map(self.record, self._twins.get(job, ())))
 
     def may_return(self, job: JobId) -> bool:
         """Whether its copies are kept for a ledger that may have issued its id."""

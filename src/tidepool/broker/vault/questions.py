@@ -20,12 +20,13 @@ Brokers: TypeAlias = dict[str, Address]
 
 
 class CollectionVerdict(Struct, frozen=True, omit_defaults=True):
-    """By default a namespace is kept whole. Either other verdict, once given, is true for ever."""
+    """By default a namespace is kept whole. Only a merge takes another verdict back."""
 
     gone: bool = False
     final_output: Output | None = None  # the job is over, so only this and its results are referred to
     results: Bundle | None = None
     gaps: tuple[Gap, ...] = ()
+    has_twin: bool = False  # so it is kept whole after all, and some brokers may have trimmed it
 
 
 class Grant(Struct, frozen=True):
@@ -96,7 +97,7 @@ class ReadInputs(_Question, frozen=True):
         core.members.refuse_if_replaced(self.host, self.enrolment)
         if self.of:
             record = core.dependencies.record_read_by(core.storage.given_to(self.host, self.job), self.of)
-            return Answer(Grant(Namespace.of_job(record.user, record.id), record.results))
+            return Answer(Grant(Namespace.of_job(record.user, record.files_under), record.results))
         user, bundle = core.storage.inputs_for(self.host, self.job, self.bundle)
         return Answer(Grant(inputs_namespace(core, user, bundle.digest), bundle))
 
@@ -123,7 +124,7 @@ class ReadResults(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         record = core.storage.for_owner(core.accounts.acting_user(self.token, self.as_user), self.job)
         core.accounts.note_read(self.token, record.user, Act.JOB_FETCH, self.job)
-        return Answer(Grant(Namespace.of_job(record.user, record.id), record.results))
+        return Answer(Grant(Namespace.of_job(record.user, record.files_under), record.results))
 
 
 class ReadCheckpoint(_Question, frozen=True):
@@ -286,6 +287,8 @@ def _verdict(core: BrokerCore, namespace: Namespace) -> CollectionVerdict:
         return CollectionVerdict(gone=core.has_let_go_of_file(namespace.name))
     if namespace.section is Section.INPUTS:
         return CollectionVerdict(gone=core.storage.inputs_dropped(namespace.user, *namespace.upload))
+    if core.storage.has_twin(namespace.name):
+        return CollectionVerdict(has_twin=True)
     record = core.storage.record(namespace.name)
     if record and record.state in FINAL_STATES and record.user == namespace.user:
         return CollectionVerdict(final_output=record.output, results=record.results, gaps=record.gaps)

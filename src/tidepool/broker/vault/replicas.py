@@ -111,6 +111,10 @@ class Replicas:
         while excuse and self._waiting:
             self._waiting.pop().cancel()
 
+    def owe_to_all(self, namespace: Namespace) -> None:
+        for peer in self.peers.current():
+            self._missed(peer.name, namespace, -inf)
+
     def expect_to_lose(self, name: str) -> bool:
         """For a while, no write counts on that broker. False if that was so already."""
         is_news = self._leaving.get(name, -inf) < time.monotonic()

@@ -6,12 +6,14 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from tidepool.broker.core.schema import Inputs, Snapshot, Table
+from tidepool.broker.core.stored_jobs import StoredJobs
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.interface import LedgerDamaged
 from tidepool.broker.replication.storage import read_salvage, set_aside_in
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.errors import TidepoolError
+from tidepool.model.ids import JobId, submission_of
 
 log = logging.getLogger(__name__)
 
@@ -20,11 +22,13 @@ class SetAside:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._named: dict[Path, set[Namespace]] = {}  # such a file never changes
+        self._submissions: dict[Path, set[int] | None] = {}  # None if it cannot be read
 
     def all_but_theirs(self, namespaces: Iterable[Namespace]) -> tuple[Namespace, ...]:
         """Blocks. A ledger that cannot be read for now may name any cold file or upload."""
         paths = set_aside_in(self._disk.directory.parent)
         self._named = {path: named for path, named in self._named.items() if path in paths}
+        self._submissions = {path: self._submissions.get(path) for path in paths}
         for path in paths - self._named.keys():
             try:
                 self._named[path] = self._named_by(path)
@@ -34,12 +38,17 @@ class SetAside:
         kept = set[Namespace]().union(*self._named.values())
         return tuple(each for each in namespaces if each not in kept)
 
+    def may_know(self, job: JobId) -> bool:
+        """And so may have other output and results of it. As of the last `all_but_theirs`."""
+        return any(each is None or int(submission_of(job)) in each for each in self._submissions.values())
+
     def _named_by(self, path: Path) -> set[Namespace]:
         records = read_salvage(path).records
         named = set(map(Namespace.of_ledger_file, cold.files_in(records)))
         whole = Snapshot(asyncio.run(cold.whole(records, self._read_cold_file)))
         for name, inputs in whole.rows(Table.INPUTS, Inputs):
             named.add(Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number))
+        self._submissions[path] = set(StoredJobs(whole).numbers())
         return named
 
     async def _read_cold_file(self, name: str) -> bytes:

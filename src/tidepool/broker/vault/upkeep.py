@@ -45,6 +45,7 @@ class Collector:
         self._leader_client = leader_client
         self._set_aside = SetAside(replicas.disk)
         self._trimmed: dict[Namespace, int] = {}  # and the extent that each had then
+        self._with_twins: set[Namespace] = set()
 
     async def round(self) -> None:
         namespaces = await self._replicas.off_loop(
@@ -55,6 +56,9 @@ class Collector:
             batch = namespaces[start : start + NAMESPACES_IN_A_QUESTION]
             answer = await self._leader_client.ask(AskVerdicts(batch))
             verdicts = dict(zip(batch, answer.verdicts, strict=True))
+            for namespace in {each for each in batch if verdicts[each].has_twin} - self._with_twins:
+                self._with_twins.add(namespace)
+                self._replicas.owe_to_all(namespace)
             async for namespace in _in_turns(self._replicas, self._due(verdicts), BETWEEN_TURNS):
                 try:
                     await self._apply(namespace, verdicts[namespace])
@@ -68,7 +72,7 @@ class Collector:
             yield namespace if verdict.gone or not self._is_trimmed(namespace, verdict) else None
 
     def _is_trimmed(self, namespace: Namespace, verdict: CollectionVerdict) -> bool:
-        if not verdict.final_output:
+        if not verdict.final_output or self._set_aside.may_know(namespace.name):
             return True
         try:
             extent = self._replicas.disk.extent(namespace)
