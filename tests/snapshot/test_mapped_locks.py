@@ -77,7 +77,6 @@ async def test_which_of_two_closed_descriptors_held_it_is_not_guessed(start, tak
         await job.save()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: it might be another job's")
 async def test_an_ofd_lock_on_a_read_only_mount_is_kept(moved):
     program = """
 def span(kind, at=time.time_ns()): return struct.pack('hhqqi4x', kind, 0, at, 1, 0)
@@ -90,3 +89,40 @@ move(); assert fcntl.fcntl(open("/usr/bin/ptx"), fcntl.F_OFD_GETLK, span(1))[0] 
 async def test_a_lock_that_is_taken_after_a_restore_is_held_by_an_older_mapping(moved, taker):
     program = "at = new(2 * P, 1, file := os.open('f', 2)); move(); take(file); os.close(file); assert is_locked() and drop(at) and not is_locked()"
     await moved(PROGRAM + TAKERS[taker] + TOOLS + program)
+
+
+LATER = {
+    "the last of 300 files": "for n in range(300): os.write(file := os.open(path := f'f{n}', 66), bytes(P)); at = libc.mmap(L(2**40 + 4 * n * P), 2 * P, 3, 1, file, L(0))",
+    "a memfd": "os.write(file := os.memfd_create('m'), bytes(P)); path = f'/dev/fd/{os.open(f\"/dev/fd/{file}\", 0)}'; at = new(2 * P, 2, file)",
+    "a file of the host": "at = new(2 * P, 2, file := os.open(path := '/usr/bin/pathchk', 0))",
+}
+
+
+@pytest.mark.parametrize("case", LATER)
+async def test_so_is_one_on(moved, case):
+    program = """
+def is_locked():
+    with open(path) as other: return fails(lambda: take(other))
+move(); take(file); os.close(file); assert is_locked() and drop(at) and not is_locked()"""
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + LATER[case] + program)
+
+
+async def test_a_mapped_memfd_can_still_be_run(moved):
+    program = "os.write(file := os.memfd_create('m'), open('/bin/echo', 'rb').read()); new(P, 2, file); worker(); move(); join(); os.execve(file, ['echo', 'ran'], {})"
+    assert await moved(PROGRAM + program) == "ran\n"
+
+
+async def test_whose_flock_it_is_on_a_read_only_mount_is_not_guessed(start):
+    program = "file = os.open('/usr/bin/pinky', 0); in_child(lambda: take(file, True) or 0); at = new(2 * P, 2, file); move(); os.close(file); move()"
+    job = await start(python=PROGRAM + TAKERS["flock"] + TOOLS + program)
+    assert await job.at_move() and await job.save()
+    job.go_on()
+    assert await job.at_move()
+    with pytest.raises(Declined, match="pinky"):
+        await job.save()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: asking about each would take too long")
+async def test_so_is_one_on_the_last_of_1100_mappings(moved):
+    program = "file = os.open('f', 2); kept = [new(P, 1, file) for _ in range(1100)]; move(); take(file); os.close(file); assert is_locked()"
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.containers.small import make_root
+from tidepool.host.runtime import bubblewrap
 from tidepool.host.runtime.snapshot import host_files
 from tidepool.model.spec import Bundle
 
@@ -62,6 +63,26 @@ async def test_a_large_folder_is_listed_whole_where_positions_are_narrow(narrow_
     assert (result.stderr, result.stdout) == ("", "True\n")
 
 
+async def test_a_listing_that_began_on_another_disk_goes_on_where_positions_are_narrow(narrow_disk, start):
+    program = """
+os.mkdir("d")
+for i in range(3000): open(f"d/old{i}", "w").close()
+move()
+for i in range(3000): open(f"d/new{i}", "w").close()
+order, listings = os.listdir("d"), {count: os.scandir("d") for count in (1500, 4500, 6000)}
+seen = {count: [next(its).name for _ in range(count)] for count, its in listings.items()}
+move(), move()
+print([seen[count] + [each.name for each in its] == order for count, its in listings.items()])"""
+    job = await start(python=program)
+    narrow = (narrow_disk / str(number) for number in count())
+    while await job.at_move():
+        await job.restore(await job.save())
+        job.folders = narrow
+        job.go_on()
+    result = await job.finish()
+    assert result.stdout == "[True, True, True]\n", result.outcome
+
+
 async def test_a_folder_in_a_containers_usr_keeps_its_order(start):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as memory, tempfile.TemporaryDirectory() as disk:
         for top in (memory, disk):
@@ -103,3 +124,15 @@ async def test_a_locale_that_did_not_travel_is_still_found_among_other_locales(s
         await job.restore(saved)
         job.go_on()
     assert (await job.finish()).stdout.split() == ["1", "2"] * 3
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="needs to set its groups")
+async def test_a_jobs_groups_do_not_follow_its_agents(start, monkeypatch):
+    job = await start(python="ask = lambda: os.system('id -G'); ask(), move(), ask()")
+    assert await job.at_move()
+    words = ["setpriv", f"--reuid={bubblewrap.JOB_USER}", f"--regid={bubblewrap.JOB_USER}", "--groups=11,12"]
+    monkeypatch.setattr(bubblewrap, "_as_job_user", lambda _: words)
+    await job.restore(await job.save())
+    job.go_on()
+    before, after = (await job.finish()).stdout.splitlines()
+    assert before == after

@@ -32,9 +32,18 @@ static struct lock_row *first_lock_of(int pid, long use)
 	return NULL;
 }
 
-static int lock_and_store(const struct lock_row *first, int fresh)
+/* A memfd that is opened again for writing cannot be run, so CRIU has its own way with those. */
+static int open_as_its_descriptors(const struct lock_row *row, struct file_desc *of, int fresh)
 {
-	int file = first->flags < 0 ? dup(fresh) : do_open_proc(PROC_SELF, first->flags & ~(O_NOFOLLOW | O_TMPFILE | O_TRUNC), "fd/%d", fresh);
+	u32 flags = row->flags & ~(O_NOFOLLOW | O_TMPFILE | O_TRUNC);
+
+	if (row->flags >= 0 && of->ops->type != FD_TYPES__MEMFD)
+		return do_open_proc(PROC_SELF, flags, "fd/%d", fresh);
+	return row->flags < 0 || row->use < 0 ? dup(fresh) : memfd_open(of, &flags, false);
+}
+
+static int lock_and_store(const struct lock_row *first, int file)
+{
 	int failed = file < 0, place;
 
 	for (const struct lock_row *row = first; !failed && row < lock_rows_end && row->pid == first->pid && row->use == first->use; row++)
@@ -49,18 +58,21 @@ static int lock_and_store(const struct lock_row *first, int fresh)
 }
 
 /* Returns `fresh`, or closes it and returns the open file that has the locks. */
-int with_its_locks(int pid, long use, int fresh)
+int with_its_locks(int pid, long use, struct file_desc *of, int fresh)
 {
 	struct lock_row *row = first_lock_of(pid, use);
+	struct stat wanted, got;
 	int *stored, file;
 
 	if (!row || fresh < 0)
 		return fresh;
 	mutex_lock(&locked_files->turn);
 	if (!*(stored = locked_files->stored + row->file))
-		*stored = lock_and_store(row, fresh) + 1;
+		*stored = lock_and_store(row, open_as_its_descriptors(row, of, fresh)) + 1;
 	mutex_unlock(&locked_files->turn);
 	file = *stored ? fdstore_get(*stored - 1) : -1;
+	if (row->type == F_UNLCK && !fstat(fresh, &wanted) && !fstat(file, &got) && (wanted.st_dev != got.st_dev || wanted.st_ino != got.st_ino))
+		return close(file), fresh; /* a host's file may be mapped from the copy that came along */
 	if (use < 0 && lseek(file, lseek(fresh, 0, SEEK_CUR), SEEK_SET) < 0)
 		close_safe(&file);
 	close(fresh);

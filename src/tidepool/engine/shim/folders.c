@@ -1,13 +1,10 @@
 /* Listings. A folder that the snapshot knew lists the names that it had then, in their order and at their positions.
  * Names that came later follow, at positions that are hashes of them, and so the same on every host. */
 
-#define END INT64_MAX
-#define MARK 0x7d1e /* the low bits of a later name's position */
+#include "../edits/positions.h"
+
 #define FULL (-EINVAL) /* which is what the kernel says if not even one name fits */
 #define FAR (1L << 41) /* also in traps.py */
-#define NARROW (1L << 31)
-#define NARROW_LATER (3L << 30)
-#define NARROW_END 0xffffffffL
 
 struct listing {
     long folder, room, used, restores, position; /* `position` is of the first name not yet given */
@@ -31,14 +28,6 @@ static __attribute__((noinline)) long look(long folder, const char *name, struct
 }
 
 static int64_t later_position(const char *name) { return (hash_name(0, name) >> 17 | 1L << 46) << 16 | MARK; }
-static int is_later(int64_t position) { return (position & 0xffff) == MARK && position >> 62; }
-
-/* Some file systems refuse a wide position. The kernel then keeps its first 30 bits, which mean the same on every host. */
-static int64_t narrowed(int64_t position) {
-    if (position == END) return NARROW_END;
-    int64_t narrow = is_later(position) ? NARROW_LATER | position >> 32 : NARROW | position >> 33;
-    return narrow - (narrow == NARROW_END);
-}
 
 /* The least position that it stands for. */
 static int64_t widened(int64_t position, const struct entry *folder) {

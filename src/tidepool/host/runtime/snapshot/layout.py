@@ -14,3 +14,4 @@ DIVERTER = "/run/tidepool-files/diverter"
 # Process 1 opens these mounts and then detaches them, so that the job has no path to them.
 HIDDEN = "/run/tidepool-host"
 HIDDEN_IMAGE, HIDDEN_ENGINE, HIDDEN_SCRATCH = (f"{HIDDEN}/{name}" for name in (IMAGE, "criu", "scratch"))
+SHARED_FILES = "shared-files"  # in the image: the mapped files that others on the host may lock too

@@ -14,7 +14,7 @@ from tidepool.engine.source import NoEngine
 from tidepool.host.runtime import bubblewrap, machine
 from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint
 from tidepool.host.runtime.life import Life
-from tidepool.host.runtime.snapshot import layout, plan
+from tidepool.host.runtime.snapshot import layout, orphaned_locks, plan
 from tidepool.host.runtime.snapshot.calls import Calls, wall_lead
 from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles, criu_under
 from tidepool.host.runtime.snapshot.memory import JobMemory
@@ -154,6 +154,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
         elif (calls := self._calls) and (init := self._init()):
             try:
                 await asyncio.to_thread(calls.complete_image)
+                if path := await asyncio.to_thread(orphaned_locks.doubtful_file, self._image):
+                    return "declined", f"The job's mapping of {path} may hold a lock whose taker has ended."
                 await asyncio.to_thread(self._host_files.gather, self._image, init)
                 await asyncio.to_thread(self._memory.gather, init)
                 self._essentials = await asyncio.to_thread(self._copy_essentials)

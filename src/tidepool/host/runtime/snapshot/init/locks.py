@@ -5,24 +5,33 @@ engine/edits/mapped_locks.h, which opens it once.
 """
 
 import fcntl
+import json
 import os
+import stat
 import struct
 from collections import Counter
+from functools import cmp_to_key
+from itertools import groupby
 
 from tidepool.host.runtime.init.seccomp import libc
-from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, MappedFile, Mapping, Process, read
+from tidepool.host.runtime.snapshot.init.borrowing import Borrowed
+from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, MappedFile, Mapping, Process, read, write
 from tidepool.host.runtime.snapshot.init.nameless import TOPS
 from tidepool.host.runtime.snapshot.init.part import Part, lasting
+from tidepool.host.runtime.snapshot.layout import SHARED_FILES
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
+    from collections.abc import Iterator
+
     Lock = tuple[int, bool, int, int, int]  # its taker, whether it is an flock, its type, start and length
     View = tuple[Process, Mapping]
     OpenFile = tuple[list[Lock], list[View], list[Descriptor]]
 
 _USE, _ROW = struct.Struct("q"), struct.Struct("8q")
 _KCMP = 312
-_FEW = 64  # CRIU's store of open files holds a few hundred
+_FEW = 64
+_MOST_UNLOCKED = 1000  # mappings that are asked about. Each try adds a millisecond to the pause.
 _NONE = (0, False, fcntl.F_UNLCK, 0, 0)  # so that the next snapshot too can tell an open file without locks
 
 
@@ -30,31 +39,39 @@ class MappedLocks(Part):
     name = "mapped_locks"
 
     def __init__(self) -> None:
-        self._files: list[OpenFile] = []  # for each inode: the locks that no descriptor has, and all its uses
+        # For each inode: the locks that no descriptor has, all its uses, and whether it is the job's own.
+        self._files: list[tuple[OpenFile, bool]] = []
         self._questions: list[str] = []
 
     def check(self, job: Job) -> None:
         self._files = []
         files = {_name(file.views[0][1]): file for file in job.mapped_files(("/",))}
         own = {name for name, file in files.items() if _is_own(file)}
-        listed = _listed(own)
-        for name, file in files.items():
+        data = {name for name, file in files.items() if all("x" not in its.rights for _, its in file.views)}
+        listed, shared = _listed(own | data), {}
+        for name, file in sorted(files.items(), key=lambda each: len(each[1].views)):
             views, descriptors = file.views, file.descriptors
             locking = _by_open_file([each for each in descriptors if "lock" in each.info])
             shown = [lock for same in locking for lock in _locks_of(same[0])]
             left = [*(Counter(lock for its, lock in listed if its == name) - Counter(shown)).elements()]
             if name in own and file.way and not any(lock[1] for lock in shown + left):  # its taker has ended
                 left += _feel(file.way)
-            may_be_locked = name in own and descriptors and len(self._questions) + len(views) <= _FEW
-            if shown or left or (may_be_locked and all(map(_is_plain, descriptors))):
-                self._files.append((left, views, descriptors))
-                self._ask(job, views, descriptors, bool(left))
+            if name in data and name not in own:
+                shared[name] = ascii(views[0][1].path), sum(not lock[0] for lock in shown)
+            is_locked, has_room = bool(shown or left), len(self._questions) + len(views) <= _MOST_UNLOCKED
+            if is_locked or (descriptors and has_room and all(map(_is_plain, descriptors))):
+                self._files.append(((left, views, descriptors), name in own))
+                tries = len(descriptors) if is_locked else max(3, _FEW // len(views))
+                self._ask(job, views, descriptors, bool(left), tries)
+        write(f"{job.image}/{SHARED_FILES}", json.dumps(shared))
 
-    def _ask(self, job: Job, views: "list[View]", descriptors: "list[Descriptor]", has_closed: bool) -> None:
+    def _ask(
+        self, job: Job, views: "list[View]", descriptors: "list[Descriptor]", has_closed: bool, tries: int
+    ) -> None:
         """Which descriptor or earlier mapping has the same open file. CRIU leaves that one, or none."""
         earlier: dict[int, dict[int, int]] = {}
-        for process, mapping in views:
-            uses = [~each.number for each in descriptors if each.pid == process.pid]
+        for process, mapping, numbers in _likeliest_first(views, descriptors):
+            uses = [~number for number in numbers[:tries]]
             if has_closed and _origin(mapping) not in (starts := earlier.setdefault(process.pid, {})):
                 uses += [*starts.values()][:_FEW]
                 starts[_origin(mapping)] = mapping.start
@@ -63,20 +80,30 @@ class MappedLocks(Part):
                 file.writelines(map(_USE.pack, uses))
 
     def save(self, job: Job) -> None:
-        files = [each for file in self._files for each in _open_files(job, *file) if each[1]]
+        files = [each for file, own in self._files for each in _open_files(job, *file, own) if each[1]]
         with open(f"{job.image}/mapped-locks", "wb") as table:
             for number, (locks, views, descriptors) in enumerate(files):
                 flags = int(descriptors[0].info["flags"], 8) if descriptors else -1
                 uses = [(process.pid, mapping.start) for process, mapping in views]
                 for use in uses + [(each.pid, ~each.number) for each in descriptors]:
-                    table.writelines(
-                        _ROW.pack(*use, number, flags, *lock[1:])
-                        for lock in locks or [_NONE] * (number < _FEW)
-                    )
+                    table.writelines(_ROW.pack(*use, number, flags, *lock[1:]) for lock in locks or [_NONE])
 
     def release(self) -> None:
         while self._questions:
             os.unlink(self._questions.pop())
+
+
+def _likeliest_first(
+    views: "list[View]", descriptors: "list[Descriptor]"
+) -> "Iterator[tuple[Process, Mapping, list[int]]]":
+    """Each with a descriptor for each open file of its process. Later mappings tend to lie lower."""
+    opened = [{each.pid: each.number for each in same} for same in _by_open_file(descriptors)]
+    for process, group in groupby(views, lambda view: view[0]):
+        mappings = [mapping for _, mapping in group]
+        numbers = sorted((same[process.pid] for same in opened if process.pid in same), reverse=True)
+        for at, mapping in enumerate(mappings):
+            first = max(0, at * len(numbers) // len(mappings) - 1)
+            yield process, mapping, numbers[first : first + 2][::-1] + numbers[first + 2 :] + numbers[:first]
 
 
 def _question(job: Job, process: Process, mapping: Mapping) -> str:
@@ -94,7 +121,12 @@ def _is_own(file: MappedFile) -> bool:
 
 def _is_plain(each: Descriptor) -> bool:
     """Whether any host can open it again as it is."""
-    return each.target.startswith(TOPS) and not int(each.info["flags"], 8) & (os.O_DIRECT | os.O_PATH)
+    if int(each.info["flags"], 8) & (os.O_DIRECT | os.O_PATH) or not stat.S_ISREG(each.status.st_mode):
+        return False
+    if not each.target.startswith("/memfd:"):
+        return True
+    with Borrowed(each) as ours:  # see engine/edits/seals.toml
+        return not fcntl.fcntl(ours, fcntl.F_GET_SEALS) & fcntl.F_SEAL_WRITE
 
 
 def _feel(path: str) -> "list[Lock]":
@@ -119,15 +151,15 @@ def _parse(lines: "list[str]") -> "list[tuple[str, Lock]]":
     return found
 
 
-def _listed(own: "set[str]") -> "list[tuple[str, Lock]]":
-    """The list is the whole host's, and skips or repeats lines if it changes while it is read.
+def _listed(names: "set[str]") -> "list[tuple[str, Lock]]":
+    """All on those files, and the job's flocks on any.
 
-    On a file that is not the job's `own`, a lock without a taker in the job may be anybody's.
+    The list is the whole host's, and skips or repeats lines if it changes while it is read.
     """
     before = None
     for _ in range(20):
         now = sorted(
-            each for each in _parse(read("/proc/locks").splitlines()) if each[0] in own or each[1][0] > 0
+            each for each in _parse(read("/proc/locks").splitlines()) if each[0] in names or each[1][0] > 0
         )
         if now == before:
             return now
@@ -141,19 +173,14 @@ def _locks_of(each: Descriptor) -> "list[Lock]":
 
 
 def _by_open_file(descriptors: "list[Descriptor]") -> "list[list[Descriptor]]":
-    groups: list[list[Descriptor]] = []
-    for each in descriptors:
-        for group in groups:
-            if not libc.syscall(_KCMP, each.pid, group[0].pid, 0, each.number, group[0].number):
-                group.append(each)
-                break
-        else:
-            groups.append([each])
-    return groups
+    def compare(one: Descriptor, other: Descriptor) -> int:
+        return (0, -1, 1)[libc.syscall(_KCMP, one.pid, other.pid, 0, one.number, other.number)]
+
+    return [[*same] for _, same in groupby(sorted(descriptors, key=cmp_to_key(compare)), cmp_to_key(compare))]
 
 
 def _open_files(
-    job: Job, left: "list[Lock]", views: "list[View]", descriptors: "list[Descriptor]"
+    job: Job, left: "list[Lock]", views: "list[View]", descriptors: "list[Descriptor]", is_own: bool
 ) -> "list[OpenFile]":
     """Of one inode. The kernel does not say which mapping has a lock, but only who took an flock."""
     files: list[OpenFile] = [(_locks_of(same[0]), [], same) for same in _by_open_file(descriptors)]
@@ -182,7 +209,12 @@ def _open_files(
             file[0].append(lock)  # several are all shared, and so alike
         files += closed
     rest = _hand_down(job, files, rest)
-    if unclaimed:
+    if not is_own and unclaimed and not any(lock[1] for lock in unclaimed):
+        # An OFD lock here may be another job's. But none can ask to write, so a reader's hinders no job.
+        files += [([], rest, [])] * bool(rest)
+        for file in (file for file in files if not file[2]):
+            file[0].extend({lock for lock in unclaimed if lock[2] == fcntl.F_RDLCK})
+    elif unclaimed:
         closed = [file for file in files if not file[2]] + [([], rest, [])] * bool(rest)
         kinds = {frozenset(_origin(its) for owner, its in rest if owner is process) for process, _ in rest}
         has_several = any(len(its) > 1 for its in by_process.values())

@@ -44,6 +44,7 @@ _STATS = (4, 6, 5, 332, 262)  # first, since after a restore the kernel runs eve
 _SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's file system may not take
 _MADVISE, _LAST_ADVICE = 28, 25
 _SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
+_GETGROUPS = 115  # it finds none, since the agent's have no numbers here, and the next has others
 _FCNTL, _SETSOCKOPT = 72, 54
 _SOCKET, _MULTIPATH_TCP = 41, 262  # which Go tries first for every listener
 _PRCTL, _SET_TSC, _LAST_OPTION = 157, 26, 58
@@ -85,6 +86,7 @@ def install() -> None:
         **dict.fromkeys(_MISSING.values(), refusal(errno.ENOSYS)),
         **dict.fromkeys(_SET_ATTRIBUTE, refusal(errno.EOPNOTSUPP)),
         **dict.fromkeys(_SET_MEMORY_POLICY, IGNORE),
+        _GETGROUPS: IGNORE,
         _SOCKET: step(LOAD, ARGUMENTS + 16) + _if(_MULTIPATH_TCP, refusal(errno.EPROTONOSUPPORT)) + ALLOW,
         _SETSOCKOPT: _socket_options(),
     }
