@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.snapshot.test_shared_state import PROGRAM
 from tidepool.host.runtime.interface import Declined
 
 
@@ -38,9 +39,23 @@ async def test_a_spent_one_shot_of_a_listener_reports_no_new_connection(moved):
     assert await moved(LISTENER + then + "print(epoll.poll(0))") == "[]\n"
 
 
-@pytest.mark.xfail(strict=True, reason="5104: an entry is spent by firing, for which its file must be ready")
 async def test_nor_its_own_shutdown(moved):
     assert await moved(LISTENER + "server.shutdown(2), print(epoll.poll(0))") == "[]\n"
+
+
+@pytest.mark.parametrize("pair", ["os.pipe()", "socket.socketpair()", "connected()"])
+async def test_a_spent_one_shot_of_a_full_queue_reports_no_hang_up(moved, pair):
+    program = f"""
+far, near = (each if type(each) is int else each.detach() for each in {pair})
+(epoll := select.epoll()).register(near, select.EPOLLOUT | select.EPOLLONESHOT), epoll.poll()
+os.set_blocking(near, False)
+sent, got = [], b""
+while select.select([], [near], [], 0.3)[1]:
+    while not fails(lambda: sent.append((some := os.urandom(4096))[:os.write(near, some)])): pass
+move(), move()
+while left := sum(map(len, sent)) - 1 - len(got): got += os.read(far, left)
+os.close(far), time.sleep(0.1), print(got == b"".join(sent)[:-1], epoll.poll(0))"""
+    assert await moved(PROGRAM + program) == "True []\n"
 
 
 async def test_a_spent_one_shot_of_an_empty_fifo_stays_spent(moved):

@@ -2,6 +2,7 @@
  * descriptors that has both, and the file's number there. The entry's own number stays, as the job knows it by that. */
 #include <dirent.h>
 #include <poll.h>
+#include "fdstore.h"
 #include "pstree.h"
 #include "rst-malloc.h"
 
@@ -13,16 +14,33 @@ static bool is_spent(EventpollTfdEntry *entry)
 	return !(entry->events & EPOLLHUP);
 }
 
-static int count_spent(EventpollFileEntry *saved)
+static struct spent_entry {
+	struct spent_entry *next;
+	struct eventpoll_file_info *epoll;
+	EventpollTfdEntry *entry;
+	int *stored; /* the epoll's place in the store, from 1, once it is made */
+	bool is_made;
+} *spent_entries;
+
+static int count_spent(struct eventpoll_file_info *epoll)
 {
+	EventpollFileEntry *saved = epoll->efe;
+	struct spent_entry *it;
+	int *stored = NULL;
+
 	if (!spent) {
 		if (!(spent = shmalloc(sizeof(*spent))))
 			return -1;
 		mutex_init(&spent->turn), futex_init(&spent->left);
 	}
 	for (size_t at = 0; at < saved->n_tfd; at++)
-		if (is_spent(saved->tfd[at]))
+		if (is_spent(saved->tfd[at])) {
+			if (!(stored = stored ?: shmalloc(sizeof(*stored))) || !(it = shmalloc(sizeof(*it))))
+				return -1;
+			*it = (struct spent_entry){ spent_entries, epoll, saved->tfd[at], stored };
+			spent_entries = it, *stored = 0;
 			futex_inc(&spent->left);
+		}
 	return 0;
 }
 
@@ -83,25 +101,94 @@ static int add_as(int epoll, int file, EventpollTfdEntry *entry)
 	return control(epoll, EPOLL_CTL_ADD, file, entry, 0);
 }
 
-/* An empty pipe is lent a byte for that. An entry that cannot fire is left with no events but the kernel's own. */
+/* An empty pipe is lent a byte for that, and a full one's bytes step aside.
+ * An entry that cannot fire is left with no events but the kernel's own. */
 static int add_spent(int epoll, int file, EventpollTfdEntry *entry)
 {
 	struct epoll_event event;
 	struct stat its;
-	int writer = -1, failed, has_fired = 0;
+	int writer = -1, reader = -1, aside[2] = { -1, -1 }, moved = 0, failed, has_fired = 0;
 	char byte = 0;
 
 	mutex_lock(&spent->turn);
 	failed = control(epoll, EPOLL_CTL_ADD, file, entry, EPOLLIN | EPOLLOUT) || fstat(file, &its);
 	if (!failed && S_ISFIFO(its.st_mode) && !(fcntl(file, F_GETFL) & O_ACCMODE) && !poll(&(struct pollfd){ file, POLLIN }, 1, 0))
 		failed = write(writer = do_open_proc(PROC_SELF, O_WRONLY, "fd/%d", file), &byte, 1) != 1;
+	if (!failed && S_ISFIFO(its.st_mode) && fcntl(file, F_GETFL) & O_WRONLY && !poll(&(struct pollfd){ file, POLLOUT }, 1, 0))
+		failed = pipe(aside) || fcntl(aside[1], F_SETPIPE_SZ, fcntl(file, F_GETPIPE_SZ)) < 0 ||
+			 (reader = do_open_proc(PROC_SELF, O_RDONLY, "fd/%d", file)) < 0 ||
+			 (moved = splice(reader, NULL, aside[1], NULL, INT_MAX, SPLICE_F_NONBLOCK)) < 0;
 	while (TEMP_FAILURE_RETRY(epoll_wait(epoll, &event, 1, 0)) > 0)
 		has_fired |= event.data.u64 == entry->data;
 	failed = failed || (!has_fired && control(epoll, EPOLL_CTL_MOD, file, entry, 0));
 	failed = failed || (writer >= 0 && (read(file, &byte, 1) != 1 || close(writer)));
+	failed = failed || (moved && splice(aside[0], NULL, file, NULL, moved, SPLICE_F_NONBLOCK) != moved);
+	close_safe(&reader), close_safe(aside), close_safe(aside + 1);
 	mutex_unlock(&spent->turn);
 	futex_dec_and_wake(&spent->left);
 	return failed;
+}
+
+/* The first of an epoll's tables holds every entry in format 1. */
+static unsigned table_of(struct file_desc *epoll, EventpollTfdEntry *entry)
+{
+	struct fdinfo_list_entry *each;
+	unsigned first = -1;
+
+	if (entry->has_table)
+		return entry->table;
+	list_for_each_entry(each, &epoll->fd_info_head, desc_list)
+		first = min(first, each->task->ids->files_id);
+	return first;
+}
+
+static int number_of(EventpollTfdEntry *entry)
+{
+	return entry->has_number ? entry->number : entry->tfd;
+}
+
+/* One that has spent entries is made by whichever process first needs it. */
+static int new_epoll(struct eventpoll_file_info *wanted)
+{
+	struct spent_entry *it = spent_entries;
+	int epoll;
+
+	while (it && it->epoll != wanted)
+		it = it->next;
+	if (!it)
+		return epoll_create(1);
+	mutex_lock(&spent->turn);
+	if (!*it->stored && (epoll = epoll_create(1)) >= 0)
+		*it->stored = fdstore_add(epoll) + 1, close(epoll);
+	mutex_unlock(&spent->turn);
+	return *it->stored ? fdstore_get(*it->stored - 1) : -1;
+}
+
+/* A new socket is ready. It may not be once it listens or is full. */
+int spend_entries_of(struct file_desc *socket, int file)
+{
+	struct fdinfo_list_entry *each;
+
+	for (struct spent_entry *it = spent_entries; it; it = it->next)
+		list_for_each_entry(each, &socket->fd_info_head, desc_list)
+			if (!it->is_made && each->fe->fd == number_of(it->entry) && each->task->ids->files_id == table_of(&it->epoll->d, it->entry)) {
+				int epoll = new_epoll(it->epoll);
+
+				it->is_made = true;
+				if (add_spent(epoll, file, it->entry) || close(epoll)) {
+					pr_perror("Cannot put socket %u back into its epoll", it->entry->tfd);
+					return -1;
+				}
+			}
+	return 0;
+}
+
+static bool is_made(EventpollTfdEntry *entry)
+{
+	for (struct spent_entry *it = spent_entries; it && is_spent(entry); it = it->next)
+		if (it->entry == entry)
+			return it->is_made;
+	return false;
 }
 
 static int add_entries(bool are_spent)
@@ -109,24 +196,21 @@ static int add_entries(bool are_spent)
 	struct fdinfo_list_entry *own, *each;
 
 	list_for_each_entry(own, &rsti(current)->fds, ps_list) {
-		unsigned first_table = -1; /* which holds every entry in format 1 */
 		bool is_a_copy = false;
 		EventpollFileEntry *saved;
 
 		if (own->desc->ops->type != FD_TYPES__EVENTPOLL)
 			continue;
-		list_for_each_entry(each, &own->desc->fd_info_head, desc_list) {
-			first_table = min(first_table, each->task->ids->files_id);
+		list_for_each_entry(each, &own->desc->fd_info_head, desc_list)
 			is_a_copy |= each->pid == own->pid && each->fe->fd < own->fe->fd;
-		}
 		saved = container_of(own->desc, struct eventpoll_file_info, d)->efe;
 		if (!are_spent)
 			futex_wait_until(&spent->left, 0);
 		for (size_t at = 0; !is_a_copy && at < saved->n_tfd; at++) {
 			EventpollTfdEntry *entry = saved->tfd[at];
 
-			if ((entry->has_table ? entry->table : first_table) == current->ids->files_id &&
-			    is_spent(entry) == are_spent && (are_spent ? add_spent : add_as)(own->fe->fd, entry->has_number ? entry->number : entry->tfd, entry)) {
+			if (table_of(own->desc, entry) == current->ids->files_id && !is_made(entry) &&
+			    is_spent(entry) == are_spent && (are_spent ? add_spent : add_as)(own->fe->fd, number_of(entry), entry)) {
 				pr_perror("Cannot put descriptor %u back into its epoll", entry->tfd);
 				return -1;
 			}
