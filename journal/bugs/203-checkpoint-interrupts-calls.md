@@ -1,6 +1,6 @@
 # 203: a checkpoint interrupts some system calls
 
-State: fixed, with `copy_file_range` (2104). `freezer/transfers.py` makes the rest of each such call, and `tests/snapshot/test_snapshot_calls.py` tries them under both kinds of checkpoint. An `io_uring_enter` that a job of files is just making may still return before its completions. The rest of this entry is from before that.
+State: fixed, with `copy_file_range` (2104). `freezer/transfers.py` makes the rest of each such call, and `tests/snapshot/test_snapshot_calls.py` tries them under both kinds of checkpoint. That now includes an `io_uring_enter` that had submitted its work, and used to return before its completions: it is made again with nothing to submit (`tests/runtime/test_timed_waits.py`). On arm64, which mends no call and has never been run, it may still return early. The rest of this entry is from before that.
 
 **Found by.** Independent testing of the runtime, with `io_uring_enter`, and reading the code. A thread with no signal handler got EINTR.
 Tests then showed the same for `readv`, `recvmmsg`, `connect` and `preadv2` on sockets with timeouts.

@@ -1,6 +1,6 @@
 # 780: a job that ignored SIGCHLD was taken for the owner's work
 
-State: fixed.
+State: fixed, but for an ordinary user's agent on a kernel that gives it no counter.
 
 **Found by.** Independent testing of an operator's desktop. The agent killed every job on an idle machine after 15 s, as "busy with other
 work", and the job went on to do the same on the next.
@@ -26,3 +26,11 @@ An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administra
 **Fix.** A child that is collected adds page faults to its parent's count. So a parent whose child has gone without that is treated like one that ignores SIGCHLD (`host/lending/lost_counts.py`).
 
 **Test.** `test_nor_are_those_of_a_job_that_sets_sa_nocldwait`, whose job now has children to be seen.
+
+## Children too brief for any look
+
+**Fix.** The kernel's task clock, which every descendant inherits, has the time of all of them. While it runs ahead of the processes' own counts, some are being lost. `daily_writes` uses that too.
+
+**Left.** Debian and Ubuntu refuse that clock to an ordinary user (`perf_event_paranoid` above 2). Such an agent, outside the service, can still take those children for the owner.
+
+**Test.** `test_children_that_no_look_has_seen_are_missed_too`, with real processes, and an expected failure without the clock.

@@ -9,8 +9,17 @@ State: fixed.
 **Fix.** When told to overwrite, another mode counts too. The file is replaced and not changed, so a hard link to it from elsewhere keeps its mode. Without `--overwrite` it is kept as before, or
 a fetch could not be repeated on a disk that keeps no modes. A directory that is there keeps its own.
 
-**Links into `/data`.** A declared result that was such a link succeeded, and dangled after `fetch`. The host now packs its target (`tests/cli/test_workflows.py`). Doing that for every link would bring home all the data behind the common `ln -s /data/ref ref`, so it must be named without a glob. We first spared only folders, and `*.fa` then charged each job of an array for the whole reference. The copy counts towards the quota. It is still open for a VM, whose drives the host never opens.
+**Links into `/data`.** A declared result that was such a link succeeded, and dangled after `fetch`. The host now packs its target (`tests/cli/test_workflows.py`). Doing that for every link would bring home all the data behind the common `ln -s /data/ref ref`, so it must be named without a glob. We first spared only folders, and `*.fa` then charged each job of an array for the whole reference. The copy counts towards the quota.
 
 **Cost.** On a disk that keeps no modes, `--overwrite` writes such files again.
 
 **Test.** `tests/files/test_bundles.py`.
+
+## Globs and VMs
+
+A glob's links now have their content too. They stay bare only if the glob matches other files as well, and the link is to a folder or is at the top under its target's own name. That is a heuristic for an input that was put in place, whose content its user has.
+A guest copies the content itself before it packs up, by the same rule (`files/linked_results.py`).
+
+**Cost.** `ln -s /data/hg38.fa ref.fa` with the result `*.fa` brings the reference home for each job. In a VM the copy counts towards `disk`. A guest that is cut short, or that 0.5.0 started, still leaves bare links.
+
+**Tests.** The last of `tests/cli/test_workflows.py` and of `tests/vm/test_vm_endings.py`.

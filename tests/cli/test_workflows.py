@@ -106,14 +106,11 @@ def test_one_rerun_of_a_cancelled_sweep_lets_its_children_go_on(run, submit, cli
     run("wait", child)
 
 
-BY_A_GLOB = pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="882: it stays a bare link")
-
-
-@pytest.mark.parametrize("name", ["best.txt", pytest.param("b*.txt", marks=BY_A_GLOB)])
+@pytest.mark.parametrize("name", ["best.txt", "b*.txt"])
 def test_a_declared_result_that_is_a_link_into_the_data_has_its_content(run, submit, tmp_path, name):
     (tmp_path / "ref" / "set").mkdir(parents=True)
     (tmp_path / "ref" / "set" / "a").write_text("best")
-    script = "ln -s /data/ref/set/a best.txt; ln -s /data/ref/set chosen; ln -s /data/ref all.txt"
+    script = "ln -s /data/ref/set/a best.txt; ln -s /data/ref/set chosen; ln -s /data/ref all.txt; :>a1"
     job = submit(
         "--data", "ref", *(f"--results={each}" for each in (name, "a*", "chosen")), "--", "sh", "-c", script
     )

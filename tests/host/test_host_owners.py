@@ -257,3 +257,35 @@ def test_a_clock_that_is_wrong_at_boot_forgets_none_of_the_days_writes(tmp_path,
         meter = writes.WriteMeter(tmp_path, None)
     meter._count(0)
     assert meter.last_day >= 2**50
+
+
+NO_CLOCK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="780: nothing else counts them")
+BRIEF_CHILDREN = """
+import ctypes, os, struct, sys, time
+ctypes.CDLL(None).sigaction(17, struct.pack("136xi12x", 2), None)  # SA_NOCLDWAIT
+while sys.stdin.readline():
+    if not os.fork():
+        while time.process_time() < 0.5: pass
+        os._exit(0)
+    try: os.wait()
+    except ChildProcessError: print(flush=True)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the kernel's count may need root")
+@pytest.mark.parametrize("is_refused", [False, pytest.param(True, marks=NO_CLOCK)])
+def test_children_that_no_look_has_seen_are_missed_too(monkeypatch, is_refused):
+    if is_refused:
+        monkeypatch.setattr("tidepool.host.runtime.perf_events._PERF_EVENT_OPEN", -1)
+    read = process_tree.read
+    monkeypatch.setattr(process_tree, "read", lambda path: "" if path == "/proc/stat" else read(path))
+    counts, found = writes.LostCounts(), []
+    with subprocess.Popen(["python3", "-c", BRIEF_CHILDREN], stdin=-1, stdout=-1, bufsize=0) as job:
+        for runs_a_child in (1, 1, 1, 0):
+            if runs_a_child:
+                job.stdin.write(b"\n"), job.stdout.readline()
+            tree = {
+                pid: read(f"/proc/{pid}/stat").rpartition(")")[2].split() for pid in (os.getpid(), job.pid)
+            }
+            found.append(counts.are_any(tree))
+    assert found[2:] == [True, False]

@@ -465,3 +465,10 @@ async def test_nor_does_one_that_wakes_again_after_it_was_seen_asleep(start, mon
             lambda path: read(path) | ({"State": next(states)} if path == witness else {}),
         )
         assert job.sandbox._freezer.is_still()
+
+
+async def test_scratch_that_cannot_be_cleared_does_not_spoil_an_end(start, monkeypatch):
+    job = await start(": >/tmp/left")
+    assert (await job.finish()).is_success
+    monkeypatch.setattr("tidepool.host.runtime.life.remove_tree", os.rmdir)
+    await job.sandbox.kill()

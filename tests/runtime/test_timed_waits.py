@@ -29,6 +29,13 @@ def connect():
 def io_uring():
     if (ring := libc.syscall(425, 4, room)) < 0: time.sleep(600)
     return libc.syscall(426, ring, 0, 1, 1, None, None)
+def submitting():
+    if (ring := libc.syscall(425, 4, room)) < 0: time.sleep(600)
+    import mmap
+    queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+    entries[:32] = struct.pack("B3xiQQI4x", 22, ours.fileno(), 0, ctypes.addressof(room), 1)  # a read
+    struct.pack_into("I", queue, struct.unpack_from("I", room, 44)[0], 1)
+    return libc.syscall(426, ring, 1, 1, 1, None, None)
 def call(): print(eval(sys.argv[1]), os.strerror(ctypes.get_errno()), flush=True)
 threading.Thread(target=call, daemon=True).start()
 for _ in range(3): time.sleep(0.1); guest.safe_point()
@@ -40,6 +47,7 @@ CALLS = {
     "recvmmsg": "libc.recvmmsg(timed(ours), message, 1, 0, None)",
     "connect": "connect()",
     "io_uring_enter": "io_uring()",
+    "io_uring_enter that has submitted": "submitting()",
     "preadv2": "libc.preadv2(timed(ours), vector, 1, ctypes.c_long(-1), 0)",
 }
 

@@ -119,8 +119,9 @@ print(json.dumps([
 """
 
 
-async def run_with_data(prepare, command, software=None, **data):
+async def run_with_data(prepare, command, software=None, results=(), **data):
     launch = await prepare(command)
+    launch = dataclasses.replace(launch, spec=replace(launch.spec, results=results))
     with drives_of(software, data) as drives:
         copies = {name: Path(shutil.copy(path, launch.stdout.parent)) for name, (path, *_) in drives.items()}
     spec = replace(launch.spec, data={name: drive.described(Bundle("", 0)) for name, drive in drives.items()})
@@ -323,3 +324,13 @@ async def test_each_start_in_a_guest_has_its_own_process_id_and_host_name(prepar
 async def test_a_new_start_that_empties_a_result_fails_the_job(prepare):
     outcome = await finish(await prepare("sh -c '[ -e once ] || { touch once; echo line; exit 85; }' >out"))
     assert (outcome.exit_code, "a new start emptied 'out'" in outcome.detail) == (1, True)
+
+
+async def test_a_declared_link_into_a_drive_has_its_content(prepare, tmp_path):
+    (ref := tmp_path / "ref").mkdir()
+    (ref / "ref.fa").write_text("genome")
+    script = "ln -s /data/ref chosen; ln -s /data/ref/ref.fa best.fa; ln -s /data/ref/ref.fa .; : >own.fa"
+    await run_with_data(prepare, ("sh", "-c", script), results=("chosen", "*.fa"), ref=ref)
+    [got] = (each.parent for each in tmp_path.rglob("own.fa"))
+    assert (got / "chosen/ref.fa").read_text() == (got / "best.fa").read_text() == "genome"
+    assert (got / "ref.fa").is_symlink()

@@ -9,11 +9,11 @@ from typing import NamedTuple
 from tidepool.files import tree
 from tidepool.files.bundle import PERMISSIONS, Entry, Kind
 from tidepool.files.cursor import Cursor, Place
+from tidepool.files.linked_results import stays_bare
 from tidepool.files.links import Links, is_link
 from tidepool.files.matching import IsGiven, Matcher, behind_links, choose, with_parents
 from tidepool.files.pack import Packed, pack
 from tidepool.files.tree import Found
-from tidepool.model.globs import literal
 from tidepool.model.job_paths import WORK
 
 
@@ -66,15 +66,19 @@ def _linked_to(
     patterns: Sequence[str],
     place_of: Callable[[bytes], Place | None],
 ) -> Iterator[tuple[bytes, Found]]:
-    """What stands for declared links that would dangle. A glob may match one to all the data by chance."""
+    """What stands for declared links that would dangle."""
     matcher = Matcher(links, everything if patterns and any(map(is_link, everything.values())) else {})
-    for pattern in (each for each in patterns if literal(each) == each):
-        for path in filter(links.is_link, matcher.match(pattern).named - {b""}):
-            if (outside := links.way_from(path).outside) and (place := place_of(outside)):
-                with tree.reading(place):
-                    status = (top := place.root / os.fsdecode(place.path)).lstat()
+    for pattern in patterns:
+        named = matcher.match(pattern).named - {b""}
+        ways = {path: links.way_from(path).outside for path in filter(links.is_link, named)}
+        places = {path: place for path, outside in ways.items() if outside and (place := place_of(outside))}
+        for path, place in places.items():
+            with tree.reading(place):
+                status = (top := place.root / os.fsdecode(place.path)).lstat()
+            is_folder, link, target = stat.S_ISDIR(status.st_mode), os.fsdecode(path), os.fsdecode(ways[path])
+            if not stays_bare(pattern, len(places) < len(named), link, target, is_folder):
                 yield path, Found(place, status)
-                if stat.S_ISDIR(status.st_mode):
+                if is_folder:
                     yield from ((path + b"/" + each.place.path, each) for each in tree.walk(cursor, top))
 
 

@@ -1,14 +1,46 @@
 """Finds parents whose children take their counts along, as under SA_NOCLDWAIT. It blocks."""
 
+import os
 import signal
+import sys
+import weakref
+from contextlib import suppress
+
+from tidepool import process_tree
+from tidepool.host.runtime import perf_events
 
 _PARENT, _CHILDRENS_FAULTS, _IGNORED = 1, 8, 30
+_TIMES = slice(11, 15)
+LEAST_LOST_TICKS = 10
+
+
+class _Shortfall:
+    """Compares the processes' CPU time with a count that also has children too brief for any look."""
+
+    def __init__(self) -> None:
+        self._clock = perf_events.open_clock()
+        weakref.finalize(self, os.close, self._clock)
+        self._before: tuple[int, int] | None = None
+        self._looks = 0
+
+    def grows(self, tree: dict[int, list[str]]) -> bool:
+        whole = int.from_bytes(os.read(self._clock, 8), sys.byteorder) * os.sysconf("SC_CLK_TCK") // 10**9
+        missing = whole - sum(int(ticks) for fields in tree.values() for ticks in fields[_TIMES])
+        # That clock also runs during interrupts, and while a hypervisor has the core.
+        stolen = sum(map(int, process_tree.read("/proc/stat").split(maxsplit=9)[6:9]))
+        before, self._before = self._before, (missing, stolen)
+        lost = missing - before[0] - (stolen - before[1]) if before else 0
+        self._looks = self._looks + 1 if lost > LEAST_LOST_TICKS else 0
+        return self._looks > 1
 
 
 class LostCounts:
-    """Any child that is collected adds page faults to its parent's."""
+    """Any child that is collected adds page faults to its parent's. Make it in the thread that starts jobs."""
 
     def __init__(self) -> None:
+        self._shortfall: _Shortfall | None = None
+        with suppress(OSError):
+            self._shortfall = _Shortfall()
         self._before: dict[int, list[str]] = {}
         self._doubted: dict[int, str] = {}  # each that lost a child, with that count from before
 
@@ -18,7 +50,7 @@ class LostCounts:
         faults = {pid: fields[_CHILDRENS_FAULTS] for pid, fields in now.items() if fields[0] != "Z"}
         # It takes two looks, as a child may be collected in the middle of one.
         self._doubted = {pid: count for pid, count in self._doubted.items() if faults.get(pid) == count}
-        are_any = bool(self._doubted)
+        are_any = bool((self._shortfall and self._shortfall.grows(tree)) or self._doubted)
         for parent in {int(self._before[pid][_PARENT]) for pid in self._before.keys() - now.keys()}:
             if parent in self._before:
                 self._doubted[parent] = self._before[parent][_CHILDRENS_FAULTS]

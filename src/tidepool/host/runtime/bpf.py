@@ -111,7 +111,7 @@ class Program:
             os.close(program)
 
     def attach_to_event(self, event: int) -> None:
-        """One from `trace_events.py`. Register 6 then points to its fields."""
+        """One from `perf_events.py`. Register 6 then points to its fields."""
         program = self._load(_TRACE_EVENT)
         try:
             fcntl.ioctl(event, _SET_PROGRAM, program)

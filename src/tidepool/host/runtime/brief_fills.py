@@ -14,7 +14,7 @@ from functools import cache, cached_property
 from pathlib import Path
 
 from tidepool.checkpoint import file_systems
-from tidepool.host.runtime import bpf, trace_events
+from tidepool.host.runtime import bpf, perf_events
 from tidepool.host.runtime.bpf import EQUAL, FIND, PUT, UNEQUAL, Program, Table
 
 MAX_DISKS = 256
@@ -48,7 +48,7 @@ class _Kernel:
         return False
 
     def _count_pages(self) -> None:
-        text = trace_events.describe("filemap/mm_filemap_delete_from_page_cache")
+        text = perf_events.describe("filemap/mm_filemap_delete_from_page_cache")
         fields = {name: int(at) for name, at in re.findall(r"(\w+);\soffset:(\d+)", text)}
         (code := Program()).set(7, 1)
         if "order" in fields:  # from Linux 5.17
@@ -59,7 +59,7 @@ class _Kernel:
         code.use(self.pages, FIND, _KEY)
         code.jump_if(0, EQUAL, 0, "end")
         code.add_at(0, 7)
-        code.attach_to_event(trace_events.open_event(int(text.partition("ID:")[2].split()[0])))
+        code.attach_to_event(perf_events.open_event(int(text.partition("ID:")[2].split()[0])))
 
     def _enrol(self) -> Program:
         code, namespace = Program(), os.stat("/proc/self/ns/pid")

@@ -2,6 +2,7 @@
 
 import asyncio
 from abc import ABC, abstractmethod
+from contextlib import suppress
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -83,7 +84,8 @@ class Life(ABC, Generic[R]):
         self._logs.hide()
         if self._cgroup:
             self._cgroup.remove()
-        remove_tree(self._launch.scratch)
+        with suppress(OSError):  # it goes with the instance's folder, and must not cost the job its end
+            remove_tree(self._launch.scratch)
 
     def _init(self) -> int | None:
         return self._run.init if self._run and not self._verdict else None

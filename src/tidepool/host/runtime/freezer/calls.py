@@ -41,8 +41,9 @@ _NUMBERS = {  # on x86_64, and on arm64
     "epoll_wait": ((232, 281), (22,)),
     "poll": ((7, 271, 23, 270), (73, 72)),  # and select
     "sleep": ((35, 230), (101, 115)),
-    # semop, semtimedop, accept, accept4, connect and io_uring_enter
-    "other wait": ((65, 220, 43, 288, 42, 426), (193, 192, 202, 242, 203, 426)),
+    # semop, semtimedop, accept, accept4 and connect
+    "other wait": ((65, 220, 43, 288, 42), (193, 192, 202, 242, 203)),
+    "io_uring_enter": ((426,), (426,)),
     "restarted": ((61, 247, 34, 130), (260, 95, 133)),  # the waits for a child or a handler
     "resumed": ((219,), (128,)),  # restart_syscall, which finishes a sleep or a poll that was interrupted
     "vfork": ((56, 58, 435), (220, 435)),  # and the clones, which can do the same
@@ -74,7 +75,8 @@ _NARROW_NUMBERS = {  # in a 32-bit program on each
     "epoll_wait": ((256, 319), (252, 346)),
     "poll": ((168, 309, 82, 142, 308, 413, 414), (168, 336, 142, 335, 413, 414)),
     "sleep": ((162, 267, 407), (162, 265, 407)),
-    "other wait": ((117, 420, 364, 362, 417, 426), (298, 312, 420, 285, 366, 283, 417, 426)),
+    "other wait": ((117, 420, 364, 362, 417), (298, 312, 420, 285, 366, 283, 417)),
+    "io_uring_enter": ((426,), (426,)),
     "restarted": ((7, 114, 284, 29, 179), (114, 280, 29, 179)),
     "resumed": ((0,), (0,)),
     "vfork": ((120, 190, 435), (120, 190, 435)),
@@ -99,7 +101,7 @@ NAMES, NARROW_NAMES = (
     for table in (_NUMBERS, _NARROW_NUMBERS)
 )
 WAITS = (
-    *("sigtimedwait", "epoll_wait", "epoll_pwait2", "io_getevents", "other wait"),
+    *("sigtimedwait", "epoll_wait", "epoll_pwait2", "io_getevents", "io_uring_enter", "other wait"),
     *("read", "readv", "pread", "preadv", "recvfrom", "recvmsg", "recvmmsg"),
 )
 UNLISTED = "unlisted"  # the name of any other call that a held thread has just made

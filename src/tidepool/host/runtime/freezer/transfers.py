@@ -19,7 +19,7 @@ from tidepool.host.runtime.freezer.calls import MSG_PEEK, MSG_WAITALL, Call
 _MOST_BYTES, _MOST_PARTS = 0x7FFFF000, 1024  # that Linux takes in one call
 _MSG_CTRUNC, _MSG_NOSIGNAL, _MSG_WAITFORONE = 0x8, 0x4000, 0x10000
 _RIGHTS, _CREDENTIALS = (socket.SOL_SOCKET, socket.SCM_RIGHTS), (socket.SOL_SOCKET, socket.SCM_CREDENTIALS)
-_SPLICE_F_NONBLOCK = 2
+_SPLICE_F_NONBLOCK, _GETEVENTS = 2, 1
 _RED_ZONE = 128  # below the stack pointer, which the program may be using
 _IOV, _CONTROL, _CONTROL_LENGTH, _LENGTH = 2, 4, 5, 7  # words of a struct mmsghdr
 
@@ -107,6 +107,8 @@ class Cut:
                 return Step("", (first, second, third, fourth, left[1], sixth | _SPLICE_F_NONBLOCK))
             case "vmsplice" if left := _left(self._vector(second, third), done):
                 return Step("", (first, self._put(*left), 1, fourth | _SPLICE_F_NONBLOCK))
+            case "io_uring_enter" if done == second & 0xFFFFFFFF and third and fourth & _GETEVENTS:
+                return Step("", (first, 0))  # all is submitted, and only the wait is left
             case "io_getevents" if done < second and not fifth:
                 return Step("", (first, second - done, third - done, fourth + 32 * done))
         return None

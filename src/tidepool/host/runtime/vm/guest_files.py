@@ -5,10 +5,11 @@ from tidepool.host.runtime import own_files
 # A guest applies a sandbox's rules by running the same code. These may import only each other.
 _MODULES = {
     "tidepool": "linux process_tree",
+    "tidepool.files": "linked_results",
     "tidepool.model": "job_paths",
     "tidepool.host.runtime": "folders leftovers log_tails",
     "tidepool.host.runtime.init": "allocations call_offs exits inotify leavings procfs scripts seccomp",
-    "tidepool.host.runtime.vm": "guest_drive guest_init guest_job",
+    "tidepool.host.runtime.vm": "guest_drive guest_init guest_job guest_links",
 }
 _FOR_OLDER_PYTHONS = b"from __future__ import annotations\n"
 _INIT = b"""import sys

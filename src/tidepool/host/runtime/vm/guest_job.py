@@ -22,6 +22,7 @@ from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
 from tidepool.host.runtime.leftovers import Leftovers, has_changed, listing_of
 from tidepool.host.runtime.log_tails import Tails
+from tidepool.host.runtime.vm import guest_links
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, Drive
 from tidepool.model.job_paths import (
     BACKGROUND_PATH,
@@ -70,7 +71,10 @@ def live(
         free_shared_memory()
         report(["recovered"])
         ending = ["out_of_memory"]
-    drive.look(is_last=True)
+    may_link = order.get("declares_results") and order["drives"]
+    drive.look(
+        is_last=True, is_full=bool(may_link and not guest_links.fill(order["results"], order["drives"]))
+    )
     os.sync()  # which gives the room of deleted files back to the host, for the parcel
     for pipe, carrier in ((stdout, first), (stderr, second)):
         os.close(pipe)

@@ -106,6 +106,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         "success_codes": launch.spec.success_codes,
         "environment": _guests_environment(launch),
         "results": patterns_of(launch.spec.results),
+        "declares_results": bool(launch.spec.results),
         "drives": targets,
         "links": launch.spec.software_links,
     }

@@ -1,4 +1,4 @@
-"""Opens one of the kernel's trace events, whose fields a BPF program may read. It needs root."""
+"""The kernel's counters, and its trace events, whose fields a BPF program may read. Most need root."""
 
 import ctypes
 import os
@@ -7,7 +7,8 @@ from contextlib import ExitStack
 
 _PERF_EVENT_OPEN = {"x86_64": 298, "aarch64": 241}.get(os.uname().machine, -1)
 _FSOPEN, _FSCONFIG, _FSMOUNT, _CREATE = 430, 431, 432, 6
-_TRACEPOINT, _CLOSE_ON_EXEC = 2, 8
+_SOFTWARE, _TRACEPOINT, _CLOSE_ON_EXEC = 1, 2, 8
+_TASK_CLOCK, _INHERIT, _EXCLUDE_KERNEL = 1, 2, 32  # which that clock ignores, but fewer rights then do
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -25,6 +26,12 @@ def open_event(number: int) -> int:
     """On one core, but a program that is attached to it runs on all."""
     attributes = struct.pack("2IQ48x", _TRACEPOINT, 64, number)
     return _call(_PERF_EVENT_OPEN, attributes, -1, min(os.sched_getaffinity(0)), -1, _CLOSE_ON_EXEC)
+
+
+def open_clock() -> int:
+    """It reads as the nanoseconds of CPU of this thread and all that it goes on to start, living or not."""
+    attributes = struct.pack("2IQ24xQ16x", _SOFTWARE, 64, _TASK_CLOCK, _INHERIT | _EXCLUDE_KERNEL)
+    return _call(_PERF_EVENT_OPEN, attributes, 0, -1, -1, _CLOSE_ON_EXEC)
 
 
 def _call(*arguments: int | bytes | None) -> int:
