@@ -1,4 +1,4 @@
-"""Which of a pattern's links into a job's data or software are replaced by their content. A guest runs this."""
+"""Which of a pattern's links into data or software are replaced by their content. A guest runs this."""
 
 import os
 import re

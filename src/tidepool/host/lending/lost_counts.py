@@ -1,5 +1,6 @@
 """Finds parents whose children take their counts along, as under SA_NOCLDWAIT. It blocks."""
 
+import operator
 import os
 import signal
 import sys
@@ -11,7 +12,7 @@ from tidepool.host.runtime import perf_events
 
 _PARENT, _CHILDRENS_FAULTS, _IGNORED = 1, 8, 30
 _TIMES = slice(11, 15)
-LEAST_LOST_TICKS = 10
+LEAST_LOST_TICKS, LEAST_LOST_SHARE = 10, 0.02
 
 
 class _Shortfall:
@@ -20,22 +21,23 @@ class _Shortfall:
     def __init__(self) -> None:
         self._clock = perf_events.open_clock()
         weakref.finalize(self, os.close, self._clock)
-        self._before: tuple[int, int] | None = None
+        self._before: tuple[int, ...] | None = None
         self._looks = 0
 
     def grows(self, tree: dict[int, list[str]]) -> bool:
         whole = int.from_bytes(os.read(self._clock, 8), sys.byteorder) * os.sysconf("SC_CLK_TCK") // 10**9
         missing = whole - sum(int(ticks) for fields in tree.values() for ticks in fields[_TIMES])
         # That clock also runs during interrupts, and while a hypervisor has the core.
-        stolen = sum(map(int, process_tree.read("/proc/stat").split(maxsplit=9)[6:9]))
-        before, self._before = self._before, (missing, stolen)
-        lost = missing - before[0] - (stolen - before[1]) if before else 0
-        self._looks = self._looks + 1 if lost > LEAST_LOST_TICKS else 0
+        ticks = list(map(int, process_tree.read("/proc/stat").split(maxsplit=9)[1:9]))
+        now = missing, whole, sum(ticks[5:]), sum(ticks[:3] + ticks[5:])
+        grown, ours, stolen, busy = map(operator.sub, now, self._before or now)
+        self._before, lost = now, grown - ours * stolen / max(busy, 1)
+        self._looks = self._looks + 1 if lost > max(LEAST_LOST_TICKS, LEAST_LOST_SHARE * ours) else 0
         return self._looks > 1
 
 
 class LostCounts:
-    """Any child that is collected adds page faults to its parent's. Make it in the thread that starts jobs."""
+    """Any child that is collected adds page faults to its parent's. For the thread that starts jobs."""
 
     def __init__(self) -> None:
         self._shortfall: _Shortfall | None = None
