@@ -1,6 +1,6 @@
 # 2931: a snapshot's pause can use up a program's own timeout
 
-State: partly fixed. It can still fail a sound job, or change its answer.
+State: partly fixed. A wait in the kernel is spared. A timer, or a timeout that a program checks by its clock, can still fail a sound job or change its answer.
 
 **Found by** [a test of Open MPI](../tests-that-failed-by-chance.md) under constant dumps, twice. `mpirun` said that a rank had not finalized, and exited with 1. On a real pool, independent testing saw a job succeed with 2 tasks of 200 timed out.
 
@@ -19,9 +19,34 @@ State: partly fixed. It can still fail a sound job, or change its answer.
 
 The early ends could be mended by moving every armed timer in every pause. The first row would remain, and jobs that are never restored would get all of the shim's limits. So the patch was left out.
 
-**Not tried.** A job could be restored in place after a long pause. That needs a second copy of its memory, and the longest pauses are on hosts that have no room.
+## Attempt: a restore in place
+
+[An experiment](../../experiments/restore_in_place.py) kills the job after its snapshot, and restores it with its clocks set to the moment of the freeze. A time namespace is fixed before its first process, so the restore's own time still counts.
+A second variant therefore starts the clocks 6 s earlier still, and holds the job until they have caught up. One run each, on four cores at a load of about 50:
+
+| Job of 400 processes (of one) | Step of the monotonic clock | Of the wall clock | An alarm of 8 s rang after |
+|---|---|---|---|
+| Resumed, as today | 7.2 s (0.5) | 7.2 s (0.5) | 8.0 s (8.0) |
+| Restored | 2.5 s (0.4) | 8.4 s (0.8) | 8.6 s (8.3) |
+| Restored with that lead | 0.05 s (0.01) | 13.9 s (6.6) | 2.5 s (2.2) |
+
+A plain restore still uses up a timeout of 1 s. The lead hides the pause, but timers run while the job is held, and a thread that was in no call ran at once, with its clock set back.
+Those two could be mended in the engine. These could not: the lead must be guessed before the restore, every timeout by the wall clock meets twice the pause, and the host needs a second copy of the job's memory, when the longest pauses are on hosts with no room. So it was left out.
 
 **Test.** An expected failure in `tests/snapshot/test_letting_go.py`.
+
+## A wait for something that stood still too
+
+This part is fixed, and with it the job of 200 tasks: none timed out, through a pause of 5.3 s.
+
+**Fix.** The clock cannot be stopped, but any wait may end late. After a pause of 0.1 s or more, a timed wait gets the pause back, or all that it had left if that is less. One with more than that still left keeps its deadline. Sleeps are not prolonged, and processes with such waits are let go last.
+A futex's wait has its deadline in the program's memory, so it is made again under ptrace with a later one. After a restore that is done only for the monotonic clock.
+
+**Rejected.** Adding every pause to every wait would let a long one grow without bound against the program's timers. Java and Go sleep on futexes.
+
+**Cost.** Such a wait ends up to one pause late. While a futex's wait is prolonged, its thread wakes up to 10 ms late and cannot be traced by the job.
+
+**Test.** `tests/snapshot/test_spared_waits.py`.
 
 ## A wait that began afresh
 

@@ -18,6 +18,9 @@
 #define MOST_SEIZURES 60 /* of a thread that refuses, over 0.1 s */
 #define CPU_FIELD     39 /* of a thread's stat */
 #define CLOCK_SLEW    2000 /* the monotonic clock may be slowed by one part in this */
+#define WAIT_BITSET   9
+#define BY_WALL_CLOCK 256
+#define FAR_OFF_SECONDS 86400
 #define RESTART_FROM_BLOCK -516
 #define BLOCKED_IF_PARKED (1UL << 31) /* signal 32, which the C library lets no program block */
 
@@ -232,6 +235,19 @@ static bool may_be_in_vdso(const struct user_regs_struct *regs)
 	       (number == SYS_getrandom && regs->rax == regs->rsi);
 }
 
+/* Of a futex's wait until a certain time, as in host/runtime/snapshot/spared_waits.py, and otherwise -1. */
+static long time_to_deadline(int thread, const struct user_regs_struct *regs)
+{
+	struct timespec deadline, now;
+
+	if ((int)regs->orig_rax != SYS_futex || (regs->rsi & 0x7f) != WAIT_BITSET || !regs->r10 ||
+	    read_proc(thread, "mem", &deadline, sizeof(deadline), regs->r10) != sizeof(deadline) ||
+	    clock_gettime(regs->rsi & BY_WALL_CLOCK ? CLOCK_REALTIME : CLOCK_MONOTONIC, &now) ||
+	    deadline.tv_sec < now.tv_sec || deadline.tv_sec > now.tv_sec + FAR_OFF_SECONDS)
+		return -1;
+	return max((deadline.tv_sec - now.tv_sec) * 1000000000 + deadline.tv_nsec - now.tv_nsec, 0L);
+}
+
 static void park_if_in_call(struct interrupted *it)
 {
 	struct user_regs_struct regs;
@@ -253,6 +269,8 @@ static void park_if_in_call(struct interrupted *it)
 		it->record.control_room = -1;
 	if (it->slept && last_run(it->thread, &then, &sleeps) && sleeps == it->sleeps + 1) /* so it is the same call */
 		it->record.nanoseconds_left = -1 - it->slept;
+	else if (instruction != INT_80)
+		it->record.nanoseconds_left = time_to_deadline(it->thread, &regs);
 	park(it, regs, regs.rip - 2);
 }
 

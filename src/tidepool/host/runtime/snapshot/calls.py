@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from queue import Empty, SimpleQueue
 
@@ -22,7 +22,7 @@ from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls, mending, ptrace
 from tidepool.host.runtime.freezer.mending import GONE, NUMBER, RESULT, Mender
 from tidepool.host.runtime.freezer.timeouts import Timeout, timeout_of
-from tidepool.host.runtime.snapshot import fifo_search, fifo_waits, image_files
+from tidepool.host.runtime.snapshot import fifo_search, fifo_waits, image_files, spared_waits
 
 _FILE, _LAYOUT = "calls", struct.Struct("qQqq27q")
 _FIFOS = "moved-fifos"  # the new path for each thread that waits to open one
@@ -48,6 +48,7 @@ class _Parked:
     control_room: int | None
     registers: list[int]
     fifo_path: bytes | None = None
+    time_left: float | None = None  # when it was parked
 
 
 @dataclass
@@ -55,6 +56,7 @@ class _Wait:
     deadline: float
     done: int  # by a transfer, whose timeout begins anew with any progress
     ends_itself: bool
+    noted_at: float = field(default_factory=time.monotonic)
 
 
 class Calls:
@@ -70,6 +72,7 @@ class Calls:
         self._at_fifos: set[int] = set()  # threads, just before that dump
         self._moved: dict[int, fifo_waits.Moved] = {}  # of those
         self._is_dumping = False
+        self._held_at = 0.0
         self._may_trace = False  # one that is killed while it is held stays ours until we have waited for it
         self._work: SimpleQueue[tuple[Callable[[], None], Future[None]] | None] = SimpleQueue()
         self._queueing, self._is_closed = threading.Lock(), False
@@ -185,7 +188,7 @@ class Calls:
             del self._waits[thread]
 
     def _park_transfers(self) -> None:
-        self._is_dumping = True
+        self._is_dumping, self._held_at = True, time.monotonic()
         found, self._moved = self._moved, {}
         for thread, status in self._stop([each for each in found if fifo_waits.is_waiting(each)]).items():
             registers, is_same = (
@@ -204,6 +207,8 @@ class Calls:
                 if isinstance(transfer, fifo_waits.Reopening) and transfer.registers[RESULT] in _INTERRUPTED:
                     self._moved[thread] = fifo_waits.Moved(transfer.fifo)
                 self._park(thread, transfer.registers, transfer.cut.control_room)
+                if isinstance(transfer, spared_waits.Prolonged):
+                    self._parked[thread].time_left = max(transfer.until - time.monotonic(), 0.0)
 
     def _park(self, thread: int, registers: list[int], control_room: int | None) -> None:
         self._parked[thread] = _Parked(ptrace.signal_mask(thread), control_room, registers)
@@ -225,11 +230,8 @@ class Calls:
                 self._waits.get(threads.get(inner, 0)),
             )
             is_same = wait and _was_seen(parked.registers) and wait.done == max(parked.registers[RESULT], 0)
-            left = (
-                min(max(0, int((wait.deadline - time.monotonic()) * 1e9)), 1 << 62)
-                if wait and is_same
-                else -1
-            )
+            seconds = self._time_left(wait, parked.registers) if wait and is_same else parked.time_left
+            left = -1 if seconds is None else min(max(0, int(seconds * 1e9)), 1 << 62)
             room = -1 if parked.control_room is None else parked.control_room
             records.append(_LAYOUT.pack(inner, parked.mask, room, left, *parked.registers))
             if (path := self._new_path(threads.get(inner, 0))) is not None:
@@ -237,6 +239,14 @@ class Calls:
         if paths:
             image_files.write(self._file.with_name(_FIFOS), msgspec.msgpack.encode(paths))
         return records
+
+    def _time_left(self, wait: _Wait, registers: list[int]) -> float:
+        """A sleep waits for nobody, so it is never prolonged."""
+        now = time.monotonic()
+        if not self._is_dumping or _is_sleep(registers):
+            return wait.deadline - now
+        since = max(self._held_at, wait.noted_at)
+        return spared_waits.spared(wait.deadline - since, now - since)
 
     def _new_path(self, thread: int) -> bytes | None:
         return fifo_search.path_of(thread, self._moved[thread].fifo) if thread in self._moved else None
@@ -273,7 +283,7 @@ class Calls:
                 )
                 for thread in seen:
                     _await_call(thread, self._follow_transfers)
-        for parked in processes:
+        for parked in sorted(processes, key=self._may_time_out):  # after those that it may be waiting for
             self._release(parked)
         now = time.monotonic()
         self._waits = {
@@ -282,6 +292,12 @@ class Calls:
             if wait.deadline > now or not wait.ends_itself or thread in self._mender.transfers
         }
         self._parked, self._at_fifos, self._is_dumping = {}, set(), False
+
+    def _may_time_out(self, parked: dict[int, _Parked]) -> bool:
+        return any(
+            (record.time_left is not None or thread in self._waits) and not _is_sleep(record.registers)
+            for thread, record in parked.items()
+        )
 
     def _release(self, parked: dict[int, _Parked]) -> None:
         """Threads of one process."""
@@ -336,14 +352,21 @@ class Calls:
         ):
             registers = mending.calling(registers, registers[NUMBER])  # as if they had come just before it
         ptrace.set_registers(thread, registers)
+        if (
+            parked.time_left
+            and spared_waits.has_deadline(thread, registers)
+            and (longer := spared_waits.prolong(thread, registers, parked.time_left, not self._is_dumping))
+        ):
+            self._mender.transfers[thread] = longer
+            longer.go_on()
         ptrace.set_signal_mask(thread, parked.mask)
         self._mender.let_go_of(thread, status, parked.control_room)
 
     def _keep_time(self, thread: int, registers: list[int], timeout: Timeout, earlier: _Wait | None) -> None:
-        now, done = time.monotonic(), max(registers[RESULT], 0)
-        deadline = now + (timeout.seconds if timeout.left is None else timeout.left)
+        left, done = timeout.seconds if timeout.left is None else timeout.left, max(registers[RESULT], 0)
         if earlier and earlier.done == done and _was_seen(registers):
-            deadline = min(deadline, earlier.deadline)
+            left = min(left, self._time_left(earlier, registers))
+        deadline = (now := time.monotonic()) + left
         if deadline <= now:
             _time_out(registers, timeout)
         else:
@@ -364,7 +387,10 @@ class Calls:
             listed[: len(listed) - len(listed) % _LAYOUT.size]
         )  # the disk may be full
         return {
-            inner: (_Parked(mask, None if room < 0 else room, registers), left)
+            inner: (
+                _Parked(mask, None if room < 0 else room, registers, None, None if left < 0 else left / 1e9),
+                left,
+            )
             for inner, mask, room, left, *registers in records
             if inner
         }
@@ -394,6 +420,10 @@ def wall_lead() -> int:
 
 def _was_seen(registers: list[int]) -> bool:
     return registers[NUMBER] >> 32 == _SEEN >> 32
+
+
+def _is_sleep(registers: list[int]) -> bool:
+    return calls.NAMES.get(mending.number_of(registers)) == "sleep"
 
 
 def _timeout(thread: int, registers: list[int]) -> Timeout | None:
