@@ -46,3 +46,17 @@ offering and the wrapper's `exec`. Three expected failures in `test_known_gaps.p
 
 The command was started again if it ended with 0 within 5 s of a save that it had looked for. But a sound job that was saved in its last step then printed its total twice, with no fault, and succeeded. It was not kept.
 Going back to that save once it is committed would avoid this, as 0.4.0 did for some such jobs. That has not been built again.
+
+## Going back to the save
+
+**Fix.** A job whose answer to a request was its last look and its last offer, and that ends with 0 within 10 minutes, goes back to that save (`host/core/doubted_ends.py`). Its output and files go back too, so a sound job prints its total once.
+Its next start is not asked for 5 s, or twice what it took to leave, and that doubles each time. So a job that had finished ends unasked, and one that leaves at every request gets on. If it still does so after an hour's quiet, it fails.
+
+**Cost.** A sound job that is saved in its last step is restored once, and repeats what follows that step. One whose steps are longer than its interval always is. A job that offers, but cannot resume, now shows that without any loss.
+
+**Tests.** The last two of `tests/acceptance/test_resuming.py`.
+
+## Attempt
+
+The fix above still believes a job that looks again on its way out, or takes over 10 minutes to leave, or whose save is declined or not committed within a minute. The first is the expected failure.
+Doubting every start that has ever seen a request would catch it, but would repeat the last interval of every sound job.

@@ -160,3 +160,35 @@ def test_an_end_without_its_result_does_not_replace_the_checkpoint(up):
     world.local("start", "broker1")
     assert world.status(job, lambda view: view.is_over).state == "failed"
     assert world.log(host).count("captured checkpoint") == captures
+
+
+STEPS = """
+import os, sys, time
+from tidepool import guest
+step = int(open("state").read()) if os.path.exists("state") else 0
+while step < 3:
+    print(step := step + 1)
+    while step == int(sys.argv[1]) and not guest.due(): time.sleep(0.01)
+    if step == int(sys.argv[1]):
+        open("state", "w").write(str(step))
+        guest.safe_point()
+        break
+print("total", step)
+"""
+
+
+def test_a_job_that_ends_straight_after_a_save_does_all_its_work_once(up):
+    """The first leaves early with 0, and the second is saved in its last step."""
+    world = up()
+    flags = ("--checkpoint=files", "--checkpoint-every=1s")
+    for job in [world.submit(*flags, "--", "python3", "-c", STEPS, at) for at in (1, 3)]:
+        world.run("wait", job)
+        assert world.run("logs", job).stdout == "1\n2\n3\ntotal 3\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="204: a sound job's last step looks too")
+def test_so_does_one_that_looks_again_on_its_way_out(up):
+    world, source = up(), STEPS.replace("break", "guest.due(); break")
+    job = world.submit("--checkpoint=files", "--checkpoint-every=1s", "--", "python3", "-c", source, 1)
+    world.run("wait", job)
+    assert world.run("logs", job).stdout == "1\n2\n3\ntotal 3\n"

@@ -16,11 +16,8 @@ def still_open(why):
     return pytest.mark.xfail(strict=True, raises=(AssertionError, pytest.fail.Exception), reason=why)
 
 
-@pytest.mark.parametrize(
-    "answer", [":", pytest.param(OFFER, marks=still_open("204: a sound job may end after its offer too"))]
-)
-async def test_it_does_not_succeed_by_leaving_with_0_when_it_is_asked(start, answer):
-    job = await start(f"{UNTIL_DUE}; {answer}; exit 0; echo the rest")
+async def test_it_does_not_succeed_by_leaving_with_0_when_it_is_asked(start):
+    job = await start(f"{UNTIL_DUE}; exit 0; echo the rest")
     job.sandbox.set_due(True)
     assert not (await job.finish()).is_success
 

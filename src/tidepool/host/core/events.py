@@ -1,5 +1,6 @@
 """What happens on a host, as told to its core. An event about something that is gone is harmless."""
 
+from math import inf
 from typing import TypeAlias
 
 from msgspec import Struct
@@ -107,6 +108,7 @@ class Stopped(InstanceEvent, frozen=True):
 
     outcome: Outcome
     use: ResourceUse | None = None
+    since_answer: float = inf  # seconds, if its answer to TIDEPOOL_DUE was its last look and its last offer
 
 
 class EndUploaded(InstanceEvent, frozen=True):

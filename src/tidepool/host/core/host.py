@@ -321,7 +321,7 @@ class HostCore:
                 instance.prepared()
             case events.Stopped():
                 instance.use = event.use
-                instance.stopped(event.outcome, now)
+                instance.stopped(event.outcome, now, event.since_answer)
             case events.EndUploaded():
                 instance.uploaded(event.ending)
             case events.ResultsRefused():

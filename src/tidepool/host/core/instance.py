@@ -9,6 +9,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from tidepool.host.core import doubted_ends
 from tidepool.host.core.effects import (
     Capture,
     Continue,
@@ -140,6 +141,8 @@ class Instance:
         self._saved_end = record.saved.end if record.saved else first_end
         self._outcome: Outcome | None = None
         self._believe_at = -inf
+        self._since_answer, self._has_got_on = inf, self.origin is None
+        self._quiet_seconds = 0.0 if order.spec.snapshots else record.signal_after
         self._save_end_at = inf
         self._uploading = False
         self._refusal: Outcome | None = None
@@ -307,13 +310,14 @@ class Instance:
         self._capturing = False
         if len(proposal.receipts) > MANY_RECEIPTS:
             self._thinned_until = self._captured_at + GAP_OF_UNSAVED * (proposal.ran_seconds - self._saved_at)
+        self._has_got_on |= proposal.changed > 0
         self._steady_bytes = proposal.size - 2 * proposal.changed
         self.trouble, self._is_declined, self._retry_seconds = "", False, 0.0
         if self.spec.snapshots:  # it answers at once, but the whole pause must come before a time limit
             self._answer_seconds = max(self._answer_seconds, proposal.pause_seconds)
         if self.phase is not Phase.ENDED:
             is_last = self._move is not None or self._captured_at >= self._last_call_at
-            is_last |= self._kill_at is not None
+            is_last |= self._kill_at is not None or self._since_answer < inf
             proposal = replace(proposal, must_be_saved=True) if is_last else proposal
             if self.proposal:
                 self._next_proposal = proposal
@@ -340,7 +344,7 @@ class Instance:
         grown = min(SNAPSHOT_RETRY_GROWTH * self._retry_seconds, max(most, CAPTURE_RETRY_SECONDS))
         return max(grown, min(least, self._interval), SNAPSHOT_RETRY_SECONDS)
 
-    def stopped(self, outcome: Outcome, now: float) -> None:
+    def stopped(self, outcome: Outcome, now: float, since_answer: float = inf) -> None:
         if self._parting or outcome.cause not in _UPLOADED_CAUSES:
             self.abandon(self._parting or outcome, now)
         elif self.phase is Phase.RUNNING and not self.is_runner and not outcome.is_success:
@@ -349,6 +353,7 @@ class Instance:
             self._finish(outcome, now)
             doubt = SUCCESS_DOUBT_SECONDS if outcome.exit_code == 0 else FAILURE_DOUBT_SECONDS
             self._believe_at = now + doubt
+            self._since_answer = since_answer if outcome.is_success else inf
         elif self.phase in (Phase.PREPARING, Phase.READY):
             self.abandon(outcome, now)
 
@@ -379,8 +384,22 @@ class Instance:
             self._start(now)
         if self.phase is Phase.RUNNING:
             self._run(record, now)
-        if self.phase is Phase.FINISHING and self.is_runner:
+        if self.phase is Phase.FINISHING and self.is_runner and not self._doubts_end(record, now):
             self._hand_in(record, now)
+
+    def _doubts_end(self, record: JobRecord, now: float) -> bool:
+        if self._since_answer > doubted_ends.LONGEST_LEAVING_SECONDS:
+            return False
+        if self._capturing or self.proposal:
+            if not self._has_come(self._stopped_at + doubted_ends.SAVE_SECONDS, now):
+                return True
+        elif self._has_got_on and self._captured_at >= self._last_safe_point:
+            self._outcome = doubted_ends.instead(record, self._since_answer)
+            if self._outcome.cause is Cause.LOST:
+                self.abandon(self._outcome, now)
+                return True
+        self._since_answer = inf
+        return False
 
     def _start(self, now: float) -> None:
         self._started_at = self._last_safe_point = now
@@ -526,6 +545,8 @@ class Instance:
             return -inf
         due = self._due
         ordered = self._due_at if due and due.epoch == self.epoch and due.number > self._number else inf
+        if self._quiet_seconds and self._started_at is not None:
+            ordered = max(ordered, self._started_at + self._quiet_seconds)
         return min(ordered, self._last_call_at if self._captured_at < self._last_call_at else inf)
 
     def _has_come(self, moment: float, now: float) -> bool:

@@ -40,6 +40,9 @@ class CostMeter:
         self._looks.forget()
         self._due_at = time.monotonic()
 
+    def has_seen_due(self) -> bool:
+        return self._is_asked and self._due_at is not None and self._looks.first() is not None
+
     def safe_point(self, exited: bool) -> None:
         """A job that saves unasked would do so whether or not the pool took the checkpoint."""
         self.can_be_saved = True
