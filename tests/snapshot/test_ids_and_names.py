@@ -63,7 +63,6 @@ except ConnectionResetError: print(" reset", ours.recv(9))"""
         assert (await job.finish()).stdout == f"{last.decode()} reset b''\n"
 
 
-@pytest.mark.xfail(strict=True, reason="5110: a restore forks every child from its parent's first thread")
 async def test_a_child_is_signalled_when_the_thread_that_forked_it_ends(moved):
     program = """def fork():
     if not os.fork():
@@ -73,3 +72,21 @@ ours, theirs = socket.socketpair()
 (thread := threading.Thread(target=fork)).start(), thread.join()
 print(os.wait()[1])"""
     assert await moved(LIBC + program) == "9\n"
+
+
+async def test_each_thread_keeps_its_own_children(moved):
+    program = """def children(): return open("/proc/thread-self/children").read().split()
+def fork(depth):
+    if not (zombie := os.fork()): os._exit(7)
+    if not (child := os.fork()):
+        threads = start(depth - 1) if depth else []
+        theirs.send(b"."), theirs.recv(1), [each.join() for each in threads], os._exit(5)
+    before = children()
+    theirs.send(b"."), theirs.recv(1)
+    is_same = sorted(children()) == sorted(before)
+    os.write(1, b"%d%d%d " % (is_same, *(os.waitpid(each, 0)[1] >> 8 for each in (zombie, child))))
+def start(depth):
+    return [(each := threading.Thread(target=fork, args=[depth])).start() or each for _ in "12"]
+ours, theirs = socket.socketpair()
+start(1), ours.recv(12, socket.MSG_WAITALL), move(), move(), ours.send(bytes(12))"""
+    assert await moved(LIBC + program) == "175 " * 6

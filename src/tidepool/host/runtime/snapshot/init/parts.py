@@ -11,7 +11,7 @@ from tidepool.host.runtime.snapshot.init.network import Network
 from tidepool.host.runtime.snapshot.init.next_ids import NextIds
 from tidepool.host.runtime.snapshot.init.part import Part
 from tidepool.host.runtime.snapshot.init.tails import Tails
-from tidepool.host.runtime.snapshot.init.tasks import CoreFilters, Parents, Tasks, TimerSlack
+from tidepool.host.runtime.snapshot.init.tasks import CoreFilters, Forkers, Parents, Tasks, TimerSlack
 from tidepool.host.runtime.snapshot.init.terminals import Terminals
 from tidepool.host.runtime.snapshot.init.watches import Watches
 
@@ -20,6 +20,7 @@ def all_parts(oom_score: int, nice: int, output: "list[int]") -> "list[Part]":
     return [
         Tasks(),
         Parents(),
+        Forkers(),
         TimerSlack(),
         CoreFilters(),
         Confinement(oom_score, nice),

@@ -62,6 +62,20 @@ class Parents(Part):
                 )
 
 
+class Forkers(Part):
+    """Which later thread forked each child, for engine/edits/forkers.h."""
+
+    def check(self, job: Job) -> None:
+        lines = [
+            f"{child} {thread}\n"
+            for each in job.processes
+            for thread in each.threads
+            if thread != each.pid
+            for child in read(f"/proc/{each.pid}/task/{thread}/children").split()
+        ]
+        write(f"{job.image}/forkers", "".join(lines))
+
+
 class TimerSlack(Part):
     """Its record has the nanoseconds of each thread that has chosen its own."""
 
