@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: partly fixed.
+State: fixed, but for a race of 20 ms.
 
 **Found by** independent testing of snapshots.
 
@@ -20,7 +20,11 @@ Linux does not show which FIFO a thread is opening. But the scheduler says when 
 
 **Cost.** While such a wait lasts, each snapshot walks the job's folders up to four more times.
 
-**Still open.** The times mislead if the awaited FIFO is deleted and an older one is moved, or given another mode, during the same wait. A new FIFO that takes the name within 20 ms of the wait's start passes for the first.
+**A deleted FIFO.** The times are the same if the awaited FIFO is deleted and an older one is moved, and the thread then got that one. So a FIFO that has changed during the wait must also seem to be awaited, or the snapshot is declined. No descriptor may have it, no thread may wait for it under another name, and it must already have a pipe.
+
+Only time shows the last. An `open` for neither reading nor writing fails without effect, about 1 µs later if Linux first had to make the pipe. On a scale from a pipe in use (0) to an unused one (1), an awaited FIFO measured at most 0.23 and another at least 0.95, in 12,000 trials on ext4 and tmpfs at a load of 87. Comparing low percentiles, and not the medians of pairs, had declined 2 of 24 sound cases.
+
+**Still open.** A new FIFO that takes the name within 20 ms of the wait's start passes for the first.
 
 ## Locked files
 
@@ -28,4 +32,4 @@ A capture opens a file or folder that its owner may not read through a small pro
 
 **Cost.** One more process in each capture of a job that has such a file.
 
-**Still open.** That cannot serve a folder that has names in it and may not be searched. Linux checks the right at each look-up, whoever opened the folder, so the whole capture would have to run in the namespace. An agent that is not root still changes that folder's ctime.
+Linux checks the right to search at each look-up, whoever opened the folder. So in a folder that may not be searched, that process also hands over a descriptor for each name.

@@ -157,10 +157,13 @@ async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
     assert await through_moves(await start(AT_FIFO % "seq 3 >d/a" + script)) == "143\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: Linux does not show which FIFO it is")
-async def test_an_older_fifo_that_is_moved_over_the_name_is_not_opened_instead(start):
-    script = "mv other d/a; move; timeout 2 cat d/a; kill $!"
-    assert await through_moves(await start(AT_FIFO % "seq 3 >d/a" + script)) == ""
+@pytest.mark.parametrize("use", ["", "exec 7<>other;", "seq 2 >other & sleep 0.3;"])
+@pytest.mark.parametrize("change", ["mv other d/a", "rm d/a; mv other b"])
+async def test_an_older_fifo_that_is_moved_is_not_opened_instead(start, use, change):
+    job = await start(AT_FIFO % "seq 3 >d/a" + f"{use} {change}; move")
+    assert await job.at_move()
+    with pytest.raises(Declined, match="FIFO"):
+        await job.save()
 
 
 CAPTURE = """
@@ -168,14 +171,15 @@ import sys; from pathlib import Path; from tidepool.checkpoint.capture.tracker i
 top = Path(sys.argv[1])
 for entry in Tracker("j1", top, top.parent).capture(None).seal(1, 1)[0].manifest.entries: print(entry.mode)
 """
-LENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="4209: the agent lends itself the right")
 
 
-@pytest.mark.parametrize("mode", [0o300, pytest.param(0o600, marks=LENT)])
+@pytest.mark.parametrize("mode", [0o300, 0o600, 0])
 def test_reading_a_locked_file_keeps_its_ctime(tmp_path, mode):
-    modes = {"a": mode, "a/b": 0o100, "a/b/empty": 0, "a/b/file": 0o200}
+    modes = {"a": mode, "a/b": 0o100, "a/b/empty": 0, "a/b/file": 0o200, "a/c": 0o644}
     (tmp_path / "top/a/b/empty").mkdir(parents=True)
     (tmp_path / "top/a/b/file").write_text("text")
+    (tmp_path / "top/a/c").write_text("more")
+    (tmp_path / "top/a/link").symlink_to("c")
     opened = [os.open(tmp_path / "top" / name, os.O_RDONLY) for name in modes]
     before = [
         os.fchmod(*each) or os.fstat(each[0]).st_ctime_ns for each in zip(opened, modes.values(), strict=True)
@@ -186,7 +190,7 @@ def test_reading_a_locked_file_keeps_its_ctime(tmp_path, mode):
     for each in opened:
         os.fchmod(each, 0o700)
         os.close(each)
-    assert list(map(int, saved.split()[1:])) == list(modes.values())
+    assert list(map(int, saved.split()[1:])) == [*modes.values(), 0o777]
     assert after == before
 
 

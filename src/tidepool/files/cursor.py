@@ -27,7 +27,7 @@ class Cursor:
 
     It gives the owner `bits` on the directories that it is in, and puts their modes back as it leaves. With
     `force`, it takes what it needs to read anything. Both are only for a tree in which nothing runs.
-    An `opener` spares the modes of directories that can be searched.
+    An `opener` spares the modes, so names must be looked up through it.
     """
 
     def __init__(
@@ -63,7 +63,10 @@ class Cursor:
         """Goes up. `finish` gets the directory that was left; by default its mode is put back."""
         self._at, left = None, self.descriptor
         self.descriptor = (
-            (self._spare(left, b"..") or os.open(b"..", _DIRECTORY, dir_fd=left))
+            (
+                (self._opener and self._opener.open(left, b"..", _DIRECTORY))
+                or os.open(b"..", _DIRECTORY, dir_fd=left)
+            )
             if len(self._trail) > 1
             else -1
         )
@@ -118,9 +121,10 @@ class Cursor:
         return os.readlink(name, dir_fd=directory)
 
     def _spare(self, parent: int | None, name: bytes) -> int | None:
-        if self._opener and os.lstat(name, dir_fd=parent).st_mode & READ_AND_SEARCH == stat.S_IXUSR:
-            return self._opener.open(parent, name, _DIRECTORY)
-        return None
+        if not self._opener or self._opener.status(parent, name).st_mode & self._bits == self._bits:
+            return None
+        with self._opener.handle(parent, name) as handle:
+            return self._opener.open(handle, b".", _DIRECTORY)  # which shows that it can search there
 
     def _let_go(self) -> None:
         if self._trail:

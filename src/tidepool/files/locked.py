@@ -9,9 +9,11 @@ import socket
 import subprocess
 import sys
 import threading
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 _NEW_USER = 0x10000000
+_HANDLE = os.O_PATH | os.O_NOFOLLOW
 
 
 class Opener:
@@ -37,6 +39,20 @@ class Opener:
                 os.set_inheritable(descriptor, False)
                 return descriptor
         return None
+
+    @contextmanager
+    def handle(self, parent: int | None, name: bytes) -> Iterator[int]:
+        """For looking at a name, even in a folder that may not be searched."""
+        if (handle := self.open(parent, name, _HANDLE)) is None:
+            handle = os.open(name, _HANDLE, dir_fd=parent)  # for its error
+        try:
+            yield handle
+        finally:
+            os.close(handle)
+
+    def status(self, parent: int | None, name: bytes) -> os.stat_result:
+        with self.handle(parent, name) as handle:
+            return os.fstat(handle)
 
     def close(self) -> None:
         with self._lock:

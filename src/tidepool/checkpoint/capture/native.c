@@ -503,7 +503,7 @@ typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uin
 int look(const int *folders, const char *names, const uint32_t *starts, size_t count, Status *found) {
     for (size_t i = 0; i < count; i++) {
         struct stat it;
-        if (fstatat(folders[i], names + starts[i], &it, AT_SYMLINK_NOFOLLOW)) return errno;
+        if (fstatat(folders[i], names + starts[i], &it, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH)) return errno;
         uint64_t later = (uint64_t)it.st_atim.tv_sec - it.st_mtim.tv_sec;
         found[i] = (Status){it.st_mode, it.st_size, it.st_blocks * 512, it.st_nlink,
                             it.st_mtim.tv_sec, it.st_mtim.tv_nsec, it.st_dev, it.st_ino,

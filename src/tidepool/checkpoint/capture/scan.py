@@ -169,9 +169,7 @@ class Scan:
 
     def _visit(self, cursor: Cursor, name: bytes, number: int, former: int) -> list[_Subfolder] | None:
         """If it returns any list, the cursor has entered the folder. Most have no need of that."""
-        mode = os.lstat(name, dir_fd=cursor.descriptor).st_mode
-        if not mode & stat.S_IXUSR and self._is_empty(cursor.descriptor, name):
-            return None
+        mode = self._opener.status(cursor.descriptor, name).st_mode
         if mode & READ_AND_SEARCH != READ_AND_SEARCH:
             self._hand_over(0)  # so that its own mode has been seen
             cursor.enter(name)
@@ -184,15 +182,6 @@ class Scan:
         if subfolders:
             cursor.enter(name)
         return subfolders or None
-
-    def _is_empty(self, parent: int, name: bytes) -> bool:
-        if (folder := self._opener.open(parent, name, _FOLDER)) is None:
-            return False
-        try:
-            with os.scandir(folder) as scan:
-                return not any(scan)
-        finally:
-            os.close(folder)
 
     def _list(self, folder: int, number: int, former: int, mode: int) -> list[_Subfolder]:
         found, inner = [], set()
@@ -236,14 +225,20 @@ class Scan:
         names, folders = b"\0".join([*batch.names, b""]), np.frombuffer(batch.folders, np.int32)
         starts = np.flatnonzero(np.frombuffer(b"\0" + names, np.uint8) == 0).astype(np.uint32)
         found = np.empty(len(folders), native.STATUS)
-        native.check(
-            native.calls().look(address(folders), names, address(starts), len(found), address(found))
-        )
+        look = native.calls().look
+        try:
+            native.check(look(address(folders), names, address(starts), len(found), address(found)))
+        except PermissionError:
+            for at, name in enumerate(batch.names):
+                with self._opener.handle(batch.folders[at], name) as handle:
+                    one = np.array([handle], np.int32)
+                    native.check(look(address(one), b"", address(starts), 1, address(found[at:])))
         self._found[batch.first] = names, found
         self._count_up(name_bytes=len(names))
         types = found["mode"] & _TYPE_BITS
         for at in np.flatnonzero(types == stat.S_IFLNK).tolist():
-            self._targets[batch.first + at] = target = os.readlink(batch.names[at], dir_fd=batch.folders[at])
+            with self._opener.handle(batch.folders[at], batch.names[at]) as handle:
+                self._targets[batch.first + at] = target = os.readlink(b"", dir_fd=handle)
             self._count_up(name_bytes=len(target))
         sizes = found["size"] * (types == stat.S_IFREG)
         if ((found["links"] > MOST_NAMES) & (found["mode"] & _TYPE_BITS != stat.S_IFDIR)).any():
@@ -280,7 +275,7 @@ class Scan:
 
     def _force_open(self, folder: int, name: bytes) -> int:
         with self._lock:
-            status = os.lstat(name, dir_fd=folder)  # another of its names may be looked at meanwhile
+            status = self._opener.status(folder, name)  # another of its names may be looked at meanwhile
             self._true_modes[status.st_dev, status.st_ino] = status.st_mode
             file = open_file(folder, name, force=True, opener=self._opener)
         fcntl.fcntl(file, fcntl.F_SETFL, os.O_NONBLOCK | os.O_NOATIME)

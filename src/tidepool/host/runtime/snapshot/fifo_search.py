@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tidepool import process_tree
+from tidepool.host.runtime.snapshot import fifo_use
 from tidepool.model.job_paths import SCRATCH
 
 MARGIN = 20_000_000  # nanoseconds, by which a file's times may lag
@@ -66,10 +67,20 @@ def awaited(thread: int, name: bytes, at_path: File | None) -> File | None:
         if was_moved(fifo) or (os.path.basename(path) == name and any(map(was_moved, folders)))
     }
     if not (is_new or moved):
-        return at_path
+        return _confirmed(thread, at_path)
     if not (slept and is_new) or (others and len(moved) != 1):
         raise Unknown
-    return moved.pop() if moved else None
+    return _confirmed(thread, moved.pop()) if moved else None
+
+
+def _confirmed(thread: int, fifo: File | None) -> File | None:
+    """The times are the same if the awaited one was deleted, and another moved."""
+    try:
+        if fifo_use.seems_awaited(b"/proc/%d/root" % thread, path_of(thread, fifo)):
+            return fifo
+    except OSError as error:
+        raise Unknown from error
+    raise Unknown
 
 
 def path_of(thread: int, fifo: File | None) -> bytes:

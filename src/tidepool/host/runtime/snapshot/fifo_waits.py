@@ -68,6 +68,7 @@ class Reopening(mending.Transfer):
 def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
     """Those waiters whose paths lead elsewhere. Raises `Unknown`."""
     found = {}
+    names: dict[File, str] = {}
     for thread in threads:
         count, call = sleeps(thread), process_tree.read(f"/proc/{thread}/syscall").split()
         if len(call) < 3 or int(call[0]) not in OPENS:
@@ -80,6 +81,9 @@ def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
                 raise Unknown
             fifo = fifo_search.awaited(thread, os.fsencode(os.path.basename(path)), at_path)
             if len(fifo_search.path_of(thread, None if fifo == at_path else fifo)) > LONGEST_NEW_PATH:
+                raise Unknown
+            is_doubtful = fifo and fifo.changed != fifo.modified
+            if fifo and is_doubtful and names.setdefault(fifo, path) != path:  # it may be only the other's
                 raise Unknown
             if not at_path or fifo != at_path:
                 found[thread] = Moved(fifo, count)

@@ -1,0 +1,49 @@
+"""Whether anybody waits in a FIFO's `open`. Opening its other end would tell, but would end the wait.
+
+An `open` for neither reading nor writing fails and changes nothing. First, though, Linux makes the FIFO a
+pipe unless it has one, which takes time. That is no proof, so it serves only to decline a snapshot.
+"""
+
+import ctypes
+import glob
+import os
+import stat
+import time
+from contextlib import ExitStack, suppress
+from statistics import median
+
+_SHARE = 0.6  # of the time that a new pipe takes. A FIFO's file system adds some of its own.
+_NEITHER_WAY, _TRIES = 3, 300
+_libc = ctypes.PyDLL(None)
+
+
+def seems_awaited(root: bytes, path: bytes) -> bool:
+    with ExitStack() as stack:
+
+        def kept(descriptor: int) -> bytes:
+            stack.callback(os.close, descriptor)
+            return b"/proc/self/fd/%d" % descriptor
+
+        fifo = kept(os.open(root + path, os.O_PATH | os.O_NOFOLLOW))
+        (used, _), ends = map(kept, os.pipe()), os.pipe()
+        with open(ends[0], "rb"), open(ends[1], "wb"):
+            unused = kept(os.open(f"/proc/self/fd/{ends[0]}", os.O_PATH))
+        if not stat.S_ISFIFO(os.stat(fifo).st_mode) or _is_open(root, fifo):
+            return False
+        rounds = [[_time_to_fail(each) for each in (fifo, used, unused)] for _ in range(_TRIES)]
+    making = median(new - old for _, old, new in rounds)
+    return median(its - old for its, old, _ in rounds) < _SHARE * making
+
+
+def _is_open(root: bytes, fifo: bytes) -> bool:
+    for each in glob.iglob(root + b"/proc/[0-9]*/fd/*"):
+        with suppress(OSError):
+            if os.path.samefile(each, fifo):
+                return True
+    return False
+
+
+def _time_to_fail(path: bytes) -> int:
+    began = time.perf_counter_ns()
+    _libc.open(path, _NEITHER_WAY)
+    return time.perf_counter_ns() - began
