@@ -146,7 +146,7 @@ def halt(pool: Machines, users: Users, *, accepts_loss: bool) -> None:
         pool.wait_for_brokers()
 
 
-def restore(pool: Machines, users: Users, *, salvages: bool, saves_return: bool = True) -> None:
+def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
     backup, folder = pool.folder / "backup", pool.dir("broker1")
     take = partial(pool.insist, lambda: pool.old("backup", "take", folder, backup))
     take()
@@ -161,7 +161,7 @@ def restore(pool: Machines, users: Users, *, salvages: bool, saves_return: bool 
     users.await_progress()
     pool.stop(*pool.brokers)
     salvage = [f"--salvage={pool.set_aside(broker)}" for broker in list(pool.brokers)]
-    users.accept_loss(since, is_salvaged=salvages, saves_return=saves_return)
+    users.accept_loss(since, is_salvaged=salvages)
     pool.step("backup", "restore", backup, folder, *salvage * salvages)
     pool.hand_out((folder / "admin.toml").read_text())
     pool.brokers = ["broker1"]
@@ -262,7 +262,7 @@ PROCEDURES = {
     "shut-out": Procedure(shut_out, 3),
 }
 for release, commit in RELEASES.items():
-    follow = partial(restore, salvages=True, saves_return=release != "0.3.0")
+    follow = partial(restore, salvages=True)
     PROCEDURES[f"restore-{release}"] = Procedure(follow, 3, commit)
     PROCEDURES[f"upgrade-{release}"] = Procedure(
         upgrade if release in ("0.4.0", "0.5.0") else upgrade_stopped, 3, commit

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from drills.jobs import standard
 from drills.procedures.machines import READER, READER_LABEL, STEP_SECONDS, Machines
 from drills.procedures.users import Job, Owed
-from drills.real.answers import WrongAnswer
+from drills.real.answers import WrongAnswer, unbroken
 from drills.real.version import Refused
 from tidepool.broker.core.lost_saves import HAS_ENDED
 from tidepool.client import Client, JobState, Stream
@@ -43,8 +43,7 @@ def _fate(machines: Machines, client: Client, job: Job) -> str:
     if view.state is JobState.HELD and view.reason.startswith("Every copy of checkpoint") and not is_owed:
         return "held, as the copies of its backed-up save are gone"
     if view.state is JobState.HELD and view.reason == HAS_ENDED and not is_owed:
-        if not view.may_lack_end and not machines.new("logs", job.id).startswith(job.output):
-            raise WrongAnswer(f"the salvaged output of job {job.id} lacks some that was read")
+        _check_ended(machines, client, job, view)
         return "held, as it had ended since the backup"
     if view.state is not JobState.SUCCEEDED or (is_owed and view.saved_checkpoint < job.saved):
         raise WrongAnswer(f"job {job.id} is {view.state} at save {view.saved_checkpoint}: {view.reason}")
@@ -62,6 +61,21 @@ def _fate(machines: Machines, client: Client, job: Job) -> str:
     except WrongAnswer as error:
         raise WrongAnswer(f"job {job.id}: {error}") from None
     return "right"
+
+
+def _check_ended(machines: Machines, client: Client, job: Job, view: JobView) -> None:
+    """That it had indeed: its salvaged output is whole, or its holders have deleted their copies."""
+    if view.may_lack_end:
+        client.release(job.id)
+        if not _at_rest(client, job.id).reason.startswith("Every copy of checkpoint"):
+            raise WrongAnswer(f"job {job.id} was held as ended, but could have gone on")
+        return
+    lines, _ = unbroken(output := machines.new("logs", job.id))
+    steps = [int(line["step"]) for line in lines if line["kind"] != "start"]
+    if steps != [*range(1, standard.steps_in(job.length, job.kind.step) + 1)] or not output.startswith(
+        job.output
+    ):
+        raise WrongAnswer(f"job {job.id} is held as ended, but its salvaged output is not whole")
 
 
 def _at_rest(client: Client, job: str) -> JobView:

@@ -85,7 +85,7 @@ class Users:
                 raise WrongAnswer("the pool takes no jobs, or saves none")
             time.sleep(0.05)
 
-    def accept_loss(self, since: float, *, is_salvaged: bool, saves_return: bool = True) -> None:
+    def accept_loss(self, since: float, *, is_salvaged: bool) -> None:
         """Call it while the brokers are stopped. Their ledger goes back to then."""
         self._lost = since, time.monotonic()
         for job in self.jobs:
@@ -93,7 +93,7 @@ class Users:
                 job.owed = Owed.NOTHING
             elif job.kind is WAITS or (job.seen_over_at and job.seen_over_at < since):
                 continue
-            elif job.sent_at + job.length < time.monotonic() or not saves_return:
+            elif job.sent_at + job.length < time.monotonic():
                 job.owed = Owed.THE_JOB
             elif not is_salvaged:
                 job.owed = Owed.ALL_BUT_GAPS

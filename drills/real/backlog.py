@@ -66,6 +66,8 @@ class Backlog:
         return len(self._outputs) + bool(self._drafter)
 
     def release(self) -> None:
+        if not self._outputs:
+            return
         self._file.write_text(self._admins[1]("token", "user", _USER))
         for job in self._new.json("status", "--all", "--state", "held"):
             self._new("release", job["id"])

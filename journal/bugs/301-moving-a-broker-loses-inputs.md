@@ -17,7 +17,11 @@ State: fixed.
 
 **Twins.** Parts that an upload borrowed by hard link were never a write, so a broker without a vote got them only at the next full comparison, ten minutes later, and passed for level meanwhile. A broker that had been wiped passed for level for up to a second. Both are fixed.
 
-**Limits.** A broker that does not answer is revoked on the administrator's word. What a vault has been told about a leaver is in memory, and each repeat of the request renews it.
+**A broker that does not answer** hands nothing over, though `revoke` succeeds as for any other. With three brokers, that takes a quorum of the other two, which vote only once they are filled.
+But the first of two leads as soon as it has taken its ledger back, so a second that fell silent then could be revoked and erased with the only copy of every file.
+The first now notes on its disk whose files it awaits, and refuses that revocation until they have come, or until `broker recover`. The test is the last of `tests/server/test_two_disks.py`.
+
+**Limits.** What a vault has been told about a leaver is in memory, and each repeat of the request renews it.
 
 **Cost.** `GET /v1/broker` takes a round trip to each peer, and a second if one is silent. During a hand-over from a lone broker, and for 30 s after one that was given up, writes need both brokers. There is one new route between vaults, so a running broker cannot be revoked in the middle of an upgrade.
 

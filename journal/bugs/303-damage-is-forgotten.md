@@ -14,11 +14,12 @@ State: fixed.
 
 **A design that was dropped.** Making the peers compare everything after each failure would repeat a full comparison for every read of a lost file.
 
-**Limit.** Rot that nothing has read yet is unknown until the scrub reaches it.
-
 **Cost.** One more listing of each folder in a scrub.
 
 **Test.** `test_damage_is_owed_until_it_is_mended` in `tests/vault/test_vault_levels.py`. It first failed now and then: if the host happened to choose the damaged broker, that one still had the others' addresses from the leader, and mended itself. The test now forces that choice, and cuts off those addresses too.
 
 **Built, run and dropped:** scrubbing the whole vault before each answer on whether it is level. With 500 MB, one answer took 2.1 s on a busy machine, which is longer than a client waits. At that rate a terabyte takes an hour for each `brokers --wait`, and anyone may ask.
-A scrub that only an administrator can ask for, before a wipe, is untried. The expected failure is in `tests/vault/test_vault_levels.py`.
+
+**Rot that nothing had read** could so let the last sound copy be wiped. An administrator's `brokers --wait`, and the revocation of a running broker, now have each vault verify all its files without rests, and wait for that (`vault/read_through.py`).
+Each answer stays quick, as the reading goes on between them. The commands take as long as the disks do. A reading of over 10 s counts for an hour, or a command that had timed out would begin another at each repeat.
+The test is `test_no_broker_may_go_while_it_has_the_only_sound_copy`.

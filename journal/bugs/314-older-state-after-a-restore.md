@@ -28,4 +28,5 @@ They go on by themselves once each host that the ledger knows has connected or b
 **Holders that joined after the backup** were first thought to be known to nobody. But jobs go on by themselves only if some controller has every withdrawal. So a host's joining is now logged as one, and the restored ledger waits for that host too.
 Joins then count towards the 4,000 withdrawals that are kept. The test is `test_jobs_wait_for_hosts_that_joined_since_the_backup_though_their_controller_is_lost`.
 
-**Left.** Brokers of 0.5.0 logged no joins, so take a backup after the upgrade.
+**Brokers of 0.5.0 logged no joins,** so a roll of hosts from their time may be short. A leader now marks the ledger while every broker logs them. Without that mark, jobs that would wait for every host wait for their owners.
+That costs a `release` after a restore of an older backup, if a controller was lost or restarted too. The test is `test_jobs_go_on_by_themselves_only_if_the_lost_ledger_logged_who_joined`.

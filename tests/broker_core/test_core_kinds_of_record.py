@@ -30,7 +30,7 @@ TABLES = {
     "join unused": ("servers' are revoked if no controller vouches for them", OURS),
     "member barred": ("other brokers are retired, and later nodes let in", OURS),
     "audit": ("notes the restore", "the other's entries are added"),
-    "tab usage group caller offer plan drain posting attendance given-up unvouched": (KEPT, OURS),
+    "tab usage group caller offer plan drain posting attendance given-up unvouched joins": (KEPT, OURS),
     "submission history volume": (KEPT, WITH_ITS_JOB),
     "job": ("stopped, with any later save, and held if it has ended", WITH_ITS_JOB),
     "inputs kept": ("exported checkpoints are salvaged", WITH_ITS_JOB),
@@ -80,7 +80,7 @@ UPGRADE = {
     "tables": {
         "term floors halt doubt counter skipped merged withdrawal owed unheard unvouched user": AS_STORED,
         "token issued demoted join unused member barred audit tab usage group caller plan drain": AS_STORED,
-        "posting attendance given-up submission history job inputs kept twin": AS_STORED,
+        "posting attendance given-up submission history job inputs kept twin joins": AS_STORED,
         "offer": "replaced when its host reports",
         "volume": "its queued jobs' demands are worked out again",
     },
@@ -103,7 +103,7 @@ SALVAGE = {
     "tables": {
         "floors halt doubt counter skipped merged owed unheard unvouched user token issued": NOT_READ,
         "demoted join unused barred audit tab usage group caller offer plan drain posting": NOT_READ,
-        "attendance given-up submission history inputs kept twin": NOT_READ,
+        "attendance given-up submission history inputs kept twin joins": NOT_READ,
         "term": "tells which old ledger went furthest",
         "job volume": "for the jobs that the backup has as unfinished",
         "member": "those jobs' holders are let in",

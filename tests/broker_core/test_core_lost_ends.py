@@ -1,5 +1,6 @@
 """A restored ledger does not know which of its jobs have ended since."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -117,3 +118,29 @@ def test_the_old_ledger_gives_an_ended_job_all_its_output_until_it_is_released()
     assert (view.state, view.output, view.may_lack_end) == ("held", output, False)
     pool.core.control.release("ada", job)
     assert (pool.record(job).output, pool.record(job).gaps) == (last.output, ())
+
+
+@pytest.mark.parametrize("are_joins_logged", [False, True])
+def test_jobs_go_on_by_themselves_only_if_the_lost_ledger_logged_who_joined(are_joins_logged):
+    pool = Pool()
+    job = pool.running()
+    pool.core.unheard.note_logging(by_all=are_joins_logged)
+    pool.flush()
+    restore(pool, list(pool.ledger.items()), was_away=True)
+    pool.core.unheard.note_logging(by_all=True)
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *hosts)
+    pool.wait(5)
+    assert (pool.record(job).state == "held") != are_joins_logged
+
+
+def test_a_salvaged_ledger_of_0_3_gives_back_its_unsigned_saves():
+    pool = Pool()
+    job = pool.running()
+    backup, latest = list(pool.ledger.items()), save(pool, job)
+    record = replace(pool.record(job), saved=replace(latest.saved, mac=""))
+    later = Snapshot((pool.ledger | {f"job/{job}": msgspec.msgpack.encode(record)}).items())
+    pool.ledger = dict(_recovered(backup, [], 0))
+    pool.restart()
+    learn_from(later, pool.core)
+    assert (pool.record(job).saved, pool.record(job).holders) == (latest.saved, record.holders)

@@ -73,14 +73,3 @@ def test_a_demoted_token_cannot_stop_the_pool_with_a_stamp_of_an_earlier_release
     pool, (stamp, last) = revoke_unheard_and_restore(was_away=False)
     pool.core.trust.hear_client("bob-token", stamp, last + 1000)
     assert not pool.core.trust.explain()
-
-
-@is_open(reason="314: brokers of 0.5.0 logged no joins")
-def test_a_job_waits_for_holders_whose_joining_was_not_logged():
-    pool, holders = Pool(), ("north-b1", "north-c1")
-    job = pool.running()
-    backup = [row for row in pool.ledger.items() if not row[0].endswith(holders)]
-    save(pool, job)
-    restore(pool, backup, was_away=True)
-    hear_hosts(pool, but=holders)
-    assert pool.record(job).state == "held"

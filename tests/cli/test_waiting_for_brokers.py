@@ -17,7 +17,7 @@ def wait(monkeypatch, *answers, flags=("--wait",)):
     """Each answer takes a second. Returns the ages that were asked about, and what was printed."""
     ages, left = [], list(answers)
 
-    def broker_health(age=0):
+    def broker_health(age=0, verify=False):
         ages.append(age)
         return left.pop(0)
 

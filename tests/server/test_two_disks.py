@@ -1,6 +1,8 @@
 """What was acknowledged outlives any one broker's disk, in a pool of two and while a third is refilled."""
 
+import os
 import shutil
+import signal
 import sqlite3
 from contextlib import closing
 
@@ -9,11 +11,12 @@ import pytest
 from tests.server.test_broker_faults import assert_refuses
 from tests.server.test_changing_brokers import files_of
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks, warnings_of
+from tidepool import process_tree
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.ledger.sqlite import create, unlink
 from tidepool.broker.ledger.sqlite import files_of as files_of_ledger
 from tidepool.broker.peers import read_roster
-from tidepool.broker.recovery import start_without
+from tidepool.broker.recovery import Notes, recover, start_without
 from tidepool.broker.replication.storage import SQLITE
 from tidepool.model.errors import TidepoolError
 
@@ -248,3 +251,30 @@ def test_an_empty_mirror_is_sent_all_of_a_ledger_that_has_no_checksum_yet(broker
     assert "Check its disk" not in warnings_of(pool, "broker2")
     pool.pool.kill(*pool.names)
     assert "submission/2" in dict(sound_records(mirror))
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_silent_second_is_not_revoked_while_it_has_the_only_copy_of_files(brokers, tmp_path, returns):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    files = upload(pool, tmp_path)
+    pool.pool.kill("broker1")
+    pool.pool.wipe("broker1")
+    for vault in process_tree.tree(pool.pool.process(*pool.pool.select(["broker2"])).pid)[1:]:
+        os.kill(vault, signal.SIGSTOP)  # so only the ledger comes back
+    pool.pool.start("broker1")
+    pool.submit(1, "broker1")
+    pool.pool.kill(*pool.names)
+    pool.pool.start("broker1")
+    pool.submit(1, "broker1")
+    with pool.client("broker1") as client:
+        with pytest.raises(TidepoolError, match="the only copy of files"):
+            client.admin.revoke_member("broker2")
+        if returns:
+            pool.pool.start("broker2")
+            pool.eventually(lambda: not Notes(pool.folder("broker1")).awaits_files_of())
+            pool.pool.kill("broker2")
+            assert files_of(pool, "broker1") == files
+        else:
+            recover(pool.folder("broker1"))
+        assert client.admin.revoke_member("broker2").revoked

@@ -13,6 +13,7 @@ from tidepool.broker.vault.upkeep import mend, scrub
 from tidepool.client.vault import upload_inputs
 from tidepool.files import blobs
 from tidepool.model.errors import TidepoolError
+from tidepool.model.views import UserRequest
 
 
 @pytest.fixture
@@ -227,8 +228,8 @@ async def test_older_debts_are_paid_first_and_count_until_then(two, monkeypatch)
     catching_up.cancel()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="303: rot is unknown until something reads it")
-async def test_no_broker_may_stop_while_it_has_the_only_sound_copy(two):
+@pytest.mark.parametrize("revokes", [False, True])
+async def test_no_broker_may_go_while_it_has_the_only_sound_copy(two, revokes):
     [receipt] = await two.print(two.host(via=["b1"]), job := two.run_job(), b"precious")
     await two.settle()
     await two.catch_up()
@@ -236,4 +237,13 @@ async def test_no_broker_may_stop_while_it_has_the_only_sound_copy(two):
         two.running["b2"].replicas.disk.get, Namespace.of_job("ada", job), receipt.after.digest
     )
     rot(two.blobs("b2")[receipt.after.digest])
-    assert await lagging(two, "b1") == ["b2"]
+    two.core.accounts.set_user(UserRequest("root", admin=True))
+    two.core.accounts.add_token("root", "root-token")
+    stays, since = two.running["b2"], time.monotonic()
+    while await (
+        two.running["b1"].hand_over_everywhere("b1")
+        if revokes
+        else stays.has_yet_to_read("root-token", time.monotonic() - since)
+    ):
+        assert time.monotonic() < since + 60
+    assert stays.replicas.disk.get(Namespace.of_job("ada", job), receipt.after.digest)

@@ -31,7 +31,9 @@ class Departures:
         ports: PortCheck,
         vault: Reach[Vault],
         unheard_mirrors: Callable[[], set[str]],
+        awaits_files_of: Callable[[], str],
     ) -> None:
+        self._awaits_files_of = awaits_files_of
         self._unheard_mirrors = unheard_mirrors
         self._me = me
         self._peers = peers
@@ -43,6 +45,13 @@ class Departures:
         """Before the revocation. `brokers` are the ledger's. One that is gone can hand nothing over."""
         others = {name: address for name, address in brokers.items() if name != leaver.name}
         if not others or self._peers.is_out_of_touch(leaver.address or ""):
+            if self.view is None and leaver.name == self._awaits_files_of():
+                raise TidepoolError(
+                    Code.CONFLICT,
+                    f"{leaver.name} was not revoked, because it does not answer, and has the only copy of "
+                    f"files that {self._me} has lost. Start it, or if it is gone for good, run "
+                    f"`tidepool broker recover DIR` on {self._me} first.",
+                )
             return
         if self.view is None and leaver.name != self._me:
             await self._require_all_here(leaver.name)

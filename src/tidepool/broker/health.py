@@ -10,16 +10,18 @@ from tidepool.broker import metrics, peers
 from tidepool.broker.api.requests import age_of
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger_service import LedgerService
+from tidepool.broker.recovery import Notes
 from tidepool.broker.room import is_lack_of_room
 from tidepool.broker.tasks import POLL_SECONDS
 from tidepool.broker.vault.process import VaultProcess
 from tidepool.broker.vault.service import Vault
 from tidepool.model.errors import TidepoolError
 from tidepool.model.upkeep import BrokerHealth
-from tidepool.net.http import json_response
+from tidepool.net.http import bearer_token, json_response
 from tidepool.node.folder import Folder
 
 HEALTH_SECONDS = 1.5
+VERIFY_SECONDS = 0.7
 
 
 class Health:
@@ -39,6 +41,7 @@ class Health:
         self._has_caught_up = False  # its vault, with every other, since it started
 
     async def answer(self, request: web.Request) -> web.Response:
+        is_verifying = "verify" in request.query and await self._has_yet_to_read(request)
         lagging, vault_warnings = await self._vault_health(age_of(request))
         leading, standing = self._leadership.leading, self._peers.standing
         led = self.is_led()
@@ -64,7 +67,9 @@ class Health:
         if ready and doubt:  # which can last as long as most desktops are off
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         name, address = self._folder.name, self._folder.address
-        return json_response(BrokerHealth(name, leading, ready, state, lagging, warnings, address))
+        return json_response(
+            BrokerHealth(name, leading, ready, state, lagging, warnings, address, is_verifying)
+        )
 
     def is_led(self) -> bool:
         return self._leadership.leading or any(report.leading for report in self._peers.reports.values())
@@ -85,6 +90,7 @@ class Health:
         return metrics.Brokers(self._folder.name, in_touch, self._lagging(), damage)
 
     async def follow_vault(self) -> NoReturn:
+        notes = Notes(self._folder)
         while True:
             with suppress(TidepoolError):
                 self._peers.vault_run, self._peers.filled = await self._vault.reach(
@@ -92,7 +98,20 @@ class Health:
                 )
             if self.is_led() and self._peers.roster.brokers and not self._peers.yet_to_fill():
                 self._has_caught_up = True
+            if self._ledger.is_in_sqlite and self._peers.others():
+                with suppress(OSError):
+                    if self._peers.has_filled(await asyncio.to_thread(notes.awaits_files_of)):
+                        notes.await_no_files()
             await asyncio.sleep(POLL_SECONDS)
+
+    async def _has_yet_to_read(self, request: web.Request) -> bool:
+        token, age = bearer_token(request), age_of(request)
+        if not self._peers.others():  # nobody counts on its copies
+            return False
+        with suppress(TidepoolError, TimeoutError):
+            async with asyncio.timeout(VERIFY_SECONDS):
+                return not self.is_led() or await self._vault.reach(Vault.has_yet_to_read, token, age)
+        return True
 
     async def _vault_health(self, age: int) -> tuple[tuple[str, ...], list[str]]:
         with suppress(TidepoolError, TimeoutError):

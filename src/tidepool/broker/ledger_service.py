@@ -68,7 +68,14 @@ class LedgerService:
         self.lone = LoneLeader(folder, self._storage, brokers, leadership, Line(session, brokers))
         self.mirror = holder.Holder(self._storage.sqlite, brokers, is_wanted=bool(folder.brokers))
         self.ports = PortCheck(folder, brokers)
-        self.departures = Departures(folder.name, brokers, self.ports, vault.reach, self.lone.unheard_mirrors)
+        self.departures = Departures(
+            folder.name,
+            brokers,
+            self.ports,
+            vault.reach,
+            self.lone.unheard_mirrors,
+            Notes(folder).awaits_files_of,
+        )
         self.echo = Echo()
         self.is_in_sqlite = True  # this broker leads from SQLite, if at all
         self.why_not_leading = ""  # until some broker does

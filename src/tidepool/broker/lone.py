@@ -128,6 +128,7 @@ class LoneLeader:
                     if history.lacks(await self._line.send(name, Step())):
                         had_any = bool(records)
                         history = History(records := await self._line.fetch(name))
+                        await asyncio.to_thread(self._notes.await_files_of, name)
                         if had_any:  # or its stamp may be all that shows a mirror to be behind
                             last.write(Stamp(0, "", ""))  # its own writes in doubt are given up
                         await asyncio.to_thread(self._replace_with, records)

@@ -96,6 +96,7 @@ class Report(Struct, frozen=True):
     last_led: tuple[int, Stamp] | None = None  # the generation, and its last write there
     plans_move: bool = False  # of the ledger to etcd, though the pool has fewer than three brokers
     ports_reached: tuple[Address, ...] | None = None  # see `replication.ports`; None from 0.4.0
+    logs_joins: bool = False  # of hosts, as 0.5.0 did not
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -222,6 +223,9 @@ class BrokerPeers:
 
         done = {self._folder.address, *self._filled_by}
         return sorted(name for name, at in self.brokers().items() if at not in done and can_give(at))
+
+    def has_filled(self, name: str) -> bool:
+        return self.brokers().get(name) in self._filled_by
 
     def keep_mirrors(self) -> set[str]:
         """The others that answer, and can store what this one sends."""
@@ -416,6 +420,7 @@ class BrokerPeers:
             last_led=self.last_led,
             plans_move=time.monotonic() < self._plans_move_until,
             ports_reached=self.ports_reached,
+            logs_joins=True,
         )
 
     def _adopt(self, heard: Roster) -> None:

@@ -16,6 +16,7 @@ class Notes:
         self._home, self._data = folder.path, folder.data
         self._recovery = folder.data / "recover"
         self._without = folder.data / "without"
+        self._unfilled = folder.data / "unfilled"
 
     def wants_recovery(self) -> bool:
         return self._recovery.exists()
@@ -38,6 +39,19 @@ class Notes:
         self._make_data()
         write_file(self._without, "\n".join(sorted({*self.without(), *names})).encode(), 0o644)
 
+    def awaits_files_of(self) -> str:
+        """The broker whose ledger this one has taken, until its files are here too."""
+        try:
+            return self._unfilled.read_text()
+        except FileNotFoundError:
+            return ""
+
+    def await_files_of(self, name: str) -> None:
+        write_file(self._unfilled, name.encode(), 0o644)
+
+    def await_no_files(self) -> None:
+        self._unfilled.unlink(missing_ok=True)
+
     def _make_data(self) -> None:
         """For the broker's user, though root may be running this."""
         if not self._data.is_dir():
@@ -57,6 +71,7 @@ def recover(folder: Folder) -> str:
         raise TidepoolError(
             Code.INVALID, f"{folder.name} does not keep the ledger. Run this on the pool's first broker."
         )
+    Notes(folder).await_no_files()
     Notes(folder).ask_for_recovery()
     return (
         f"If the pool has halted or doubts its ledger, {folder.name} will accept it as it stands: at once "

@@ -146,6 +146,7 @@ class Broker:
                         partial(_book_forwarded, self._folder.name, forwarded)
                     )
                     self._compare_stamps()
+                    self._compare_releases()
                     await self._announce()
                 with suppress(TidepoolError, OSError):
                     await self._hand_over_rescue_token()
@@ -167,6 +168,12 @@ class Broker:
         for report in self._peers.reports.values():
             if report.last_led and report.last_led[0] < generation:
                 commit_loop.apply(partial(_witness, report.last_led[1]))
+
+    def _compare_releases(self) -> None:
+        others = set(self._peers.brokers().values()) - {self._folder.address}
+        heard = [each.logs_joins for address, each in self._peers.reports.items() if address in others]
+        if len(heard) == len(others) or not all(heard):
+            self._leadership.commit_loop().apply(lambda core: core.unheard.note_logging(by_all=all(heard)))
 
     async def _hand_over_rescue_token(self) -> None:
         token = self._leadership.commit_loop().apply(lambda core: core.accounts.rescue_token)

@@ -83,11 +83,11 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
     """Show how each broker is, and whether one may be stopped."""
     admin = connect().admin
     found: dict[Address, BrokerHealth | None] = {}
-    since = time.monotonic()
+    since, waits = time.monotonic(), wait or timeout is not None
 
     def look() -> list[str]:
         nonlocal found, since
-        before, found = found, admin.broker_health(time.monotonic() - since)
+        before, found = found, admin.broker_health(time.monotonic() - since, verify=waits)
         have_changed = bool(before) and before.keys() != found.keys()
         if have_changed or not all(each and each.ready for each in found.values()):
             since = time.monotonic()  # one of a newer file's two disks may have gone
@@ -97,7 +97,7 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
     def is_led() -> bool:
         return any(each and each.leader for each in found.values())
 
-    if wait or timeout is not None:
+    if waits:
         _wait_for(look, timeout)
     elif look():
         # Only a leader hears the client file's stamp, which may be all that knows of a lost revocation.
@@ -169,4 +169,9 @@ def _unsettled(found: dict[Address, BrokerHealth | None]) -> list[str]:
         *(f"{address} does not answer" for address, each in found.items() if each is None),
         *(f"{each.name} is not ready ({each.state.rstrip('.')})" for each in unready),
         *(f"the vault of {name} lags" for name in sorted(_lagging(found.values()))),
+        *(
+            f"{each.name} is verifying its files"
+            for each in found.values()
+            if each and each.ready and each.is_verifying
+        ),
     ]

@@ -152,31 +152,33 @@ class Admin:
         """From the month `first` to `last`, as 2027-01. Any user may ask, and sees no other user's."""
         return self._call(routes.USAGE, UsageQuery(first, last))
 
-    def broker_health(self, age: float = 0.0) -> dict[Address, BrokerHealth | None]:
+    def broker_health(self, age: float = 0.0, *, verify: bool = False) -> dict[Address, BrokerHealth | None]:
         """Each broker's own word, or None if it is silent. With no leader, the client file names them.
 
         No vault lags for want of a file that is newer than `age` seconds and on two disks.
+        With `verify`, each `is_verifying` until it has read all its files since then.
         """
+        query = f"age={int(age)}" + "&verify" * verify
         try:
             brokers = self._call(routes.POOL, Nothing(), patience=0).brokers
         except TidepoolError as error:
             if error.code is not Code.UNAVAILABLE:
                 raise
             # The file may not name them all, so a leader that appears meanwhile must not make all seem well.
-            found = {address: self._health_of(address, age) for address in self._config.brokers}
+            found = {address: self._health_of(address, query) for address in self._config.brokers}
             return {address: each and replace(each, ready=False) for address, each in found.items()}
-        found = {address: self._health_of(address, age) for address in brokers}
+        found = {address: self._health_of(address, query) for address in brokers}
         # On a broker's own machine, only the file's other address for it may work.
         for address in () if all(found.values()) else set(self._config.brokers).difference(brokers):
-            if (health := self._health_of(address, age)) and health.address in found:
+            if (health := self._health_of(address, query)) and health.address in found:
                 found[health.address] = found[health.address] or health
         return found
 
-    def _health_of(self, broker: Address, age: float) -> BrokerHealth | None:
+    def _health_of(self, broker: Address, query: str) -> BrokerHealth | None:
         config = replace(self._config, brokers=(broker,))
         try:
             with closing(Transport(config, patience=0)) as transport:
-                answer = transport.request("GET", f"{HEALTH_PATH}?age={int(age)}")
+                answer = transport.request("GET", f"{HEALTH_PATH}?{query}")
                 return msgspec.json.decode(answer.body, type=BrokerHealth)
         except TidepoolError:
             return None

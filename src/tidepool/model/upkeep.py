@@ -105,3 +105,4 @@ class BrokerHealth(Struct, frozen=True):
     lagging_vaults: tuple[str, ...]  # the brokers not yet known to have all of this one's files
     warnings: tuple[str, ...] = ()  # damage that it has mended, and copies of folders that are running
     address: str = ""  # that it advertises
+    is_verifying: bool = False  # it was asked to verify all its files, and has not finished

@@ -102,7 +102,7 @@ class BrokerCore:
             outbox, jobs, histories, directory, storage, exports, dependencies, assignments
         )
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
-        unheard = UnheardHosts(snapshot, outbox, members, self.control)
+        unheard = self.unheard = UnheardHosts(snapshot, outbox, members, self.control)
         self.merged = frozenset(snapshot.raw(Table.MERGED))
         lost_saves = self.lost_saves = LostSaves(outbox, jobs, histories, directory, signer)
         trust = self.trust = LedgerTrust(

@@ -124,7 +124,11 @@ class LostSaves:
             return
         if found[1].state in FINAL_STATES or (has_ended and not found[1].saved):  # that runs again
             return
-        self.take_back(later.id, save := later.committed(later.saved), holders, later.campus)
+        save = later.committed(saved := later.saved)
+        if not saved.mac:  # 0.3.0 signed none, but this is a ledger's own word
+            mac = self._signer.save(later.id, saved.checkpoint, saved.end, save.output, saved.platform)
+            save = replace(save, saved=replace(save.saved, mac=mac))
+        self.take_back(later.id, save, holders, later.campus)
         family, old = self._jobs.find(later.id) or found
         is_held_as_ended = later.has_lost_end and later.state is JobState.HELD
         if (has_ended or is_held_as_ended) and old.checkpoint == later.checkpoint:

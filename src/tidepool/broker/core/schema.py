@@ -41,6 +41,7 @@ class Table(StrEnum):
     TWIN = "twin"  # job id/hash of its output and results in a merged ledger: the job that has those now
     GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
     UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
+    JOINS = "joins"  # True, while every broker logs the joining of hosts
     UNVOUCHED = "unvouched"  # True, if every server has restarted since the last job was taken
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user

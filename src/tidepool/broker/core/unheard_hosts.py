@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from tidepool.broker.core.control import Control
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import Snapshot, Sweep, Table
+from tidepool.broker.core.schema import ONLY, Snapshot, Sweep, Table
 from tidepool.model.ids import HostName
 from tidepool.model.job import JobState
 from tidepool.model.views import Role
@@ -16,6 +16,10 @@ from tidepool.model.views import Role
 MAY_HAVE_SAVED = (
     "the pool went back to an earlier ledger, and a host that has been off since may have a later save of "
     "this job. It goes on once every host has connected. To go on without that save, run `tidepool release`."
+)
+MAY_HAVE_JOINED = (
+    "the pool went back to a ledger of an earlier release, and a host that has joined since may have a later "
+    "save of this job. Run `tidepool release` once every host is on."
 )
 
 
@@ -25,9 +29,26 @@ class UnheardHosts:
         self._members = members
         self._control = control
         self._names = set(snapshot.raw(Table.UNHEARD))
+        self._are_joins_logged = bool(snapshot.raw(Table.JOINS))
+        if snapshot.is_empty:
+            self.note_logging(by_all=True)
+
+    def note_logging(self, *, by_all: bool) -> None:
+        """Whether every broker logs joins. A ledger that may have lost some keeps what was true of it."""
+        outbox = self._outbox
+        if by_all == self._are_joins_logged or outbox.halt or outbox.doubt.explain():
+            return
+        self._are_joins_logged = by_all
+        if by_all:
+            outbox.put(Table.JOINS.key(ONLY), True)
+        else:
+            outbox.delete(Table.JOINS.key(ONLY))
 
     def hold_jobs(self) -> None:
         """Every job, as even one that was queued may have run on any campus since."""
+        if not self._are_joins_logged:  # so no roll of hosts is known to be whole
+            self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_HAVE_JOINED))
+            return
         for host in self._members.of_role(Role.HOST):
             if not host.revoked:
                 self._outbox.boundary()

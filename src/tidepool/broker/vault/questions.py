@@ -171,9 +171,10 @@ class WriteCheckpoint(_Question, frozen=True):
 
 class Authenticate(_Question, frozen=True):
     token: str
+    needs_admin: bool = False
 
     def put_to(self, core: BrokerCore) -> Answer:
-        core.accounts.authenticate(self.token)
+        core.accounts.acting_user(self.token, None, self.needs_admin)
         return Answer()
 
 

@@ -20,6 +20,7 @@ from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.peers import Lines, Peer, VaultPeers
 from tidepool.broker.vault.questions import (
     Answer,
+    Authenticate,
     Brokers,
     FinishInputs,
     Grant,
@@ -116,6 +117,14 @@ class Vault:
             "Check the disks. This broker's log names them."
         )
         return [*self._unknown(brokers), *await self._levels.lagging(age)], [warning] if lost else []
+
+    async def has_yet_to_read(self, token: str, age: float) -> bool:
+        """As `Levels.has_read_all`. That is costly, so only an administrator may ask for it."""
+        try:
+            await self.ask(Authenticate(token, needs_admin=True))
+        except TidepoolError as error:
+            return error.code not in (Code.FORBIDDEN, Code.UNAUTHENTICATED)
+        return not await self._levels.has_read_all(age)
 
     async def hand_over(self, leaver: str, brokers: list[str]) -> list[str]:
         """As `Levels.hand_over`. Of `brokers`, one that this vault has not heard of lags too."""
