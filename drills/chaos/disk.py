@@ -1,5 +1,7 @@
 """A host's copy store and its disk: what is written, and the part of that which would outlast the power."""
 
+from collections import Counter
+from collections.abc import Iterable
 from random import Random
 from typing import TypeAlias
 
@@ -52,6 +54,19 @@ class Disk:
         image = Disk()
         image.written, image.synced, image.known = dict(self.synced), dict(self.synced), self.known
         return image
+
+
+def added(size: int, beside: int) -> int:
+    """What a copy takes beside one of that size, with which it cannot share more than there is."""
+    return max(size // SHARING, size - beside)
+
+
+def stored(copies: Iterable[tuple[JobId, int]]) -> int:
+    total, largest = 0, Counter[JobId]()
+    for job, size in copies:
+        total += added(size, largest[job])
+        largest[job] = max(largest[job], size)
+    return total
 
 
 def is_intact(checkpoint: Checkpoint, state: State) -> bool:

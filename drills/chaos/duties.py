@@ -5,6 +5,7 @@ What is possible is read from the machines themselves, and not from anything tha
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from math import inf
 
 from drills.chaos import audit
 from drills.chaos.machine import Machine
@@ -76,6 +77,8 @@ class Duties:
                 yield from self._unplaced(record, specs[record.id], run, idle, hosts)
             if record.saved:
                 yield from self._unrepaired(record, run, hosts)
+            if run and run.is_executing and run.lacks_disk_until == inf:
+                yield from self._outgrown(record, specs[record.id], run, idle)
             if (
                 run
                 and run.is_executing
@@ -106,6 +109,18 @@ class Duties:
     ) -> Iterator[str]:
         if run and not (run.is_executing and record.saved and self._can_save(record, run, hosts)):
             return  # a move begins with a save, and a job with nothing saved runs to its end
+        yield from self._could_start(record, spec, run, idle)
+
+    def _outgrown(self, record: JobRecord, spec: JobSpec, run: Run, idle: list[Machine]) -> Iterator[str]:
+        """Its snapshots find no room, and would not fit beside its `disk` if the host had nothing else."""
+        needed = record.needs.disk + run.program.size
+        if needed >= run.machine.desktop.offer.total.disk and not (record.faults or run.machine.declines):
+            larger = [each for each in idle if each.desktop.offer.total.disk > needed]
+            yield from self._could_start(record, spec, run, larger)
+
+    def _could_start(
+        self, record: JobRecord, spec: JobSpec, run: Run | None, idle: list[Machine]
+    ) -> Iterator[str]:
         keepers, sending = self._keepers(record), self._busy_with_first_copies()
         for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
             can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)

@@ -213,7 +213,7 @@ class Oracle:
         """One capture may be made ahead of its turn, since a time limit cannot wait. None is proposed so."""
         self.uploading(run, epoch)
         is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
-        may_be_ahead = is_near_limit and run.captured_ahead in (0, number)
+        may_be_ahead = is_near_limit and not run.captured_ahead
         self.proposing(run.job, epoch, number - 1 if may_be_ahead else number)
         if is_ahead:
             run.captured_ahead = number

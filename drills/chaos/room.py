@@ -3,7 +3,7 @@
 It uses neither the product's sums nor its agent's books, so that a fault in either shows.
 """
 
-from drills.chaos.disk import SHARING
+from drills.chaos.disk import stored
 from drills.chaos.machine import Machine
 from drills.chaos.world import World
 from tidepool.model.job import JobRecord
@@ -44,12 +44,11 @@ def _overflow(spec: JobSpec, beyond_files: int) -> int:
 def _copies(world: World, host: Machine, but: JobRecord) -> int:
     """One that the ledger has outlived is no excuse, since the pool is free to delete it."""
     assert host.agent is not None
-    total, jobs = 0, set()
-    for (job, checkpoint), state in host.disk.written.items():
-        if (job, checkpoint) != (but.id, but.checkpoint) and not world.oracle.records[job].has_outlived(
-            checkpoint
-        ):
-            total += state.size // SHARING if job in jobs else state.size
-            jobs.add(job)
+    total = stored(
+        (job, state.size)
+        for (job, checkpoint), state in host.disk.written.items()
+        if (job, checkpoint) != (but.id, but.checkpoint)
+        if not world.oracle.records[job].has_outlived(checkpoint)
+    )
     arriving = (each.order for each in host.agent.peers.sessions.values() if not each.is_sending)
     return total + sum(order.size for order in arriving if not order.in_memory and order.job != but.id)

@@ -26,5 +26,5 @@ class Run:
     mishap: str = ""  # what happened to it from outside
     platform: Platform | None = None  # its host's at its start, if it is saved as snapshots
     met_a_broken_host: bool = False
-    captured_ahead: int = 0  # the number of its one capture out of turn, which is used again if that fails
+    captured_ahead: int = 0  # the number of its one capture out of turn, unless that has failed
     lacks_disk_until: float = -inf  # for its snapshots. It is infinite from a failure until the next success.

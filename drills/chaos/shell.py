@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from drills.chaos.disk import SHARING, Key, is_intact
+from drills.chaos.disk import Key, added, is_intact, stored
 from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Engine
 from drills.chaos.process import sleep
@@ -77,11 +77,8 @@ class Shell(ABC):
 
     def has_room_for(self, job: str, size: int, counts: Callable[[Key], bool] = lambda key: True) -> bool:
         """As the store judges it. Each copy of a job after its first shares most of its blocks."""
-        used, jobs = 0, set()
         kept = [(key[0], state.size) for key, state in self.disk.written.items() if counts(key)]
-        for each, whole in [*kept, (job, size)]:
-            used += whole // SHARING if each in jobs else whole
-            jobs.add(each)
+        used = stored([*kept, (job, size)])
         return not self.disk.is_full and used <= self.core.offer.total.disk - self.core.instance_bytes
 
     async def keep(self, key: Key, state: State) -> events.Copy | None:
@@ -91,11 +88,16 @@ class Shell(ABC):
             return None
         if not all(is_intact(each[1], self.disk.written[each]) for each in older):
             self.world.oracle.sharing_rot(self.machine, key)
+        beside = max(
+            (each.size for at, each in self.disk.written.items() if at[0] == key[0] and at != key), default=0
+        )
         self.disk.written[key] = state
         await sleep(self.world.random.uniform(0.001, 0.2))
         self.disk.sync()
         self.in_memory.pop(key, None)
-        return events.Copy(key[1], state.size, state.size // SHARING) if key in self.disk.written else None
+        return (
+            events.Copy(key[1], state.size, added(state.size, beside)) if key in self.disk.written else None
+        )
 
     def reads_back_whole(self, older: list[Key]) -> bool:
         """As the store does. False if that finds rot."""

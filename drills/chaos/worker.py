@@ -206,14 +206,14 @@ class Worker:
         overtaken = len(lines) * LINE_BYTES < self._uploaded.stdout.length
         if run.platform and agent.machine.declines and not order.end:
             self._world.note("a snapshot was declined")
-            return agent.tell(events.CaptureFailed(*self._names, "It holds a device.", True, PAUSE_SECONDS))
+            return self._capture_failed(order.number, "It holds a device.", is_declined=True)
         has_room = self._has_room_to_capture()
         if self._order.spec.snapshots:
             run.lacks_disk_until = min(run.lacks_disk_until, self._world.clock.now) if has_room else inf
         if not has_room:
-            return agent.tell(events.CaptureFailed(*self._names, f"It does not fit in the disk {LENT_ROOM}"))
+            return self._capture_failed(order.number, f"It does not fit in the disk {LENT_ROOM}")
         if overtaken:
-            return agent.tell(events.CaptureFailed(*self._names))
+            return self._capture_failed(order.number)
         output, receipts = await self._upload(order.epoch, lines, order.committed)
         platform = (ANYWHERE if self._answers_at_once else None) if order.end else run.platform
         state = State(lines, output, run.fate if order.end else None, run.program.size, platform)
@@ -250,8 +250,17 @@ class Worker:
             if agent.streams
             else await agent.keep(key, state)
         )
-        names = self._names
-        self._agent.tell(events.Captured(*names, proposal, copy) if copy else events.CaptureFailed(*names))
+        if copy:
+            agent.tell(events.Captured(*self._names, proposal, copy))
+        else:
+            self._capture_failed(proposal.checkpoint.number)
+
+    def _capture_failed(self, number: int, trouble: str = "", *, is_declined: bool = False) -> None:
+        if self.run.captured_ahead == number:
+            self.run.captured_ahead = 0
+        self._agent.tell(
+            events.CaptureFailed(*self._names, trouble, is_declined, PAUSE_SECONDS * is_declined)
+        )
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
         agent, run = self._agent, self.run

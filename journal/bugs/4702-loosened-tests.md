@@ -36,6 +36,9 @@ Every duty has its 130 s again, whatever the links carry. A snapshot that outgro
 Two things stay. A holder of 0.4.0 is upgraded after the last job's end, as nothing else can export a snapshot. Rule 5 lets a copy make way for a snapshot, but only once two other labs really have it.
 `--ill-timed` brings the faults behind 3053, 4405 and 4406, and `tests/chaos/test_ill_timed_faults.py` takes each fix out. It allows 20 s of loss at an agent's stop, since an agent waits for no save of a younger instance.
 
+Three checks that became weaker in that work are back, each with a test in `tests/chaos/test_checks_are_fair.py`. A run has one capture out of turn, and another only if the imitation itself failed that one.
+A job whose snapshots find no room must be moved to an idle, larger host. What queues for a full link must arrive, now within 260 s where it had 520.
+
 ## Tests that 0.5.1's fixes changed
 
 A second reading found seven weaker. Five were tightened again. Of the leftovers' cases, four of a bare `sleep` now succeed on purpose (2553), and new ones cover a real filter. `test_restored_leftovers.py` no longer has process 1 adopt its orphans.

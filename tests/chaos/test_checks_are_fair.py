@@ -13,6 +13,7 @@ from drills.chaos.snapshots import SnapshotFaults
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_last_chances import on_a_small_host
 from tests.site.test_site_networks import pool_of
 from tests.site.test_site_platforms import OTHER, drain, labs, saved_in
 from tests.site.test_site_replicas import NORTH, SOUTH, plans, start_on_north
@@ -21,6 +22,7 @@ from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause
 from tidepool.model.views import RerunRequest
+from tidepool.site.links.transfers import Transfers
 
 
 def seconds_until(pool, jobs, is_done):
@@ -61,6 +63,37 @@ def first_saves_queue_for_a_relay(before=lambda: None):
 def test_a_full_link_excuses_no_wait(story):
     with pytest.raises(Broken, match=f"for {SOON_SECONDS:.0f} s"):
         story()
+
+
+@pytest.mark.parametrize("story", [restores_queue_for_an_uplink, first_saves_queue_for_a_relay])
+def test_what_queues_for_a_full_link_arrives_as_soon_as_it_can_be_carried(monkeypatch, story):
+    monkeypatch.setattr("drills.chaos.duties.SOON_SECONDS", 2 * SOON_SECONDS)
+    assert story() > SOON_SECONDS + 10
+    with pytest.raises(Broken, match="could have been"):
+        story(lambda: monkeypatch.setattr(Transfers, "_ceiling", lambda *_: MIB / 8))
+
+
+def test_a_job_that_outgrew_its_host_must_be_moved(monkeypatch):
+    def story():
+        pool, job, roomy = on_a_small_host(240 * MIB)
+        pool.run(30)
+        for machine in roomy:
+            machine.lend(True)
+        seconds_until(pool, [job], lambda view: view.saved_checkpoint)
+
+    story()
+    monkeypatch.setattr("tidepool.site.reconcile.running.move_from_small_host", lambda *_: None)
+    with pytest.raises(Broken, match="could have been moved"):
+        story()
+
+
+def test_a_capture_out_of_turn_is_not_made_twice():
+    pool = Pool()
+    [run] = pool.starts(pool.saved_job())
+    number = pool.oracle._answered[run.job, run.epoch] + 2
+    pool.oracle.capturing(run, run.epoch, number, is_near_limit=True)
+    with pytest.raises(Broken, match="two saves in flight"):
+        pool.oracle.capturing(run, run.epoch, number, is_near_limit=True)
 
 
 def resumed(pool, job):

@@ -63,13 +63,13 @@ def test_the_promises_hold(seed):
     assert not result.promise, result.how
 
 
-@pytest.mark.parametrize("seed", [98000036, 98000124])
+@pytest.mark.parametrize("seed", [98000036, 98000124, 98001428, 98001979, 98002825])
 def test_a_crowded_seed_that_once_failed(seed):
     result = run_seed(seed, networks=True, snapshots=True, streams=True, crowd=True, ill_timed=True)
     assert not result.promise, result.how
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: a job waits too long on a crowded pool")
-@pytest.mark.parametrize("seed", [98001428, 98001979, 98002603, 98002825])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: three restores need 160 s of one uplink")
+@pytest.mark.parametrize("seed", [98002603])
 def test_a_crowded_seed_that_still_fails(seed):
     test_a_crowded_seed_that_once_failed(seed)

@@ -1,7 +1,7 @@
 """Grants a job a rate for its results, and for large output. They may have to cross the campus's uplink.
 
 They begin in the band for their size, and drop to the next each time that they outlast it. So one that is
-held up elsewhere does not keep a link for long.
+held up elsewhere does not keep a link for long. A booking that its host does not ask for then goes last.
 """
 
 from dataclasses import dataclass
@@ -98,5 +98,7 @@ class Results:
         outgrown = int(booking.granted_bytes * state.tuning.band_ratio) * (booking.granted_bytes >= flow.size)
         if priority < flow.priority or max(size, outgrown) > flow.size:
             state.links.rerank(flow, priority, max(size, outgrown, flow.size))
+        if (is_unused := not size and bool(outgrown or flow.is_spent)) != flow.is_spent:
+            state.links.set_spent(flow, is_unused)
         if flow.rate:
             state.clock.again_in((1 + flow.size - booking.granted_bytes) / flow.rate)

@@ -52,6 +52,7 @@ class Copies:
         # One that has the base goes first, and passes it to one that has not.
         sources += self._transfers.receivers(job, checkpoint)
         priority = min(priority, self._urgency(job, runner))
+        is_futile = len(job.save.holders) < HOLDERS  # each capture would overtake saves that can be made
         for target in sorted(
             unserved, key=lambda host: (not _has_base(job, capture, host), host is not job.pace.drafts_to)
         ):
@@ -60,6 +61,8 @@ class Copies:
                 if self._awaits_whole_copy(job, capture, target)
                 else priority
             )
+            if is_futile and need is Priority.FIRST_SAVE:
+                need = Priority.SAVE
             if self._send(job, capture, sources, runner, target, need) and _is_first_hop(sources, runner):
                 break
         self._record_repair(job, runner)

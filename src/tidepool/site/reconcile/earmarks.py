@@ -116,8 +116,14 @@ class Earmarks:
             host.earmarks[job.id] = wants[host]
             if job.is_new:  # even if it resumes another's snapshot
                 host.misfits.add(job.id)
+        before = set(job.run.clearing)
         if not best and shortfalls:
             self._hosts[job.id] = self._to_clear(job, waited, shortfalls)
+        for host in suitable if job.is_restore and not job.record.faults else ():
+            if (rival := state.jobs.get(host.cleared_for or "")) and not rival.is_restore:
+                job.run.clearing[host] = -inf  # or that new job would start beside the copies first
+                if host not in before:
+                    state.mark(job)
 
     def _to_clear(self, job: Job, waited: float, shortfalls: dict[Host, int]) -> list[Host]:
         """That costs transfers, and so begins only with the second count. A failed start restarts no wait."""

@@ -34,7 +34,11 @@ class Holders:
         state, save = self._state, job.save
         kept: list[Host] = []
         for host in save.holders or state.named(job.record.holders):
-            if host is not runner and self._will_stay(job, host) and all(host.lab is not k.lab for k in kept):
+            if (
+                host is not runner
+                and self._will_stay(job, host, runner)
+                and all(host.lab is not k.lab for k in kept)
+            ):
                 kept.append(host)
         del kept[HOLDERS:]
         if state.speeds.has_doubts and not state.lacks_exporter(job):
@@ -149,11 +153,11 @@ class Holders:
             if job.is_prepared_on(host):
                 continue
             is_save = job.save.capture is not None  # between saves, `_improve` may have wanted that far host
-            if (
-                is_save
-                and not host.local
-                and self._transfers.is_far_off(job, host, shipment.legs[0].flow.size)
-            ):
+            size = shipment.legs[0].flow.size
+            if (link := shipment.bottleneck) and not (shipment.rate or host.has_base(job.id)):
+                is_uplink = link in (state.fleet.uplink.outward, host.lab.uplink.inward)
+                size = max(size, link.owed_bytes * is_uplink)  # other copies are to cross first
+            if is_save and not host.local and self._transfers.is_far_off(job, host, size):
                 state.clock.again_in(state.tuning.retry_seconds)
                 near = self._placement.holder(job, runner, others, better_than=Place.REMOTE)
                 kept[index] = self._unless_full(job, near) or host
@@ -191,14 +195,12 @@ class Holders:
         labs, share = self._state.fleet.home_labs, self._state.tuning.standby_free_share
         return sum(lab.free_slots for lab in labs) > share * sum(lab.slots for lab in labs)
 
-    def _will_stay(self, job: Job, host: Host) -> bool:
+    def _will_stay(self, job: Job, host: Host, runner: Host | None) -> bool:
         state, capture = self._state, job.save.capture
         if host.drained and host.name not in job.record.holders:
             return False  # it may have been called empty
         if host.in_touch:
-            serving = is_in_reach(host, state.runner_of(job)) and (
-                host.state is HostState.READY or host.has_base(job.id)
-            )
+            serving = is_in_reach(host, runner) and (host.state is HostState.READY or host.has_base(job.id))
             wanted = capture.proposal.checkpoint if capture else job.record.checkpoint
             return serving and (not state.health.avoids(job, host) or host.has_copy(job.id, wanted))
         if host.is_known_gone or job.save.is_rescue:

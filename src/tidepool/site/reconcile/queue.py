@@ -171,7 +171,10 @@ class SlotQueue:
 
     def _ranked(self) -> list[Job]:
         waiters = self._waiters
-        return sorted(waiters, key=lambda job: (job.is_new, not waiters[job].is_owed, -self.urgency(job)))
+        return sorted(
+            waiters,
+            key=lambda job: (job.is_new, not job.is_restore, not waiters[job].is_owed, -self.urgency(job)),
+        )
 
     def _offer_only(
         self, hosts: Collection[Host], reconcile: Callable[[Job], None], crossing: Iterable[Job]

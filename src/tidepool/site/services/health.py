@@ -565,6 +565,10 @@ class Health:
         is_fresh = known is None or known.first_at > lately
         fit_after = lately if is_fresh else self._clock.now
         hosts = (h for h in self._eligible(job, lately, drained_too=is_fresh) if h.unfit_since > fit_after)
+        full = {
+            h for h, since in job.run.clearing.items() if -inf < since <= lately and not job.has_slot_on(h)
+        }
+        hosts = (host for host in hosts if is_fresh or host not in full)  # of copies that have nowhere to go
         return [host for host in hosts if is_fresh or host.takes_more or not host.in_touch]
 
     def _eligible(self, job: Job, away_since: float = inf, *, drained_too: bool = False) -> Iterator[Host]:
