@@ -36,11 +36,13 @@ A late offer of inputs can pin them for an hour, which changes no job.
 | A `Date` header, or a limit on a request's age | It rests on clocks, and a paused machine's may stand still. |
 | Date it by its connection (`broker/api/dates.py`) | Chosen. |
 
-A caller can send only after the broker's part of the TLS handshake, and sends its next request only after the last answer. So the position that the broker knew at that moment serves for rule 2, and a follower passes it on.
+A caller can send only after the broker's part of the TLS handshake. So the position that the broker knew at that moment serves for rule 2, and a follower passes it on.
 The date is taken at the client's hello. The handshake's end would be too late, as that message can be delayed along with the request. A change may follow an identical one, or parallel submissions of one key would refuse each other.
 
-The date errs early, so a live caller can get a needless 503: on a connection that was idle while another changed the same thing, or at a follower that has not yet heard of that change. Its repeat then succeeds.
-Pipelined changes, and a proxy that ends TLS and then delays, defeat the date. Such callers need the headers.
+The date errs early, so a live caller can get a needless 503: on a connection that was open while another changed the same thing or the leader changed, or at a follower that has not yet heard of that change. Its repeat then succeeds.
+
+**Pipelining.** At first each answer renewed the date, which a pipelined change defeated. Now the date stays, and the leader notes on which connection each subject last changed.
+A connection's own changes are in order, so only others' count against it. A refusal closes the connection. That costs one more 503 for a caller that had read another's change on a kept connection.
 
 **What is left.** An abandoned change can still follow another caller's change to something unrelated, such as a submission under another key.
 A change that takes several writes, and loses its leader between them, is finished by the repeat, whose count is then of what was left.
@@ -51,6 +53,9 @@ and a new table in the ledger, which earlier releases ignore.
 **Tests.** `tests/api/test_late_requests.py` delivers a copy of every request again at the end, to a real broker. `tests/broker_core/test_core_callers.py` has new leaders and forgetting.
 `tests/server/test_late_plain_requests.py` holds back a plain request's bytes, at a leader and at a follower. The expected failure that it replaces sent its "late" copy afresh, so only refusing every plain change could have passed it.
 
-The expected failure for what is left is in `tests/server/test_late_plain_requests.py`.
+## Attempt
 
-**Built, run and dropped:** dating every change by its connection's handshake alone, and closing the connection at a refusal. The pipelined change was refused. But so were a caller's own changes in turn, which the manual says need no repeat. No date can see a proxy's delay.
+Dating by the handshake alone, without naming connections, was built first. It refused a caller's own changes in turn.
+
+A proxy that ends TLS, and then delays a change, sends the very bytes that a caller who meant it now would. The expected failure in `tests/server/test_late_plain_requests.py` makes the same requests that another test there must accept.
+So only refusing every plain change could pass it. Such callers need the headers.

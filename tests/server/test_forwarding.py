@@ -6,6 +6,7 @@ from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
 from tidepool.broker import forwarding
+from tidepool.broker.api.dates import Date
 from tidepool.broker.forwarding import ForwardedTraffic, Forwarder
 from tidepool.broker.signer import Signer
 from tidepool.net.http import FORWARDED
@@ -52,7 +53,7 @@ async def test_the_leader_counts_what_a_follower_passes_on_under_its_name(forwar
 
     monkeypatch.setattr(forwarder, "_send", leader)
     forwarder.follow("there:1")
-    await traffic.count(request, await forwarder.forward(request, None))  # which came from no follower
+    await traffic.count(request, await forwarder.forward(request, Date()))  # from no follower
     assert traffic.take() == {"here": (pytest.approx(1200, abs=200), pytest.approx(5200, abs=200))}
     assert traffic.take() == {}
 

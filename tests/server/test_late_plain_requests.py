@@ -5,6 +5,7 @@ import json
 import socket
 import ssl
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 
 import pytest
 
@@ -113,7 +114,6 @@ def test_a_client_that_keeps_many_connections_is_refused_once_by_each_broker(bro
             assert [line.sock.recv(1) for line in lines] == [b""] * len(lines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="102: the answer before it gives its date")
 def test_a_late_change_is_refused_though_it_was_pipelined(brokers):
     pool = brokers(1)
     pool.wait_until_ready()
@@ -131,4 +131,17 @@ def test_a_late_change_is_refused_though_it_was_pipelined(brokers):
                 line.socket.sendall(request)
                 while b"HTTP/1.1" not in line.pump(line.tls.read):
                     pass
+        assert client.status(job).state == "queued"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="102: a proxy's delay shows nowhere")
+def test_a_late_change_is_refused_though_a_proxy_sends_it_on_a_new_connection(brokers):
+    pool = brokers(1)
+    pool.wait_until_ready()
+    with pool.client() as client:
+        job, config = client.submit(JobSpec(("true",))), pool.config(pool.names[0])
+        in_the_proxy = partial(post, config, f"/v1/jobs/{job}/hold")
+        client.hold(job)
+        client.release(job)
+        in_the_proxy()
         assert client.status(job).state == "queued"

@@ -8,6 +8,7 @@ import aiohttp
 from aiohttp import web
 from yarl import URL
 
+from tidepool.broker.api.dates import CONNECTION_HEADER, Date
 from tidepool.broker.api.requests import read_body, refuse_if_abandoned
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
@@ -95,13 +96,13 @@ class Forwarder:
                 if not deadline.expired():
                     deadline.reschedule(0)
 
-    async def forward(self, request: web.Request, sent_after: int | None) -> web.StreamResponse:
+    async def forward(self, request: web.Request, date: Date) -> web.StreamResponse:
         body = await read_body(request)
         if FORWARDED in request.headers or self._leader in (None, self._me):
             raise self._no_leader()
         headers = {name: value for name, value in request.headers.items() if _travels(name)}
-        if sent_after is not None and POSITION_HEADER not in request.headers:
-            headers[POSITION_HEADER] = str(sent_after)
+        if date.sent_after is not None and POSITION_HEADER not in request.headers:
+            headers |= {POSITION_HEADER: str(date.sent_after), CONNECTION_HEADER: date.connection}
         path, is_long = request.rel_url.raw_path_qs, _may_wait(request)
         if is_long and LINGER_HEADER in request.headers and len(self._deadlines) >= FORWARDS_AT_ONCE:
             # A crowd waits here, and then shares the connections. Each asks again, most likely of the leader.

@@ -50,14 +50,14 @@ class Routes:
     def application(
         self, session: aiohttp.ClientSession, vault: VaultProcess, local_core: LocalCore, health: Health
     ) -> web.Application:
-        app = web.Application(middlewares=[self._dates.renew, errors_as_json, self._pass_to_leader])
+        app = web.Application(middlewares=[self._dates.follow, errors_as_json, self._pass_to_leader])
         app.add_routes(
             api_routes(
                 self._leadership,
                 vault.reach,
                 self._ledger.departures,
                 self._ledger.echo,
-                self._dates.sent_after,
+                self._dates.of,
                 lambda: health.for_metrics().in_touch,
             )
         )
@@ -82,7 +82,7 @@ class Routes:
         if not self._leadership.leading:
             await self._forwarder.outlast_election(request)
         if not self._leadership.leading:
-            return await self._forwarder.forward(request, self._dates.sent_after(request))
+            return await self._forwarder.forward(request, self._dates.of(request))
         if self._ledger.is_in_sqlite and request.method != "GET" and not self._leadership.halted:
             self._require_own_ledger(request)
         return await handler(request)

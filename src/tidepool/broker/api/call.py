@@ -8,7 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from tidepool.broker.api.access import audited
-from tidepool.broker.api.dates import LEAST_POSITION_HEADER
+from tidepool.broker.api.dates import LEAST_POSITION_HEADER, Date
 from tidepool.broker.api.subjects import subject_of_key, subjects_of
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.callers import ChangeId, ForgottenError, NeedsPositionError
@@ -42,7 +42,7 @@ class Call:
     departures: Departures | None = None
     change_id: ChangeId | None = None
     last_withdrawal: int = 0  # when its stamp was given
-    sent_after: int | None = None  # a position of the ledger
+    date: Date = field(default_factory=Date)
     brokers_in_touch: Callable[[], Mapping[str, bool]] = dict
     answer_headers: dict[str, str] = field(default_factory=dict)
 
@@ -69,7 +69,10 @@ class Call:
 
             try:
                 if self.change_id is None:
-                    answer = core.callers.in_order(self.sent_after, fingerprint, subjects, step)
+                    sent_after, connection = self.date
+                    answer = core.callers.in_order(sent_after, fingerprint, subjects, step, connection)
+                    if (sent_after or 0) < core.callers.soon_forgotten:  # close it before it must be refused
+                        self.answer_headers[LEAST_POSITION_HEADER] = "0"
                     return answer, str(core.callers.position)
                 outcome = core.callers.once(
                     core.accounts.authenticate(self.token).name,

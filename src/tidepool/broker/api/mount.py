@@ -10,6 +10,7 @@ from typing import Any
 from aiohttp import web
 
 from tidepool.broker.api.call import Call
+from tidepool.broker.api.dates import Date, date_shown
 from tidepool.broker.api.errors import refusal_for
 from tidepool.broker.api.handlers import HANDLERS, READ_AS
 from tidepool.broker.api.openapi import describe_api
@@ -18,7 +19,6 @@ from tidepool.broker.api.requests import (
     arguments_of,
     change_id_of,
     linger_of,
-    position_shown,
     refuse_if_abandoned,
     stamp_shown,
     subject_of,
@@ -43,7 +43,7 @@ def api_routes(
     vault: Reach[Vault],
     departures: Departures | None = None,
     echo: Echo | None = None,
-    sent_after: Callable[[web.Request], int | None] = position_shown,
+    date_of: Callable[[web.Request], Date] = date_shown,
     brokers_in_touch: Callable[[], Mapping[str, bool]] = dict,
 ) -> list[web.RouteDef]:
     """The application must have the `errors_as_json` middleware."""
@@ -70,7 +70,7 @@ def api_routes(
                     departures,
                     change_id,
                     withdrawal_shown(request),
-                    sent_after(request),
+                    date_of(request),
                     brokers_in_touch,
                 )
                 arguments = await arguments_of(request, reading)

@@ -4,7 +4,8 @@
   a copy gets that answer, and an earlier change is refused.
 - A change names a position of the ledger that its caller was given. It is not carried out if its subject has
   been changed since. A caller that still waits sends it again with a new position; one that has gone cannot.
-  For a change with no name, the broker that received it supplies the position.
+  For a change with no name, the broker that received it supplies the position at which its connection
+  opened. Only the changes that came on that connection itself are known to have been sent before it.
 """
 
 from collections import Counter, OrderedDict, defaultdict
@@ -39,6 +40,18 @@ class ChangeId(NamedTuple):
     position: int | None
 
 
+class _Mark(NamedTuple):
+    position: int
+    connection: str  # of a change with no name
+    foreign: int  # the position of the last change that did not come on it
+
+    def last_but_on(self, connection: str) -> int:
+        return self.foreign if connection and connection == self.connection else self.position
+
+
+_UNMARKED = _Mark(0, "", 0)
+
+
 class NeedsPositionError(TidepoolError):
     def __init__(self, least: int) -> None:
         super().__init__(
@@ -63,8 +76,10 @@ class Callers:
         self._bytes: Counter[UserName] = Counter()
         self._crowded_out: Counter[UserName] = Counter()
         # Where each subject last changed. Forgetting these costs a caller only a new position.
-        self._marks: OrderedDict[Subject, int] = OrderedDict()
+        self._marks: OrderedDict[Subject, _Mark] = OrderedDict()
         self._oldest_mark = outbox.position
+        self._marked = 0
+        self.soon_forgotten = 0  # marks before this position
         for name, last in sorted(snapshot.rows(Table.CALLER, LastChange), key=lambda row: row[1].position):
             user, _, caller = name.partition("/")
             self._remember(user, caller, last)
@@ -113,31 +128,43 @@ class Callers:
         return refusal or answer
 
     def in_order(
-        self, sent_after: int | None, fingerprint: bytes, subjects: Collection[Subject], step: Callable[[], T]
+        self,
+        sent_after: int | None,
+        fingerprint: bytes,
+        subjects: Collection[Subject],
+        step: Callable[[], T],
+        connection: str = "",
     ) -> T:
         """For a change with no name. It may follow a copy of itself, since a repeat does no harm."""
         if not subjects:
             return step()
         itself = (fingerprint.hex(), WHOLE)
-        self._require_unchanged(subjects, max(sent_after or 0, self._marks.get(itself, 0)))
+        since = max(sent_after or 0, self._marks.get(itself, _UNMARKED).position)
+        self._require_unchanged(subjects, since, connection)
         answer = step()
         self._outbox.touch()  # so that its caller's next change is dated after it
-        self.note_change([*subjects, itself])
+        self.note_change([*subjects, itself], connection)
         return answer
 
-    def note_change(self, subjects: Collection[Subject]) -> None:
+    def note_change(self, subjects: Collection[Subject], connection: str = "") -> None:
         for thing, part in subjects:
             for subject in ((thing, part), (thing, _ANY_PART)):
-                self._marks[subject] = self._outbox.next_position
+                foreign = self._marks.get(subject, _UNMARKED).last_but_on(connection)
+                self._marks[subject] = _Mark(self._outbox.next_position, connection, foreign)
                 self._marks.move_to_end(subject)
+                self._marked += 1
+                if self._marked >= MAX_MARKS // 4:
+                    self._marked, self.soon_forgotten = 0, self._outbox.next_position
         while len(self._marks) > MAX_MARKS:
-            self._oldest_mark = self._marks.popitem(last=False)[1]
+            self._oldest_mark = self._marks.popitem(last=False)[1].position
 
-    def _require_unchanged(self, subjects: Collection[Subject], since: int | None) -> None:
+    def _require_unchanged(
+        self, subjects: Collection[Subject], since: int | None, connection: str = ""
+    ) -> None:
         changed = self._oldest_mark
         for thing, part in subjects:
             for rival in (_ANY_PART,) if part == WHOLE else (part, WHOLE):
-                changed = max(changed, self._marks.get((thing, rival), 0))
+                changed = max(changed, self._marks.get((thing, rival), _UNMARKED).last_but_on(connection))
         if since is None or not changed <= since <= self.position:
             if changed > self.position:  # by a request that wrote nothing
                 self._outbox.touch()
