@@ -105,27 +105,30 @@ async def test_hundreds_of_daemons_are_saved(start):
     await job.rehearse()
 
 
-STILL_DECLINED = {
-    "4102: 50 TB of addresses": "put(libc.mmap(None, L(50 << 40), 3, PRIVATE | 0x4000, -1, L(0)), b'x')",
-    "4114: addresses that cover the shim's": "assert libc.mmap(L(at := 0x5520 << 32), MIB, 0, PRIVATE, -1, L(0)) == at",
+RESERVATIONS = {
+    "50 TB of addresses": "put(at := libc.mmap(None, L(50 << 40), 3, PRIVATE | 0x4000, -1, L(0)), b'x'); assert at < 0x5520 << 32",
+    "a few": "assert libc.mmap(L(at := 0x5520 << 32), MIB, 0, PRIVATE, -1, L(0)) == at",
 }
+USING_IT = """
+def look(): return os.stat("f").st_ino, subprocess.check_output(["ls", "-i", "f"])
+open("f", "w").close(); before = look(); move(); assert look() == before
+assert not libc.mprotect(L(at := 0x5520 << 32), MIB, 3); put(at, noise(MIB)); move(); assert get(at, MIB) == noise(MIB)
+libc.munmap(L(at), MIB); move(); assert look() == before; print("right")"""
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        pytest.param(each, marks=pytest.mark.xfail(strict=True, raises=Declined, reason=each))
-        for each in STILL_DECLINED
-    ],
-)
-async def test_it_is_saved(start, case):
-    job = await start(python=f"{PROGRAM}{STILL_DECLINED[case]}; move()")
-    assert await job.at_move()
-    await job.rehearse()
+@pytest.mark.parametrize("case", RESERVATIONS)
+async def test_a_job_that_has_reserved_the_shims_place_is_restored(start, case):
+    job = await start(python=PROGRAM + RESERVATIONS[case] + USING_IT)
+    while await job.at_move():
+        await job.rehearse()
+        await job.restore(await job.save())
+        job.go_on()
+    assert (result := await job.finish()).stdout == "right\n", result
 
 
 async def test_a_reservation_over_the_shims_place_is_named(start):
-    job = await start(python=f"{PROGRAM}libc.mmap(L(0x5510 << 32), L(1 << 37), 0, PRIVATE, -1, L(0)); move()")
+    both = "[libc.mmap(L(at << 32), L(1 << 37), 0, PRIVATE, -1, L(0)) for at in (0x30, 0x5510)]"
+    job = await start(python=f"{PROGRAM}{both}; move()")
     assert await job.at_move()
     with pytest.raises(Declined, match="reserved the addresses around 0x552000000000"):
         await job.save()

@@ -84,7 +84,8 @@ def _fill(folder: Path) -> None:
     tools = toolchain.find()
     _compile(tools).replace(folder / "criu")
     for path in HERE.glob("*.c"):
-        flags = path.read_text().partition("// cc:")[2].partition("\n")[0].split()
+        text = path.with_name(path.name.removeprefix("low_")).read_text()
+        flags = text.partition("// cc:")[2].partition("\n")[0].split()
         source.run(*_GCC, "-o", folder / path.stem, path.name, *flags, folder=HERE, env=tools.env)
     (folder / "licences").mkdir()
     shutil.copy(source.pristine() / "COPYING", folder / "licences" / "criu.copyright")

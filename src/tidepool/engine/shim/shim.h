@@ -11,7 +11,11 @@
 #define EXPORT __attribute__((visibility("protected")))
 
 /* Ordinary memory to every sanitizer, and below where the kernel puts programs. Also in layout.py. */
+#ifdef LOW /* for a job that has reserved the usual place */
+#define CODE 0x4000000000
+#else
 #define CODE 0x552000000000
+#endif
 #define STATE ((struct state *)(CODE + 0xf000))
 #define TABLE ((volatile struct table *)(CODE + 0x10000))
 #define TABLE_PATH "/run/tidepool-identity/table"

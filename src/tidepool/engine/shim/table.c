@@ -29,6 +29,8 @@ static long map_table(const char *path) {
 }
 
 /* For process 1, which has the shim as a library. */
+EXPORT long own_place(void) { return CODE; }
+
 EXPORT long set_up(const char *table) {
     long at = SYS(mmap, STATE, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1);
     return at < 0 ? at : map_table(table);

@@ -15,3 +15,4 @@ DIVERTER = "/run/tidepool-files/diverter"
 HIDDEN = "/run/tidepool-host"
 HIDDEN_IMAGE, HIDDEN_ENGINE, HIDDEN_SCRATCH = (f"{HIDDEN}/{name}" for name in (IMAGE, "criu", "scratch"))
 SHARED_FILES = "shared-files"  # in the image: the mapped files that others on the host may lock too
+LOW_SHIM = "low-shim"  # in the image, if the job has the shim in its second place

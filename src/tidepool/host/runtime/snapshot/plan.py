@@ -91,6 +91,7 @@ def clear_image(directory: Path, keeping: str = "") -> None:
 
 
 def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
+    is_low = restores and os.path.lexists(launch.directory / layout.IMAGE / layout.LOW_SHIM)
     options = [word for name in _CAPABILITIES for word in ("--cap-add", f"CAP_{name}")]
     options += ["--tmpfs", layout.HIDDEN_SCRATCH, "--tmpfs", "/dev", "--dir", "/dev/pts"]
     options += ["--dir", layout.IDENTITY_FOLDER]
@@ -108,7 +109,7 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
         writable={at: launch.directory / name for name, at in places.items()},
         read_only={layout.HIDDEN_ENGINE: building.program()},
         programs={
-            at: building.program(Path(at).name).read_bytes()
+            at: building.program("low_" * (is_low and at != layout.REAPER) + Path(at).name).read_bytes()
             for at in (layout.REAPER, layout.SHIM, layout.DIVERTER)
         },
         init=INIT,

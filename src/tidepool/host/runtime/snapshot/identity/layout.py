@@ -9,6 +9,7 @@ if TYPE_CHECKING:
 Record = tuple["Any", ...]
 
 CODE, CODE_SIZE = 0x5520_0000_0000, 0x10000  # where each process of a restored job has the shim
+LOW_CODE = 0x40_0000_0000  # or here, if the job had reserved that place before its first restore
 # Each copy has jumps here, since a process keeps the one that it got from an earlier release.
 WAYS_IN = {"from_trap": 16, "from_restore": 24, "from_start": 32}
 ENGINE_COOKIE = 0x7D1E_C00C_1E5A_FE55  # a sixth argument that is never trapped. Also in edits/identity.toml.

@@ -8,16 +8,16 @@ from contextlib import suppress
 
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.snapshot.identity import cursors, table, tasks, walking
-from tidepool.host.runtime.snapshot.identity.layout import PAGE
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE, PAGE
 from tidepool.host.runtime.snapshot.identity.places import Places
 from tidepool.host.runtime.snapshot.identity.records import Records
 from tidepool.host.runtime.snapshot.identity.saving import InUse, Saver
 from tidepool.host.runtime.snapshot.identity.shim import Shim
 from tidepool.host.runtime.snapshot.identity.worker import Worker
-from tidepool.host.runtime.snapshot.init.job import Job
-from tidepool.host.runtime.snapshot.init.part import Decline, Part
+from tidepool.host.runtime.snapshot.init.job import Job, write
+from tidepool.host.runtime.snapshot.init.part import Decline, Part, lasting
 from tidepool.host.runtime.snapshot.init.privileges import checked
-from tidepool.host.runtime.snapshot.layout import IDENTITIES, IDENTITY_FOLDER, SHIM
+from tidepool.host.runtime.snapshot.layout import IDENTITIES, IDENTITY_FOLDER, LOW_SHIM, SHIM
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -81,6 +81,7 @@ class Identity(Part):
         """The folders are walked while CRIU dumps."""
         saver = self._saver
         assert saver
+        self._choose_place(job)
         for process in job.processes:
             for descriptor in process.descriptors:
                 if stat.S_ISDIR(descriptor.status.st_mode):
@@ -136,6 +137,20 @@ class Identity(Part):
             0 <= now - time.clock_gettime_ns(_COARSE_CLOCK) < 10**8
         ):  # or a change might keep a file's ctime
             time.sleep(0.0005)
+
+    def _choose_place(self, job: Job) -> None:
+        wide = [
+            (it.name, each)
+            for it in job.processes
+            for each in it.mappings
+            if each.end - each.start > CODE_SIZE
+        ]
+        places = [self.shim.place()] if self._restores else [CODE, LOW_CODE]
+        takers = {place: name for name, each in wide for place in places if each.start <= place < each.end}
+        if not (free := [place for place in places if place not in takers]):
+            raise lasting(f"{takers[places[0]]} has reserved the addresses around {places[0]:#x}")
+        if free[0] == LOW_CODE:
+            write(f"{job.image}/{LOW_SHIM}", "")
 
     def _finish_walk(self) -> None:
         walked, self._walked = self._walked, None

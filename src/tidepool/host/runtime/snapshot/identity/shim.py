@@ -18,6 +18,9 @@ class Shim:
         self._records = ctypes.create_string_buffer(_BATCH * RECORD.size)
         self._text = ctypes.create_string_buffer(_BATCH * 32)
 
+    def place(self) -> int:
+        return self._call("own_place")
+
     def map_table(self, path: bytes) -> None:
         self._checked("set_up", path)
 

@@ -13,7 +13,7 @@ from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.exits import Exits
 from tidepool.host.runtime.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
 from tidepool.host.runtime.snapshot.identity.exposed import Exposed
-from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, ENGINE_COOKIE, WAYS_IN
+from tidepool.host.runtime.snapshot.identity.layout import CODE_SIZE, ENGINE_COOKIE, WAYS_IN
 from tidepool.host.runtime.snapshot.identity.places import Places
 from tidepool.host.runtime.snapshot.identity.shim import Shim
 from tidepool.host.runtime.snapshot.identity.worker import Worker
@@ -64,7 +64,7 @@ def _passes_from(start: int, size: int) -> bytes:
     return high + low + ALLOW
 
 
-def _rules(shifts_raw_clock: bool) -> dict[int, bytes]:
+def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
     """`is_ours` in engine/shim/entry.c says the same."""
     is_cpu_clock = step(IF_ANY_BIT, 1 << 31, 3) + step(IF_EQUAL, 2, 2) + step(IF_EQUAL, 3, 1)
     only_reads = step(IF_ANY_BIT, _NOT_PLAIN_READING, 0, 1) + ALLOW
@@ -91,7 +91,7 @@ def _rules(shifts_raw_clock: bool) -> dict[int, bytes]:
         17: _passes_if(3, 0, equals=False),  # pread from there
         **dict.fromkeys((4, 6, 5, 332, 262), b""),  # the stat calls. The filter looks for the last first.
     }
-    callers = _passes_from(CODE, CODE_SIZE) + _passes_from(_ENGINE, 1 << 22) + _passes_if(5, ENGINE_COOKIE)
+    callers = _passes_from(place, CODE_SIZE) + _passes_from(_ENGINE, 1 << 22) + _passes_if(5, ENGINE_COOKIE)
     rules: dict[int, bytes] = {}
     following = 0  # each jumps to the last one's end, or the filter would be too long for its other jumps
     for number, exception in exceptions.items():
@@ -104,7 +104,11 @@ def listen(
     shim: Shim, places: Places, watchers: "list[seccomp.Watcher]", exits: Exits, shifts_raw_clock: bool
 ) -> "Callable[[Callable[[], int]], int]":
     """Returns what starts a process under the filter. The rest of process 1 stays free of it."""
-    rules, filtered, exposed = {seccomp.NATIVE: _rules(shifts_raw_clock)}, Worker(), Exposed(exits)
+    rules, filtered, exposed = (
+        {seccomp.NATIVE: _rules(shim.place(), shifts_raw_clock)},
+        Worker(),
+        Exposed(exits),
+    )
     watchers = [*watchers, exposed]
     listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
     seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6

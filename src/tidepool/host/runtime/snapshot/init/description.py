@@ -8,7 +8,7 @@ import fcntl
 import os
 import stat
 
-from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
 from tidepool.host.runtime.snapshot.init.borrowing import Borrowed, unread
 from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process, fields, read
 from tidepool.host.runtime.snapshot.init.nameless import DELETED, TOPS
@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 _UNREHEARSED = {"pipe", "watches", "eventfd-count"}  # see engine/edits/rehearsals.toml
 _OF_THE_HOST = {"limit", "mapping", "time"}  # which follow its hard limits, its vDSO and its file system
 _FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_ASYNC | os.O_CLOEXEC | os.O_PATH
-_ALWAYS = 0x18  # epoll's hang-ups and errors, which a spent entry may get back: bug 5104
+_ALWAYS = 0x18  # epoll's hang-ups and errors, which a spent entry gets back if its file cannot be made ready
 _TCGETS, _TIOCGWINSZ, _GET_PIPE_SIZE = 0x5401, 0x5413, 1032
 _OPTIONS = (_socket.SO_REUSEADDR, _socket.SO_REUSEPORT, _socket.SO_KEEPALIVE, _socket.SO_OOBINLINE)
 
@@ -115,7 +115,7 @@ def _of_mappings(process: Process) -> "Facts":
     """Neighbours that are alike count as one, since the kernel may join them."""
     runs: list[tuple[int, int, object]] = []
     for each in process.mappings:
-        if not (each.path.startswith("[v") or each.start in (CODE, CODE + CODE_SIZE)):
+        if not (each.path.startswith("[v") or each.start & ~CODE_SIZE in (CODE, LOW_CODE)):
             what = each.rights + f" from {each.start - each.offset:x}" * each.path.startswith(TOPS)
             start = runs.pop()[0] if runs and runs[-1][1:] == (each.start, what) else each.start
             runs.append((start, each.end, what))

@@ -3,7 +3,6 @@
 import os
 
 from tidepool.host.runtime.init.seccomp import libc
-from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
 from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
@@ -115,8 +114,6 @@ def _check_program(process: Process) -> None:
         raise lasting(f"{process.name} would not send SIGCHLD at its end")
     if not process.mappings[-1].end >> 32:
         raise lasting(f"{os.readlink(program)} is a 32-bit program")
-    if any(each.start <= CODE < each.end and each.end - each.start > CODE_SIZE for each in process.mappings):
-        raise lasting(f"{process.name} has reserved the addresses around {CODE:#x}")
     paths = {each.path for each in process.mappings}
     if "[vvar]" in paths and "[vdso]" not in paths:
         raise lasting(f"{process.name} has unmapped its vDSO, as Valgrind does")

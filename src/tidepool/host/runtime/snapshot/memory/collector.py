@@ -19,7 +19,7 @@ from tidepool.checkpoint.carried import Extract, Pieces
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
 from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE
+from tidepool.host.runtime.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
 from tidepool.host.runtime.snapshot.memory import index
 from tidepool.host.runtime.snapshot.memory.index import (
     FAMILY_PAGES,
@@ -87,6 +87,7 @@ class Collector(Server):
             for name, space in self._spaces.values():
                 starts, stops = space.mappings.T * PAGE
                 is_shim = (starts >= CODE) & (stops <= CODE + CODE_SIZE)
+                is_shim |= (starts >= LOW_CODE) & (stops <= LOW_CODE + CODE_SIZE)
                 for start, stop in space.mappings[(space.flags == Flag.WHOLE) | is_shim].tolist():
                     content = os.pread(space.memory, (stop - start) * PAGE, start * PAGE)
                     window, page = divmod(start, WINDOW_PAGES)

@@ -1,0 +1,2 @@
+#define LOW
+#include "diverter.c"
