@@ -46,7 +46,18 @@ assert [(rows,)] == database.execute("select count(*) from rows").fetchall() and
 pool.terminate()
 print("well")
 """
+_SIBLINGS = b"""import ctypes, os, time
+if not (first := os.fork()):
+    ctypes.CDLL(None).prctl(0x59616D61, ctypes.c_long(-1), 0, 0, 0)  # PR_SET_PTRACER, as MPI's ranks ask
+    open("asked", "w").close(); time.sleep(10**6)
+while not os.path.exists("asked"): time.sleep(0.02)
+while not os.path.exists("stop"):
+    assert not os.system(f": </proc/{first}/mem")
+    open("ready", "w").close(); time.sleep(0.2)
+print("well" * (not os.system(f": </proc/{first}/mem"))); os.kill(first, 9)
+"""
 JOBS = {
+    "yama": Turn("exec python3 job.py", {"job.py": _SIBLINGS}),
     "mixed": Turn("python3 job.py | cat", {"job.py": _MIXED}),
     "clocks": Turn("gcc job.c -lm -Wl,-z,lazy && exec ./a.out", _RESTLESS),
     "signals": Turn("gcc job.c -lm -Wl,-z,lazy && exec ./a.out signals", _RESTLESS),

@@ -28,11 +28,27 @@ These were changed on purpose, and the changelog of 0.5.0 now says so: a retry f
 
 These are bugs again, each with its own file: 201, 202, 204, 209, 213, 222, 224, 116, 2550, 311, 315, 706, 854 and 922, and the declined states of 221, 4217 and 4218.
 
+## Brought back under snapshots
+
+| Promise | Fix | Cost or limit | Test |
+|---|---|---|---|
+| A parent hears of a stop once. | `/proc/PID/stat` shows whether a stop has been waited for. A restore lets such a child stop first, and has the parent wait for it and take its SIGCHLD. | Linux shows that from 5.17. | `tests/snapshot/test_stopped_children.py` |
+| Extended attributes work. | Process 1 records the user's and the access lists, and sets them again. | A second walk in every pause: 0.17 s of CPU for 50,000 files. Only a host whose file system takes them can restore such a job. | `tests/snapshot/test_extended_attributes.py` |
+| `PR_SET_PTRACER` works, as MPI needs under Yama. | It is allowed. Linux does not show its setting, so every restored process lets the whole job trace it. | | The job `yama` of `drills.platforms`, on Linux 6.1. CI's kernel has no Yama. |
+
+## Attempt: any attribute, and `io_uring`
+
+[An experiment](../../experiments/refused_calls.py) lifted both refusals.
+
+An attribute of 9,000 bytes was saved on tmpfs, and ext4 had no room for it. So a file with over 3,500 bytes of them declines the snapshot.
+
+A job with a ring was declined, as the engine knows none. Nor could it learn to: of a read that was under way, Linux showed only its kind, and not its descriptor, buffer or length. A program that is refused a ring can do without, and one that got it would never be saved. So that refusal stays.
+
 ## Still weaker than 0.4.0
 
-- Under snapshots, `io_uring`, extended attributes, leases, `F_NOTIFY` and unlisted options of sockets fail. They work with `checkpoint = "files"`.
-- A restored job may hear of a stopped child or a ready descriptor once more, and see another pid for a Unix peer. A stop could be taken back by having the parent wait for it before it resumes. That is untried.
+- Under snapshots, `io_uring`, leases, `F_NOTIFY` and unlisted options of sockets fail. They work with `checkpoint = "files"`.
+- A restored job may hear of a ready descriptor once more, and see another pid for a Unix peer.
 - Forwarded reads beyond three tenths of a link's budget count as users' own traffic.
 - Saves may be six hours apart, and a restored job that starts many programs is slower. Both are matters of speed.
 
-**Tests.** The expected failures in `tests/snapshot/test_weakened_promises.py`.
+**Tests.** The expected failure in `tests/snapshot/test_weakened_promises.py`.

@@ -1,9 +1,12 @@
-# 6700: MPICH with `UCX_TLS=tcp` fails in `MPI_Init`
+# 6700: MPICH with `UCX_TLS=tcp` failed in `MPI_Init`
 
-State: open. Found by putting back a case that had been taken out of a test ([4702](4702-loosened-tests.md)).
+State: fixed. Found by putting back a case that had been taken out of a test ([4702](4702-loosened-tests.md)).
 
-**Cause.** UCX lists `/sys/class/net`, which is empty in the sandbox.
+**Cause.** UCX lists `/sys/class/net`, which was empty in the sandbox.
 
-**Tried, and taken back.** With `lo` in that folder the case passed once, and then hung after printing its answer. Outside any sandbox the same program printed its answer and had not ended after 12 s in 5 of 14 runs, so this MPICH seems to hang in `MPI_Finalize` over TCP. Showing the device would offer that transport to every MPICH job.
+**Fix.** That folder has `lo`, as a link. UCX passed over a plain folder.
 
-**Test.** The last case of `test_four_ranks_in_mid_exchange`, an expected failure.
+**Wrong guess.** This was once taken back, for fear that every MPICH job would then hang in `MPI_Finalize`. With no sandbox, and only `lo`, MPICH 4.0.2 ended in 20 runs of 20 when left to choose its transport. Told to use TCP alone, it had not ended after 8 s in 8 runs of 9.
+So that hang is its own. [A later change of MPICH](https://github.com/pmodels/mpich/pull/6596) describes one like it.
+
+**Test.** The last case of `test_four_ranks_in_mid_exchange`, which for that reason ends with `MPI_Abort`.

@@ -57,6 +57,6 @@ async def test_a_jobs_own_settings_win(start):
     assert job.stdout.startswith("7 -XX:ActiveProcessorCount=1 ") and job.stdout.endswith(" -Xmx1g\n")
 
 
-async def test_its_list_of_network_cards_is_there_and_empty(start):
+async def test_its_list_of_network_cards_has_only_the_loopback(start):
     job = await start("ls /sys/class/net")
-    assert (await job.finish(), job.stdout) == (SUCCESS, "")
+    assert (await job.finish(), job.stdout) == (SUCCESS, "lo\n")

@@ -3,7 +3,7 @@
 #: cores = 2
 #: ignore = ["*.log", "__pycache__/*"]
 #: mask = [
-#:   '.*ExtendedAttributeTests.*', '.*xattr.*', '.*test_fcntl_64_bit.*',  # the sandbox refuses those, and F_NOTIFY
+#:   '.*test_fcntl_64_bit.*',  # the sandbox refuses F_NOTIFY
 #:   '.*test_set_get_priority.*',  # skipped at the lowest priority
 #: ]
 unset PYTHONDONTWRITEBYTECODE

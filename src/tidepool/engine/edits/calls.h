@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/user.h>
+#include <sys/utsname.h>
 #include "servicefd.h"
 #include "tidepool/identity.h"
 #include "tidepool/vdso.h"
@@ -40,6 +41,7 @@ static struct interrupted {
 	unsigned long message;	/* to which control_room belongs */
 	unsigned long pause_at; /* a syscall instruction */
 	long slept, sleeps; /* just before it was interrupted: for how long, and how often it had */
+	bool was_heard;
 	bool is_early; /* interrupted before CRIU came to it, and not yet seen stopped */
 	bool is_unlisted; /* by CRIU, which must not find a thread gone once it has listed it */
 } *interrupted;
@@ -128,6 +130,29 @@ static bool may_be_timed(int number, unsigned long arguments[2])
 	return number == SYS_futex ? !(arguments[1] & 0x7f) : number >= 0 && number != SYS_wait4 && number != SYS_pause;
 }
 
+/* In that state, and its parent has waited for the stop, which clears the code that Linux shows from 5.17. See stops.h. */
+static bool is_heard(int thread, char state)
+{
+	char text[2048] = {}, *at;
+	struct utsname system;
+
+	read_proc(thread, "stat", text, sizeof(text) - 1, 0);
+	return (at = strrchr(text, ')')) && at[2] == state && !strcmp(strrchr(at, ' '), " 0\n") && !uname(&system) &&
+	       strverscmp(system.release, "5.17") >= 0;
+}
+
+/* The second look is for a stop that was not yet complete at the first. */
+static int note_heard_stop(int pid)
+{
+	char name[32];
+
+	sprintf(name, "heard-stop-%d", pid);
+	if (!interrupted_thread(pid)->was_heard || !is_heard(pid, 't') || !mknodat(get_service_fd(IMG_FD_OFF), name, 0600, 0))
+		return 0;
+	pr_perror("The image cannot be written");
+	return -1;
+}
+
 /* Notes what the interruption will destroy, and takes room in the file while a full disk can still do no harm. */
 static int note_call(int thread)
 {
@@ -140,6 +165,7 @@ static int note_call(int thread)
 		if (!(it = xmalloc(sizeof(*it))))
 			return -1;
 		*it = (struct interrupted){ interrupted, { 0, 0, -1, -1 }, thread, length };
+		it->was_heard = !syscall(SYS_tgkill, thread, thread, 0) && is_heard(thread, 'T');
 		barrier(); /* a handler reads the list */
 		interrupted = it, length += sizeof(it->record);
 	}
@@ -361,6 +387,8 @@ static int finish_parking(struct pstree_item *process)
 		pr_err("Process %d has ended or begun another program\n", process->pid->real);
 		return -1;
 	}
+	if (note_heard_stop(process->pid->real))
+		return -1;
 	for (int i = 0; i < process->nr_threads; i++)
 		pause_at = pause_at ?: interrupted_thread(process->threads[i].real)->pause_at;
 	for (int i = 0; i < process->nr_threads; i++) {

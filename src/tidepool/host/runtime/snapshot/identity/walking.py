@@ -43,12 +43,16 @@ def read_only_trees(mounts: list[bytes]) -> list[bytes]:
     return [path for path in mounts if not is_under(path, others) and os.path.isdir(path)]
 
 
-def listing(shim: Shim, path: bytes, names_all: bool) -> tuple[bytes, list[bytes]]:
+def open_folder(path: bytes) -> int:
     flags = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
     try:
-        folder = os.open(path, flags | os.O_NOATIME)
+        return os.open(path, flags | os.O_NOATIME)
     except PermissionError:
-        folder = os.open(path, flags)
+        return os.open(path, flags)
+
+
+def listing(shim: Shim, path: bytes, names_all: bool) -> tuple[bytes, list[bytes]]:
+    folder = open_folder(path)
     try:
         return shim.describe_entries(folder, shim.key(0, path), names_all)
     finally:

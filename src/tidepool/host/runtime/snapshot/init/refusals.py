@@ -41,14 +41,18 @@ _MISSING = {
 _LAST_CALL = 468
 _SKIPPED = 0xFFFF_FFFF  # by a tracer, whose registers a refusal would overwrite
 _STATS = (4, 6, 5, 332, 262)  # first, since after a restore the kernel runs every filter for them
-_SET_ATTRIBUTE = (188, 189, 190, 463)  # extended ones, which the next host's file system may not take
 _MADVISE, _LAST_ADVICE = 28, 25
 _SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
 _GETGROUPS = 115  # it finds none, since the agent's have no numbers here, and the next has others
 _FCNTL, _SETSOCKOPT = 72, 54
 _SOCKET, _MULTIPATH_TCP = 41, 262  # which Go tries first for every listener
 _PRCTL, _SET_TSC, _LAST_OPTION = 157, 26, 58
-_LATER_OPTIONS = {"TIMER_CREATE_RESTORE_IDS": 77, "GET_AUXV": 0x41555856, "SET_VMA": 0x53564D41}
+_LATER_OPTIONS = {
+    "TIMER_CREATE_RESTORE_IDS": 77,
+    "GET_AUXV": 0x41555856,
+    "SET_VMA": 0x53564D41,
+    "SET_PTRACER": 0x59616D61,
+}
 _ARCH_PRCTL, _SET_CPUID, _REQUEST_MORE_REGISTERS, _MAP_VDSO = 158, 0x1012, 0x1023, 0x2003
 _SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW = 317, 1, 4
 _INVALID = refusal(errno.EINVAL)
@@ -84,7 +88,6 @@ def install() -> None:
         _PRCTL: _options(0, [_SET_TSC], _LAST_OPTION, tuple(_LATER_OPTIONS.values())),
         _ARCH_PRCTL: _options(0, [_SET_CPUID, _REQUEST_MORE_REGISTERS], _MAP_VDSO),
         **dict.fromkeys(_MISSING.values(), refusal(errno.ENOSYS)),
-        **dict.fromkeys(_SET_ATTRIBUTE, refusal(errno.EOPNOTSUPP)),
         **dict.fromkeys(_SET_MEMORY_POLICY, IGNORE),
         _GETGROUPS: IGNORE,
         _SOCKET: step(LOAD, ARGUMENTS + 16) + _if(_MULTIPATH_TCP, refusal(errno.EPROTONOSUPPORT)) + ALLOW,

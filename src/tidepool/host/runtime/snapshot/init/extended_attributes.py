@@ -1,0 +1,82 @@
+"""Keeps the extended attributes that a job can give its files: its own, and access control lists."""
+
+import errno
+import os
+
+from tidepool.host.runtime.snapshot.identity import walking
+from tidepool.host.runtime.snapshot.init.job import Job
+from tidepool.host.runtime.snapshot.init.part import Part, lasting
+
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+
+MOST_BYTES, _ENTRY_BYTES = 3500, 24  # of one file. The next host's ext4 has one block, for its labels too.
+_LISTS = "system.posix_acl_"
+_NAMED, _UNKNOWN_ID = (2, 8), b"\xff" * 4  # the tags of a list's entries for a user and a group
+
+
+class ExtendedAttributes(Part):
+    """Its record has each value in hexadecimal, by path and name."""
+
+    name = "extended_attributes"
+
+    def save(self, job: Job) -> "dict[str, dict[str, str]]":
+        found = {os.fsdecode(path): _read(way, path) for path, way in _files() if _names(way, False)}
+        for each in (each for process in job.processes for each in process.descriptors):
+            if each.target.endswith(" (deleted)") and not each.target.startswith("/proc/"):
+                found[each.path] = _read(os.fsencode(each.path), os.fsencode(each.target))
+        return {path: its for path, its in found.items() if its}
+
+    def restore(self, job: Job, record: "dict[str, dict[str, str]] | None") -> None:
+        for path, its in (record or {}).items():
+            for name, value in its.items():
+                if _is_the_jobs(name, content := bytes.fromhex(value)):
+                    os.setxattr(path, name, content)
+
+
+def _files() -> "Iterator[tuple[bytes, bytes]]":
+    """The path of each, and a way to it that is not too long."""
+    paths, mounts = list(walking.WRITABLE), set(walking.mount_points())
+    yield from ((top, top) for top in walking.WRITABLE)
+    while paths:
+        folder = walking.open_folder(path := paths.pop())
+        try:
+            with os.scandir(folder) as entries:
+                for entry in entries:
+                    name = os.fsencode(entry.name)
+                    if (inner := path + b"/" + name) in mounts:
+                        continue
+                    yield inner, inner if len(inner) < 4000 else b"/proc/self/fd/%d/%s" % (folder, name)
+                    if entry.is_dir(follow_symlinks=False):
+                        paths.append(inner)
+        finally:
+            os.close(folder)
+
+
+def _names(way: bytes, follows: bool) -> "list[str]":
+    try:
+        return [
+            name for name in os.listxattr(way, follow_symlinks=follows) if name.startswith(("user.", _LISTS))
+        ]
+    except OSError as error:
+        if error.errno != errno.EOPNOTSUPP:
+            raise
+        return []
+
+
+def _read(way: bytes, path: bytes) -> "dict[str, str]":
+    values = {name: os.getxattr(way, name) for name in _names(way, True)}
+    own = {name: value for name, value in values.items() if _is_the_jobs(name, value)}
+    if sum(_ENTRY_BYTES + len(os.fsencode(name)) + len(value) for name, value in own.items()) > MOST_BYTES:
+        raise lasting(f"{os.fsdecode(path)!r} has over {MOST_BYTES:,} bytes of extended attributes")
+    return {name: value.hex() for name, value in own.items()}
+
+
+def _is_the_jobs(name: str, value: bytes) -> bool:
+    """A list that names someone outside the sandbox was inherited from the host's folder."""
+    if not name.startswith(_LISTS):
+        return name.startswith("user.")
+    return not any(
+        value[at] in _NAMED and value[at + 4 : at + 8] == _UNKNOWN_ID for at in range(4, len(value), 8)
+    )
