@@ -4,7 +4,12 @@ State: partly fixed. Found by independent testing of connectors.
 
 **Cause.** A file that is not sent is an unreadable placeholder, and `configparser` skips what it cannot read.
 
-**Weighed, and not built.** A refused `open` gives no inotify event and no access time. A readable placeholder could be watched, but the host's captures open the same files. Sending every small file would send credentials that lie in the project.
+**Attempt.** A refused `open` gives no inotify event and no access time, so we tried readable placeholders, watched in two ways.
+
+- With inotify's `IN_OPEN` and `IN_ACCESS`, on a real pool, every snapshot of the job was declined, and a `hold` sent it back to its start.
+- By access times, `cp` of a sparse placeholder went unseen on ext4. On XFS, `cp` and `cat p >o` went unseen even if it held real bytes, as they share blocks and read none. They would copy zeros in silence, where today they fail aloud.
+
+Sending every small file would send credentials that lie in the project.
 
 **Fix.** The small files that a rule's command, `params` or `script` names are read for names, and the small files that they name are sent too, through any chain of scripts. A sample sheet's large files stay, or each job would get every sample.
 

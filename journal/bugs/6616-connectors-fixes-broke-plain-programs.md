@@ -12,6 +12,8 @@ Each fix sent or imposed more, and each such value could be wrong in the job.
 
 **Open.** A set that keeps its order is of a subclass, so `type(x) is set` is false and `yaml.safe_dump` refuses it. We kept that, as the other order mislabelled results. Sets of whole numbers mostly stay plain.
 
+**Attempt.** We tried to build a plain set in the caller's order, by adding its items in every possible order. For four texts and 100 pairs of hash seeds that worked 6 times. A plain set's order follows the hashes, and a job cannot be given the caller's: Python draws 24 random bytes, and `PYTHONHASHSEED` takes 4.
+
 **Kept.** An absolute path in a cache travels as one in a variable does, and fails aloud. A file among the `inputs` that the script writes between calls, other than its own output, is sent again for each.
 
 **Tests.** `test_what_travels_with_a_call_does_it_no_harm`, `test_a_helpers_values_keep_their_identities_and_places`, and the expected failure `test_a_set_arrives_as_a_plain_set`.
