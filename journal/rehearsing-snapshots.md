@@ -28,14 +28,18 @@ So the runner restores each sealed snapshot, save or draft, beside the job and u
 
 ## Cost against 0.5.0
 
-This is of all the changes to snapshots, comparing included. The machine had a load of about 120 on 32 cores, so times are rough: with files, running again also went from 0.45 to 0.84 s.
+This is of all the changes up to ad05f857, comparing included. The two commits took turns, three times each, on 32 cores that ran nothing else. The last three rows are from a busy machine.
 
-| Medians of 3 runs | 0.5.0 | Now |
+| Median, with the range | 0.5.0 | Now |
 |---|--:|--:|
-| Pause, for a job of 30 MB in `drills.bench.snapshots` | 0.12 s | 0.20 s |
-| Its agents' CPU for a save | 0.20 s | 0.24 s |
-| Its delta | 5.32 MB | 5.37 MB |
-| Running again after its host is killed | 0.65 s | 0.93 s |
+| Pause, for a job of 30 MB in `drills.bench.snapshots` | 56 ms (50 to 63) | 74 ms (73 to 93) |
+| Its agents' CPU for a save | 0.25 s | 0.25 s |
+| Its delta | 5.31 MB | 5.35 MB |
+| Running again after its host is killed | 0.43 s (0.38 to 0.43) | 0.33 s (0.29 to 0.38) |
+| Later pauses of eight jobs, in `drills.bench.full_host` | 65 ms (58 to 71) | 107 ms (93 to 108) |
+| That agent's peak, in MiB | 1,318 (1,289 to 1,410) | 1,412 (1,342 to 1,429) |
+| Lost time in `compact-storm-snapshots`, seed 7001 | 1.29% (0.96 to 1.30) | 1.39% (1.19 to 1.44) |
+| The machine's CPU for those three drills | 552 s (532 to 577) | 658 s (652 to 667) |
 | Process 1's own memory, for 1 process | 6.0 MB | 6.5 MB |
 | The same for 301 | 17 MB | 21 MB |
 | `records.json` for 301, before compression | 59 KB | 676 KB |
