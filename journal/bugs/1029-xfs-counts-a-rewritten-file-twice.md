@@ -6,6 +6,6 @@ State: fixed.
 
 **Cause.** The copy shares its blocks. New ones are set aside for each write, and until that reaches the disk the file's count of blocks has both. Only blocks past a file's end were excused.
 
-**Fix.** On XFS, so are blocks beyond the file's size, within the same bound of three times its own. A file that is mostly holes can still count twice for that while.
+**Fix.** On XFS, so are blocks beyond the file's size, within the same bound of three times its own. A file that is mostly holes still counted twice, until its extents were taken in place of its size.
 
-**Test.** The second of `tests/acceptance/test_file_systems.py`.
+**Test.** The second and third of `tests/acceptance/test_file_systems.py`.

@@ -36,3 +36,12 @@ which older nodes ignore. A job whose every transfer trips a bug runs on unsaved
 **Test.** `tests/host/test_agent_errors.py` and `tests/site/test_site_errors.py`.
 
 The expected failure for what is left is in `tests/host/test_agent_errors.py`.
+
+## Errors in the agent's core
+
+**Fix.** What the core decides for one instance changes only that instance. An error there now ends it as a fault of its host, and the agent keeps its other jobs and its copies. The simulation still stops at one.
+
+## Attempt
+
+That containment does not reach the counts of capacity, the lists of copies, or an error that comes again while the instance is ended. The expected failure now puts its error outside the contained part, and the agent still stops.
+To go on from there could vouch for a copy that is gone, while a new agent verifies them all.

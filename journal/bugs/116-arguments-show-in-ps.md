@@ -1,6 +1,6 @@
 # 116: a job's arguments show in `ps` on a host that is not a service
 
-State: not promised outside the service.
+State: open outside the service.
 
 **Found by.** [The journal](../sandbox.md).
 
@@ -10,11 +10,13 @@ State: not promised outside the service.
 with no check of its user, namespace or dumpable flag. So they show from the `execve` on, and the program must find them there. Moving that
 range with `PR_SET_MM` takes code in each process after its start, which a poller beats. [The journal](../sandbox.md) has the other ways.
 
-**Tried.** A process that was undumpable, in user and pid namespaces of its own, still showed its arguments to another user. A preloaded library that copies the arguments and blanks the originals
+## Attempt
+
+A process that was undumpable, in user and pid namespaces of its own, still showed its arguments to another user. A preloaded library that copies the arguments and blanks the originals
 lost to another user's polling in 100 starts of 100. It would also miss static programs, and break `pgrep` within the job.
 
 **Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`.
 
 ## In 0.5.0
 
-An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administrator allows it. Root can still run an agent outside the service, and can then mount `/proc` with `hidepid`; `doctor` says whether it has. The expected failure is gone, since no agent could pass it.
+An ordinary user's agent [takes no jobs](../safe-hosts.md) unless the administrator allows it. Root can still run an agent outside the service, and can then mount `/proc` with `hidepid`; `doctor` says whether it has.

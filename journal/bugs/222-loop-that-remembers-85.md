@@ -41,3 +41,12 @@ Independent testing of jobs' ends met it again. No new way was found: `solve --r
 **Fix.** Process 1 reads the calling script (`init/scripts.py`). If every step that pipes to the program is repeated until it succeeds, or its code is compared with 85 in a `while` loop, the next run is a new start. The input must be an `echo` or a here-string, in a loop that sets no variable: independent testing showed that a loop over cases otherwise passed for a retry. A script that it cannot read so keeps to the safe side.
 
 **Test.** `test_a_program_with_piped_input_may_resume_without_reading_a_file`.
+
+## A flag to resume
+
+**Fix.** A run that differs only by `--restart`, `--resume`, `--continue` or `-cpi` is a new start. The arguments that name its case must still be the same.
+
+## Attempt
+
+That does not reach `solve first || solve --restart`, the expected failure, or `--restart FILE`. To accept those would also accept `solve a; solve b --resume`, which the last test of `tests/runtime/test_unsound_safe_points.py` shows to be half done.
+No fact was found to replace the reading of the script for piped input. What the pipe held is gone before the host knows that the program will exit with 85.

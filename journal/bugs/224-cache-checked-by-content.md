@@ -1,6 +1,6 @@
 # 224: cached software was checked by its content alone
 
-State: open for a job's own files.
+State: open for a job's own files while they change.
 
 **Found by.** Independent testing of copies. A program lost its execute bits in a host's cache, and the next job silently ran the host's own
 of that name.
@@ -54,4 +54,13 @@ The check of change times alone, which was all that most saves had, took 0.08 s 
 ## A job's own files
 
 We changed a byte under a mounted file system. ext4 returned it with no error and the file's times unchanged, and btrfs gave EIO. A program's own second write through a mapping also left the times unchanged.
-So a checksum that the host took earlier cannot tell rot from work in a file that has been mapped. For other files that are saved and not changed again, a comparison could, and has not been built. The expected failure is in `tests/acceptance/test_file_systems.py`.
+So a checksum that the host took earlier cannot tell rot from work in a file that has been mapped. The expected failure is in `tests/acceptance/test_file_systems.py`.
+
+## Attempt
+
+Each capture now compares every file with the capture before, if its change time is the same and nothing had it mapped then (`checkpoint/capture/rot.py`). It uses the block names that a capture has anyway, and reads nothing more. Other content sends the job back to its checkpoint.
+That covers inputs and finished files, which lie longest on a disk. `test_rot_in_a_file_that_was_saved_before_sends_the_job_back` flips a bit under a real pool.
+
+It cannot cover a file that was written since, as no earlier checksum exists, and the expected failure still fails. It is not made at a job's end, which has no capture, nor at an instance's first save.
+
+**Cost.** 24 bytes for each file, and a read of each process's `maps` in the pause. The time was not measured.

@@ -18,3 +18,15 @@ sandbox starts and reads it after its end, and an ordinary user cannot mount out
 
 **Test.** `test_a_job_with_files_in_memory_leaves_before_the_kernel_acts` passes.
 `test_killing_a_job_frees_its_files_in_memory` is expected to fail.
+
+## Attempt
+
+We tried that design in a guest with 512 MB and two emulated cores, with a model of a sandbox that had 200 MB of files, and an owner's program that took 330 MB.
+
+| The files are freed | The owner's program survived |
+|---|---|
+| Never | 0 of 6 |
+| By a parent in C, as soon as the sandbox has died | 3 of 6 |
+| By the kernel, with a tmpfs that only the sandbox and its parent held | 2 of 6 |
+
+So a tmpfs of its own is no fix. The kernel waits for its victim's own memory, and not for what its exit frees later.

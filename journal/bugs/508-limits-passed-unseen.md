@@ -17,3 +17,8 @@ counted from the sandbox's `/proc/sysvipc/shm`, which process 1 opens and the ag
 **Cost.** An agent that is not root overcounts a large, sparse, deleted file that is mapped.
 
 **Test.** `tests/runtime/test_measured_use.py`.
+
+## Attempt
+
+As an ordinary user, we mapped and deleted a file of holes, and a full one that had been written out. `smaps`, `pagemap` and `mincore` were the same for both. `map_files` was refused even with every capability in a user namespace.
+So such an agent must count both or neither, and counting neither lets a job pass its limit.

@@ -34,3 +34,8 @@ The exception is an ignored SIGCHLD, since every agent counts writes by process.
 **Fix.** While a job has a process that is undumpable, or whose children take their counts along, `daily_writes` counts all that the machine writes. Only `setsid` is left.
 
 **Cost.** The owner's own writes count meanwhile, which is the safe side for her disk.
+
+## Attempt
+
+We had each new session lower itself straight after its `setsid`, which is the best that intercepting the call could do. As an ordinary user on a busy machine, 10 of 10 were refused with EAGAIN: the kernel allows one such change in 0.1 s, for all users together.
+Root is exempt, but would still have to hold the call, which a signal can then fail. That was not built.

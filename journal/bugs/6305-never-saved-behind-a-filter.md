@@ -9,3 +9,7 @@ State: fixed for `grep` and `tr`, and open for the rest.
 **Failed attempt.** At first `sed`, `cut`, `gawk`, `ts`, a shell's loop and `python -u` were accepted too. Independent testing of that lost output at a restore: half a line that `sed` or `grep` had read, and lines in the buffer of a Python filter's own file. Only `grep` shows whether it has such a line.
 
 **Tests.** `test_a_job_is_saved_behind_a_filter_that_works_line_by_line`, with an expected failure, and the one before it.
+
+## Attempt
+
+We fed `sed` and `cut` the same number of bytes, ending once in a newline and once in half a line. Their waiting calls had the same buffer, length and stack pointer. `gawk`'s buffer differed, but a script of its own can keep sums and files that a restore would lose. So none was added.

@@ -1,5 +1,6 @@
 """Jobs and agents on XFS and btrfs."""
 
+import fcntl
 import mmap
 import os
 import random
@@ -79,7 +80,6 @@ def test_nor_do_those_that_it_sets_aside_for_writing_over_a_file_that_was_copied
     assert usage.check_disk("bwrap", launch, []).cause is Cause.DISK_LIMIT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1029: they cannot be told from filled holes")
 def test_nor_if_that_file_is_mostly_holes(make_disk, tmp_path):
     disk, spec = make_disk("xfs", tmp_path / "xfs", 4 << 30), JobSpec(("true",), disk=50 * MIB)
     launch = Launch("j1", 0, 1, 0, spec, spec.needs, disk, *(tmp_path / name for name in "abc"))
@@ -162,3 +162,40 @@ def test_rot_in_a_jobs_own_file_is_not_packed_as_a_result(mount, tmp_path):
     assert b"wrong" in (disk / "result").read_bytes()
     with pytest.raises((OSError, TidepoolError)):
         pack_results(disk)
+
+
+KEEPER = """
+import mmap, os, time
+open("kept", "wb").write(b"sound" * 999)
+with open("mapped", "w+b") as file:
+    file.truncate(8)
+    grid = mmap.mmap(file.fileno(), 8)
+os.fsync(os.open("kept", 0))
+while not os.path.exists("/tmp/finish-" + os.environ["TIDEPOOL_JOB"]):
+    grid[:] = os.urandom(8)
+    with open("backdated", "wb") as file: file.write(grid)
+    os.utime("backdated", (1, 1))
+    time.sleep(0.05)
+print(open("kept").read() == "sound" * 999)
+"""
+
+
+def test_rot_in_a_file_that_was_saved_before_sends_the_job_back(up, mount, tmp_path):
+    world = up(labs=["", "", ""])
+    world.local("kill", *world.hosts)
+    subprocess.run(["mkfs.ext4", "-q", image := tmp_path / "image", "1G"], check=True)
+    mount(data := world.node("lab1-host1") / "data", "-o", "loop", image)
+    world.local("start", "lab1-host1")
+    job = world.submit("--checkpoint-every=1s", "--disk=20MB", "--memory=100MB", "--", "python3", "-c", KEEPER)
+    world.status(job, lambda view: view.host)
+    world.local("start", "lab2-host1", "lab3-host1")
+    world.status(job, lambda view: (view.saved_checkpoint or 0) >= 5)
+    assert len(world.instances(job)) == 1
+    [kept] = data.glob("work/*/state/work/kept")
+    with image.open("r+b") as raw, mmap.mmap(raw.fileno(), 0) as whole, kept.open() as file:
+        block = int.from_bytes(fcntl.ioctl(file, 1, bytes(4)), "little")  # FIBMAP
+        whole[block * os.statvfs(data).f_bsize] ^= 1
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    world.until(lambda: "damaged one of the job's files" in world.log("lab1-host1"))
+    world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
+    assert world.run("logs", job).stdout == "True\n"

@@ -10,6 +10,7 @@ from tests.host.test_host_agent import QUEUED, SPEC, pool, saved_on  # noqa: F40
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.store import CopyStore
+from tidepool.host.core import HostCore
 from tidepool.host.core.instance import Instance
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.mishaps import CoreFailed
@@ -114,7 +115,7 @@ async def test_a_copy_that_trips_its_check_does_not_keep_an_agent_from_starting(
 
 
 async def test_an_agent_stops_if_its_core_fails_on_a_workers_news(pool, monkeypatch):
-    monkeypatch.setattr(Instance, "prepared", fail)
+    monkeypatch.setattr(HostCore, "_progress", fail)
     host = await pool.start("a", await pool.controller())
     host.channel.send(Prepare("7", QUEUED, SPEC))
     with pytest.raises(ExceptionGroup) as raised:
@@ -129,8 +130,20 @@ def test_a_guests_ending_that_is_not_text_is_no_ending(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=ExceptionGroup, reason="105: its shared core may be half changed")
 async def test_an_agent_outlives_an_error_in_what_its_jobs_share(pool, monkeypatch):
-    monkeypatch.setattr(Instance, "prepared", fail)
+    monkeypatch.setattr(HostCore, "_progress", fail)
     host = await pool.start("a", await pool.controller())
     host.channel.send(Prepare("7", QUEUED, SPEC))
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(pool.agents.pop("a"), 30)
+
+
+@pytest.mark.parametrize("step", ["prepared", "advance"])
+async def test_an_error_in_the_cores_work_for_one_instance_ends_only_that(pool, monkeypatch, step):
+    real = getattr(Instance, step)
+    monkeypatch.setattr(Instance, step, lambda it, *rest: (fail if it.has_directory else real)(it, *rest))
+    host = await pool.start("a", await pool.controller())
+    host.channel.send(Prepare("7", QUEUED, SPEC))
+    async with asyncio.timeout(30):
+        held = await host.says(Holding, lambda held: held.instance and held.instance.ending)
+    assert held.instance.ending.outcome.cause is Cause.HOST_FAULT
+    assert not pool.agents["a"].done()

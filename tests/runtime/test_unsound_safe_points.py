@@ -105,10 +105,13 @@ async def test_an_exit_with_85_without_its_state_does_not_double_the_output(star
     assert not (await job.finish()).is_success or job.stdout == "1\n"
 
 
-@still_open("222: it makes the same calls as a stage that builds on half-done work")
-async def test_a_script_may_answer_85_with_other_arguments(start):
-    solve = "sh -c '[ $0 = --restart ] || exit 85'"
-    assert (await (await start(f"{solve} first || {solve} --restart")).finish()).is_success
+@pytest.mark.parametrize(
+    "again",
+    ["first --restart", pytest.param("--restart", marks=still_open("222: it looks like a later stage"))],
+)
+async def test_a_script_may_answer_85_with_other_arguments(start, again):
+    solve = "sh -c '[ ${1:-$0} = --restart ] || exit 85; sleep 1'"
+    assert (await (await start(f"{solve} first || {solve} {again}")).finish()).is_success
 
 
 @pytest.mark.parametrize(
@@ -153,3 +156,8 @@ async def test_a_job_succeeds_only_if_its_earlier_lines_were_kept(start, script,
     program = "sh -c '[ -e once ] && exec echo late; touch once; seq -f early%g 99; sleep 1; exit 85'"
     job = await start(["bash", "-o", "pipefail", "-c", script.format(program)])
     assert (await job.finish()).is_success == is_whole
+
+
+async def test_another_case_is_no_new_start_though_it_has_a_flag_to_resume(start):
+    solve = "sh -c '[ $0 = b ] || exit 85; sleep 1'"
+    assert not (await (await start(f"{solve} a; {solve} b --resume")).finish()).is_success

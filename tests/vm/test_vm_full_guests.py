@@ -74,3 +74,13 @@ async def test_a_drive_that_was_full_only_between_two_looks_holds_the_job(prepar
     launch = await prepare("head -c 100M /dev/zero >cut; rm cut")
     outcome = await finish(dataclasses.replace(launch, limits=Resources(disk=1000 * MIB)))
     assert outcome.cause is Cause.DISK_LIMIT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="814: it might have filled its drive meanwhile")
+async def test_a_guest_that_outruns_the_looks_is_not_held_for_deleted_files(prepare, monkeypatch):
+    monkeypatch.setattr(sandbox, "DRIVE_TIMES_LIMIT", 0)
+    monkeypatch.setattr(sandbox, "SMALLEST_DRIVE_BYTES", 64 * MIB)
+    read, seldom = own_files.read, (b"QUIET_SECONDS = 0.1, 0.5", b"QUIET_SECONDS = 999, 999")
+    monkeypatch.setattr(own_files, "read", lambda *where: read(*where).replace(*seldom))
+    launch = await prepare("for n in $(seq 10); do head -c 10M /dev/zero >part; rm part; done")
+    assert (await finish(dataclasses.replace(launch, limits=Resources(disk=1000 * MIB)))).is_success

@@ -62,6 +62,21 @@ def bytes_past_end(descriptor: int) -> int:
     return sum(max(start + length - max(start, end), 0) for start, _, length in extents)
 
 
+def bytes_in_extents(descriptor: int) -> int:
+    """Within the file's size."""
+    end, reached, total = os.fstat(descriptor).st_size, 0, 0
+    while reached < end:
+        request = _REQUEST.pack(reached, end - reached, 0, 0, _MOST_EXTENTS)
+        fcntl.ioctl(
+            descriptor, _FS_IOC_FIEMAP, buffer := bytearray(request + bytes(_MOST_EXTENTS * _EXTENT.size))
+        )
+        for start, _, length in _EXTENT.iter_unpack(buffer[_REQUEST.size :]):
+            if not length:
+                return total
+            total, reached = total + min(start + length, end) - max(start, reached), start + length
+    return total
+
+
 def _kind_of(path: Path) -> int:
     answer = (ctypes.c_uint32 * 64)()  # a `struct statfs`, which begins with it
     _libc.statfs(os.fsencode(path), answer)

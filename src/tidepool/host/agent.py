@@ -127,6 +127,7 @@ class Agent:
         self.spawn(vault.line.keep_watch(lambda is_cut_off: self.tell(events.CutOff(is_cut_off))))
         mishaps.on_count = lambda count: self.tell(events.Erred(count))
         mishaps.on_count(mishaps.count)
+        core.on_error = lambda job, error: self.spawn(self._count_error(job, error))
 
     @property
     def is_busy(self) -> bool:
@@ -294,6 +295,10 @@ class Agent:
             if self._alarm:
                 self._alarm.cancel()
             self._alarm_at, self._alarm = moment, self.spawn(self._wake(moment))
+
+    async def _count_error(self, job: JobId, error: Exception) -> None:
+        with self._mishaps.containing(job, "deciding for its instance"):
+            raise error
 
     async def _wake(self, moment: float) -> None:
         await asyncio.sleep(max(moment - self._clock.now(), 0.001))

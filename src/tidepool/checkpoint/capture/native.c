@@ -497,7 +497,7 @@ int scan(const Pass *pass, Task *task) {
 }
 
 /* `access` is the atime less the mtime, in nanoseconds and two's complement. */
-typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uint64_t device, inode, access; } Status;
+typedef struct { int64_t mode, size, allocated, links, seconds, nanoseconds; uint64_t device, inode, access, changed; } Status;
 
 /* The status of each of some names, which end in zero bytes. Returns 0 or an errno. */
 int look(const int *folders, const char *names, const uint32_t *starts, size_t count, Status *found) {
@@ -507,7 +507,8 @@ int look(const int *folders, const char *names, const uint32_t *starts, size_t c
         uint64_t later = (uint64_t)it.st_atim.tv_sec - it.st_mtim.tv_sec;
         found[i] = (Status){it.st_mode, it.st_size, it.st_blocks * 512, it.st_nlink,
                             it.st_mtim.tv_sec, it.st_mtim.tv_nsec, it.st_dev, it.st_ino,
-                            later * 1000000000 + it.st_atim.tv_nsec - it.st_mtim.tv_nsec};
+                            later * 1000000000 + it.st_atim.tv_nsec - it.st_mtim.tv_nsec,
+                            (uint64_t)it.st_ctim.tv_sec * 1000000000 + it.st_ctim.tv_nsec};
     }
     return 0;
 }

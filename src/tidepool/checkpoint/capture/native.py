@@ -25,7 +25,7 @@ ROW = [
 ]
 STATUS = [
     *((field, "i8") for field in ("mode", "size", "allocated", "links", "seconds", "nanoseconds")),
-    *(("device", "u8"), ("inode", "u8"), ("access", "i8")),
+    *(("device", "u8"), ("inode", "u8"), ("access", "i8"), ("changed", "u8")),
 ]
 
 

@@ -103,6 +103,13 @@ class Scan:
                     _close_all(batch.descriptors)
                 raise
 
+    def stamps(self) -> tuple[Array, Array]:
+        """Before `finish`: each name's inode and change time, and the name that has each block."""
+        kind = [("inode", "u8"), ("changed", "u8")]
+        stamps = (self._found[first][1][["inode", "changed"]].astype(kind) for first in sorted(self._found))
+        owners = (part.rows["owner"] for part in [*self._parts, Blocks.blank(0)])
+        return np.concatenate([np.zeros(1, kind), *stamps]), np.concatenate(list(owners))
+
     def attributes(self) -> Attributes:
         """Before `finish`."""
         batches = [self._found[first] for first in sorted(self._found)]
@@ -142,7 +149,7 @@ class Scan:
         while pending:
             for number in pending[-1]:
                 first = firsts[bisect_right(firsts, number) - 1]
-                name, (mode, size, _, links, seconds, nanoseconds, device, inode, _) = batch(first)[
+                name, (mode, size, _, links, seconds, nanoseconds, device, inode, *_) = batch(first)[
                     number - first
                 ]
                 if (kind := _KINDS.get(mode & _TYPE_BITS)) is None:

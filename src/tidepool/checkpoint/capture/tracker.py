@@ -21,6 +21,7 @@ from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint, KeptParts
 from tidepool.checkpoint.capture.mappings import Mappings
+from tidepool.checkpoint.capture.rot import RotWatch
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
 from tidepool.checkpoint.carried import Extract
@@ -79,7 +80,7 @@ class Tracker:
         np.unique(np.zeros(1))  # loads what would otherwise lengthen the first pause
         self.job, self.directory = job, directory
         self.key, self.held, self.mappings = native.Key(), HeldPages(overflow), Mappings()
-        self.parts = KeptParts()
+        self.parts, self.rot = KeptParts(), RotWatch()
         self.latest: _Latest | None = None
         self.snapshots: WeakSet[Snapshot] = WeakSet()
         self.watch = spill.Watch()  # over the tables of `latest`
@@ -270,9 +271,12 @@ class Capture(ExitStack):
         with self._step():
             if len(extra) > MAX_EXTRA_BYTES:
                 raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
+            stamps, owners = self._scan.stamps()
             blocks = self.in_order(entries := NewEntries())
             staged = int(np.count_nonzero(blocks.slots[blocks.rows["changed"] != 0]))
             self._name(blocks)
+            own = np.flatnonzero(self._order < len(owners))  # the carried files' blocks came last
+            tracker.rot.check(stamps, owners[self._order[own]], blocks.names[own, :8])
             tracker.outlook.learn(blocks, is_first=self._latest is None)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
             imprint = Imprint(manifest, self.prints, blocks.rows)
@@ -324,9 +328,9 @@ class Capture(ExitStack):
         order = np.flatnonzero((rows["present"] != 0) & (rows["owner"] >= 0))
         require_few(blocks=len(order))
         keys = place_keys(rows["owner"][order], rows["position"][order])
-        if len(order) == len(rows) and (np.diff(keys) > 0).all():
-            return blocks
-        return blocks.take(order[np.argsort(keys, kind="stable")])
+        is_in_order = len(order) == len(rows) and (np.diff(keys) > 0).all()
+        self._order: Array = order if is_in_order else order[np.argsort(keys, kind="stable")]
+        return blocks if is_in_order else blocks.take(self._order)
 
     def _plan(self) -> tuple[bool, bool]:
         """Whether what has changed since its base is known, and whether all is held."""

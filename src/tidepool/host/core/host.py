@@ -4,7 +4,8 @@ The host is the last judge of its slots and disk. It never acts on silence or on
 the core does not even know whether a controller is listening.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import assert_never
 
 from msgspec.structs import replace
@@ -83,6 +84,7 @@ class HostCore:
         self.paused_seconds = 0.0  # for which its clock has stood still. Whoever drives it keeps this up.
         self._shared_memory, self._memory_is_like_a_disk = shared_memory, memory_is_like_a_disk
         self._effects: list[Effect] = []
+        self.on_error: Callable[[JobId, Exception], object] | None = None  # or else it is raised
         self._shares: dict[JobId, Share] = {}
         self._abridged: list[JobId] = []  # in the latest greeting
         self._capacity = Capacity(offer)
@@ -286,8 +288,26 @@ class HostCore:
         if isinstance(event, events.Captured):
             self._keep(share, event.copy, now)
         instance, record = share.instance, share.record
-        if not (instance and record and instance.ticket == event.ticket):
-            return
+        if instance and record and instance.ticket == event.ticket:
+            with self._containing(share, now):
+                self._tell_instance(share, instance, record, event, now)
+
+    @contextmanager
+    def _containing(self, share: Share, now: float) -> Iterator[None]:
+        """Around what changes only one instance, so that an error there need end nothing else."""
+        try:
+            yield
+        except Exception as error:
+            if not (self.on_error and share.instance and share.instance.phase is not Phase.ENDED):
+                raise
+            self.on_error(share.job, error)
+            detail = f"the host's agent met an unexpected {type(error).__name__}"
+            share.instance.abandon(Outcome(Cause.HOST_FAULT, detail=detail), now)
+            share.advance(now)
+
+    def _tell_instance(
+        self, share: Share, instance: Instance, record: JobRecord, event: events.Progress, now: float
+    ) -> None:
         match event:
             case events.SafePoint():
                 instance.safe_point(record, now, event.piles, event.has_exited)
@@ -476,7 +496,8 @@ class HostCore:
             instance = share.instance
             if instance and instance.phase is Phase.READY and (refusal := self._refuse_snapshot(instance)):
                 instance.abandon(refusal, now)
-            share.advance(now)
+            with self._containing(share, now):
+                share.advance(now)
             self._capacity.count(share)
         if self._capacity.must_evict:
             self._evict()

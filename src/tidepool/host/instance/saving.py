@@ -4,7 +4,7 @@ import logging
 import time
 from contextlib import ExitStack, suppress
 
-from tidepool.checkpoint import attributes, extra
+from tidepool.checkpoint import attributes, extra, file_systems
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.carried import Pieces
@@ -146,6 +146,8 @@ class SaveAttempt(ExitStack):
         place = self._place
 
         def capture(limits: Limits) -> Capture:
+            if file_systems.is_local(place.directory):  # a tmpfs does not stamp a mapping's first write
+                self._tracker.rot.begin(usage.shared_inodes(place.use.pids()[1:]))
             taken, self._essentials = capture_of(
                 self._tracker, self._order.base, limits, positions, self._order.draft
             )

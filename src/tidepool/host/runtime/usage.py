@@ -31,6 +31,7 @@ _AS_READER_OF_ALL = (
 )
 _UNMEASURED = "it has a folder that this host may not read, and so cannot measure. Keep folders readable."
 _SHARE = re.compile(rb"^\w+-\w+ ...s \w+ (\S+) .*?^Pss: +(\d+)", re.MULTILINE | re.DOTALL)
+_SHARED_INODE = re.compile(rb"^\S+ .(.).s \S+ \S+ (\d+)", re.MULTILINE)
 _WRITTEN = re.compile(rb"\nwrite_bytes: (\d+)")
 _WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
 _DELETED_MAPPING = re.compile(
@@ -105,6 +106,17 @@ def mapped_for_writing(pids: list[int]) -> int:
             ranges = _WRITABLE_MAPPING.findall(_maps(pid))
             most = max(most, sum(int(end, 16) - int(start, 16) for start, end in ranges))
     return most
+
+
+def shared_inodes(pids: list[int]) -> set[int] | None:
+    """Of the files that they or we may write through a mapping. None if a process hides those."""
+    found = {int(inode) for mode, inode in _SHARED_INODE.findall(_maps(os.getpid())) if mode == b"w"}
+    for pid in pids:
+        try:
+            found.update(int(inode) for _, inode in _SHARED_INODE.findall(_maps(pid)))
+        except OSError:
+            return None
+    return found
 
 
 def written(pids: list[int]) -> int:
@@ -238,7 +250,7 @@ def _preallocated(inode: int, blocks: int, path: str) -> int:
             stack.callback(os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK))
             past_end = file_systems.bytes_past_end(file)
             # Blocks that it shares with a copy, and has written over, count twice until they are on the disk.
-            own = max(min(512 * status.st_blocks - past_end, status.st_size), 0)
+            own = max(min(512 * status.st_blocks - past_end, file_systems.bytes_in_extents(file)), 0)
             return min(max(512 * blocks - own, 0), 3 * own)  # by `blocks`, as it may have been closed since
     return 0
 

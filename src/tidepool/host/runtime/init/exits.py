@@ -32,6 +32,7 @@ RESTART_CODE = 85
 OWN_MEANING = b"TIDEPOOL_OWN_85=1"
 CRASHES = (-4, -5, -11, 132, 133, 139)  # what a C library does when its `_exit` returns, and a shell's word
 SHORTEST_GAP_SECONDS, LONGEST_GAP_SECONDS = 0.002, 5.0
+_RESUMES = (b"restart", b"resume", b"continue", b"cpi")  # as options. The last is GROMACS's.
 _EXITS = {"x86_64": ((60, 231), (1, 252)), "aarch64": ((93, 94), (1, 248))}[os.uname().machine]
 _IF_85 = step(LOAD, ARGUMENTS) + step(AND, 0xFF) + step(IF_EQUAL, RESTART_CODE, 0, 1) + NOTIFY + ALLOW
 
@@ -176,6 +177,8 @@ def _run_of(pid: str) -> "Run":
     try:
         line, parent = read_proc(pid, "cmdline"), status_of(pid, b"PPid")
         is_its_own = line and line != read_proc(parent, "cmdline")
+        words = [each for each in line.split(b"\0") if each.lstrip(b"-") not in _RESUMES or each[:1] != b"-"]
+        line = b"\0".join(words)
         return (line, read_proc(pid, "environ"), os.readlink(f"/proc/{pid}/cwd")) if is_its_own else None
     except OSError:
         return None
