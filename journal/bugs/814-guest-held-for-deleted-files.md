@@ -1,6 +1,6 @@
 # 814: a guest was held for files that it had deleted
 
-State: fixed.
+State: open for a guest that writes faster than the host looks.
 
 **Found by.** Independent testing of virtual machines. A job with 80 MB of files was held at a limit of 200 MB.
 
@@ -17,3 +17,8 @@ before. With two a second while the drive is quiet, process 1 took 5% in one run
 write twice its limit between two commits, and still be held.
 
 **Test.** `tests/vm/test_vm_full_guests.py`.
+
+## Attempt
+
+A guest that writes more between two looks than its drive had free is [taken to have filled it](812-guest-drive-fills.md), even if it deleted as it went. The last test of that file shows it, with the looks stopped, as an expected failure.
+Without that rule it passes, but a guest whose write was really refused then succeeded. So the rule stays. It takes over 3 GB in half a second.
