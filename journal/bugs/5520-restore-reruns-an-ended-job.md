@@ -1,6 +1,6 @@
 # 5520: after a restore, a job that had ended went on from an outlived copy
 
-State: fixed, unless a controller was lost too.
+State: fixed, unless a controller was lost too, and no host remembers the end.
 
 **Found by** independent testing of restores and merges. A job had succeeded at checkpoint 10. A desktop came back with checkpoint 3, and 211 of 300 committed lines were replaced.
 
@@ -16,7 +16,11 @@ State: fixed, unless a controller was lost too.
 
 **A restarted controller's list** may be two seconds old, so at first it counted only against jobs that were saved at the backup. It now carries the time of the latest save that it has ever had, and counts against its campus's saves up to then. At first one campus's list spoke for all, which held a live job, as independent testing of this fix showed. That compares leaders' clocks, so a difference between them widens the two seconds.
 
-**Left.** A lost controller has no list. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+**A lost controller has no list.** So each host notes the last 200 saved jobs that it has seen end, before it drops their copies, and its hello has them. Jobs already wait for every host, so one witness is enough.
+That costs a synced write for each such end, and up to 4 KB in each hello and each write of `known.json`. The tests are the last of `test_core_lost_ends.py` and of `tests/acceptance/test_restore_without_holders.py`.
 
-**Built, run and dropped:** holding every job that no controller lists, even if one is lost. That passed the expected failure, but also held every running job of that campus as ended, and six tests of their resuming failed.
-Hosts could keep a note of the ends that they have seen. That is untried.
+**Left.** The runner and the holders may all have been wiped, run 0.5.0, or have seen 200 more ends. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+
+## Attempt
+
+Built, run and dropped: holding every job that no controller lists, even if one is lost. That passed the expected failure, but also held every running job of that campus as ended, and six tests of their resuming failed.

@@ -63,6 +63,7 @@ JOBS = {
     "saved holders former_holders output gaps": ("a later signed save is taken back", WITH_ITS_JOB),
     "listed_in has_lost_end": ("set by the controllers' lists", WITH_ITS_JOB),
     "salvaged_end": ("dropped for a later save", WITH_ITS_JOB),
+    "ended_epoch": ("set by the hosts' notes", WITH_ITS_JOB),
     "twin_of": (KEPT, "set in the new job that has the other ledger's output"),
     "lost_reads_epoch": (KEPT, "set if it read results that the pool lacks"),
 }
@@ -96,7 +97,7 @@ UPGRADE = {
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch salvaged_end twin_of": AS_STORED,
+        "lost_reads_epoch salvaged_end twin_of ended_epoch": AS_STORED,
     },
 }
 SALVAGE = {
@@ -116,7 +117,8 @@ SALVAGE = {
         "id user failures exit_code results use footprint faults faults_until failed_starts": NOT_READ,
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
         "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
-        "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end twin_of": NOT_READ,
+        "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
+        "twin_of ended_epoch": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",
         "state output": "a job that has ended is held, with all its output",
     },

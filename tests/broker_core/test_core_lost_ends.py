@@ -144,3 +144,21 @@ def test_a_salvaged_ledger_of_0_3_gives_back_its_unsigned_saves():
     pool.restart()
     learn_from(later, pool.core)
     assert (pool.record(job).saved, pool.record(job).holders) == (latest.saved, record.holders)
+
+
+@pytest.mark.parametrize("copy_comes_first", [False, True])
+def test_a_host_that_saw_a_job_end_stands_in_for_its_lost_controller(copy_comes_first):
+    pool = Pool()
+    job = pool.running()
+    backup, outlived, epoch = list(pool.ledger.items()), save(pool, job), pool.record(job).epoch
+    restore(pool, backup, was_away=True, lacks_list=True)
+    if copy_comes_first:
+        give_back(pool, job, outlived)
+    pool.say("north", seen := site.Witness(pool.core.stamp(), ends={job: epoch}))
+    give_back(pool, job, outlived)
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *hosts)
+    assert pool.record(job).state == "held" and pool.status(job).may_lack_end
+    pool.core.control.release("ada", job)
+    pool.say("north", seen)
+    assert pool.record(job).state != "held"

@@ -33,8 +33,10 @@ def test_a_job_does_not_go_on_from_before_a_copy_that_has_no_signed_record():
     assert pool.record(job).state == "held" or pool.record(job).checkpoint == latest
 
 
-@is_open(reason="5520: only a controller's list tells an ended job from one that was running")
-def test_a_job_that_has_ended_stays_held_though_its_controller_has_lost_its_list():
+@is_open(
+    reason="5520: only a controller's list or a host's note tells an ended job from one that was running"
+)
+def test_a_job_that_has_ended_stays_held_though_no_node_remembers_that():
     pool = Pool()
     job = pool.running()
     backup, outlived = list(pool.ledger.items()), save(pool, job)

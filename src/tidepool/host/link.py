@@ -27,6 +27,7 @@ from tidepool.model.host_messages import (
     FromHost,
     Hello,
     JobOrder,
+    News,
     Summons,
     TurnAway,
     Welcome,
@@ -252,7 +253,7 @@ class ControllerLink:
 
     def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
-        hello = self._host.hello()
+        hello = replace(self._host.hello(), ends=self._memory.known.ends)
         own_address = join_address(line.channel.own_ip, hello.port)
         line.channel.send(replace(hello, brokers=tuple(self.brokers()), own_address=own_address))
         self._greeted[line] = Pulse(
@@ -291,6 +292,8 @@ class ControllerLink:
                     self._greeted[line].heard()
                     if not isinstance(message, Beat | Summons):
                         self._data_log.note(message)
+                        if isinstance(message, News) and message.record:
+                            self._memory.note_end(message.record)
                         self._host.obey(message)
                     elif isinstance(message, Beat) and message.stamp:
                         self._memory.witness(message.stamp)

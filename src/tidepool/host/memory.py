@@ -14,7 +14,7 @@ from tidepool.durable import read_file
 from tidepool.host.tasks import in_thread
 from tidepool.model.host_messages import Welcome
 from tidepool.model.ids import Address, JobId
-from tidepool.model.job import CommittedSave, Stamp
+from tidepool.model.job import CommittedSave, JobRecord, JobState, Stamp
 from tidepool.node.checked_file import decode_checked, write_checked
 
 log = logging.getLogger(__name__)
@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 Kept = TypeVar("Kept")
 
 WRITE_EVERY_SECONDS = 5.0  # a slightly old stamp only weakens a last defence, so writes are batched
+KEPT_ENDS = 200
 REREAD_SECONDS = (0.1, 1.0, 0.0)  # after each try that the disk refuses
 
 
@@ -31,6 +32,7 @@ class Known(Struct, frozen=True):
     controllers: tuple[Address, ...] = ()
     brokers: tuple[Address, ...] = ()
     saves: dict[JobId, CommittedSave] = {}  # for a ledger that loses them; written at once
+    ends: dict[JobId, int] = {}  # likewise, the epochs in which the latest saved jobs ended
 
 
 class Memory:
@@ -45,6 +47,13 @@ class Memory:
     def witness(self, stamp: Stamp) -> None:
         if self.known.stamp is None or stamp.sequence > self.known.stamp.sequence:
             self.known = replace(self.known, stamp=stamp)
+            self._changed.set()
+
+    def note_end(self, record: JobRecord) -> None:
+        has_ended = record.saved and record.state in (JobState.SUCCEEDED, JobState.FAILED)
+        if has_ended and self.known.ends.get(record.id) != record.epoch:
+            ends = [*self.known.ends.items(), (record.id, record.epoch)]
+            self.known = replace(self.known, ends=dict(ends[-KEPT_ENDS:]))
             self._changed.set()
 
     def accept(self, welcome: Welcome) -> bool:
@@ -75,7 +84,7 @@ class Memory:
             await self.write(saves)
 
     def has_noted(self, saves: dict[JobId, CommittedSave]) -> bool:
-        return saves.items() <= self._written.saves.items()
+        return saves.items() <= self._written.saves.items() and self.known.ends == self._written.ends
 
     async def write(self, saves: Callable[[], dict[JobId, CommittedSave]]) -> None:
         async with self._writing:

@@ -125,6 +125,7 @@ class Hello(Message, frozen=True):
     own_address: Address | None = (
         None  # on its side of any NAT. A host of 0.4.0 has none, and no `Rendezvous`.
     )
+    ends: dict[JobId, int] = {}  # the epochs in which it has lately seen saved jobs end
 
 
 class Beat(Message, frozen=True, omit_defaults=True):

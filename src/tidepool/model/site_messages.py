@@ -162,6 +162,7 @@ class Witness(Message, frozen=True):
 
     stamp: Stamp
     withdrawals: tuple[Withdrawal, ...] = ()  # going down, for the controller to keep
+    ends: dict[JobId, int] = field(default_factory=dict)  # going up, its `Hello`'s from before a recovery
 
 
 class Stranger(Message, frozen=True):

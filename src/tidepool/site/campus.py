@@ -28,7 +28,7 @@ from tidepool.model.host_messages import (
     Vitals,
 )
 from tidepool.model.ids import Address, CampusName, HostName, JobId
-from tidepool.model.job import Stamp
+from tidepool.model.job import EPOCHS_PER_ERA, SEQUENCES_PER_ERA, Stamp
 from tidepool.model.network import NetworkReport
 from tidepool.model.site_messages import (
     Assign,
@@ -172,7 +172,9 @@ class CampusCore:
     def host_joined(self, host: Host, hello: Hello, address: Address, now: float) -> None:
         self.state.clock.now = now
         if hello.stamp:
-            self.witness(hello.stamp)
+            first = self.state.stamp.sequence // SEQUENCES_PER_ERA * EPOCHS_PER_ERA
+            ends = {job: epoch for job, epoch in hello.ends.items() if epoch < first}
+            self.state.to_broker.append(Witness(hello.stamp, ends=ends))
         for job in list(self.state.watchers.get(host, ())):
             self._transfers.cancel_with(job, host)
             self._pacer.repeat_order(job)

@@ -17,11 +17,11 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
-from tidepool.broker.core.recovery import SEQUENCES_PER_ERA
 from tidepool.broker.ledger.interface import Record
 from tidepool.durable import make_directory, open_versioned_directory, read_version, write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
+from tidepool.model.job import SEQUENCES_PER_ERA
 from tidepool.net.identity import Identity
 from tidepool.node.create import has_files
 from tidepool.node.folder import PoolKeys

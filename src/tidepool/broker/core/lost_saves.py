@@ -74,6 +74,19 @@ class LostSaves:
             self._outbox.boundary()
             self._jobs.put(family, old, _as_ended(old))
 
+    def note_seen_to_end(self, job: JobId, epoch: int) -> None:
+        """By a host, which stands in for a lost controller's list."""
+        family, old = self._jobs.find(job) or (None, None)
+        if not (family and old and self._is_unlisted(old)) or old.has_lost_end:
+            return
+        if old.ended_epoch < epoch < self._outbox.floors.epoch:
+            if old.checkpoint and old.checkpoint.epoch > epoch:
+                return
+            new = _as_ended(old) if old.saved else replace(old, version=old.version + 1)
+            self._outbox.boundary()
+            self._jobs.put(family, old, new := replace(new, ended_epoch=epoch))
+            self._histories.follow(old, new, HAS_ENDED)
+
     def hold_unlisted(self, until: dict[CampusName, float], *, are_current: bool) -> None:
         """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
         for jobs in list(self._jobs.on_campus.values()):
@@ -163,7 +176,10 @@ class LostSaves:
             needs, time_limit = raised(old.needs, old.time_limit, limits)
             new = replace(new, needs=needs, time_limit=time_limit)
         read = submission.spec.read_jobs
-        if self._is_unlisted(old) and self._would_be_listed(save, campus, old.campus or campus):
+        has_ended = _epoch(save) <= old.ended_epoch or self._would_be_listed(
+            save, campus, old.campus or campus
+        )
+        if self._is_unlisted(old) and has_ended:
             new = _as_ended(new)
         elif submission.has_read_lost_results(new):
             new = transitions.held(new, transitions.read_lost_results(read), code=Reason.LEDGER_RECOVERED)

@@ -22,12 +22,11 @@ from tidepool.broker.core.schema import (
 )
 from tidepool.broker.core.storage import LOST_JOBS, UPLOAD_COUNTER
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, JobRecord, JobState
+from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA, JobRecord, JobState
 from tidepool.model.reasons import Reason
 
 # Each recovery opens an era. The era is read off the highest sequence seen, a witness's included, so it rises
 # even if the ledger has lost an earlier recovery too.
-SEQUENCES_PER_ERA = 10**12
 NUMBERS_PER_ERA = 10**9
 RECORDS_PER_BATCH = (900 << 10) // MAX_REPORTED_BYTES
 

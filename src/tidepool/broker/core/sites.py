@@ -194,6 +194,8 @@ class Sites:
                     self._storage.invite(item.host, item.job)
             case Witness():
                 self.witness(item.stamp)
+                for job, epoch in () if self._outbox.halt else item.ends.items():
+                    self._lost_saves.note_seen_to_end(job, epoch)
             case Stranger():
                 self.witness(item.stamp)
                 self.readmit(Member(item.host, Role.HOST, campus, item.lab))

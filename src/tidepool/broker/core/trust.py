@@ -22,7 +22,7 @@ from tidepool.broker.core.jobs import SUBMISSION_COUNTER
 from tidepool.broker.core.lost_saves import LostSaves
 from tidepool.broker.core.members import Members
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
-from tidepool.broker.core.recovery import NUMBERS_PER_ERA, SEQUENCES_PER_ERA
+from tidepool.broker.core.recovery import NUMBERS_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import SERIES_COUNTER, UPLOAD_COUNTER
@@ -32,7 +32,7 @@ from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
-from tidepool.model.job import JobState, Stamp
+from tidepool.model.job import SEQUENCES_PER_ERA, JobState, Stamp
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Member, Role, UserRequest
 from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
