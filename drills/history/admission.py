@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
+from drills.history.asking import ADMIN
 from drills.history.evidence import Evidence, grouped, regressions
 from drills.history.testimony import UNDECIDED, Attempt, Cancelled, Listing, Refusal, Unanswered
-from drills.history.witness import ADMIN
 from drills.real.researcher import OVER
 from drills.record import Answer, Crash, Erred, Probe, Submit, Withdraw
 from drills.scenario import Action

@@ -14,10 +14,10 @@ Independent testing then showed that a host stayed with the one broker of three 
 
 Independent testing also found that the host then went back to its campus's broker every 35 s, on the strength of a small ping. That ping is padded too.
 
-**Cost.** 1,500 bytes for each broker, once a request has waited 10 s. A route that drops only jumbo frames is still not noticed, nor is one to a broker before 0.4.0.
+**Cost.** 9,216 bytes for each broker, once a request has waited 10 s. It was 1,500, which missed a route that drops only jumbo frames. A route to a broker before 0.4.0 is not tested.
 
 **Not a bug.** A hung upload keeps its booking on the lab's link, but drops a band each time that it outlasts its size. In the simulation, its neighbour's work at risk was 22 s at most, against 20.
 
 **Test.** `test_so_it_does_while_its_route_carries_only_small_packets` in `tests/host/test_cut_off_host.py`.
 
-The expected failure for what is left is in `tests/host/test_cut_off_host.py`.
+The test of jumbo frames is in that file too, with an imitated route.

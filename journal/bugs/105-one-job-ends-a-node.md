@@ -15,7 +15,8 @@ core is shared and may be half changed. So do errors in the shared memory budget
 
 **Fix in the controller.** `site/mishaps.py` takes an error in reconciling a job, or in a host's report about it. The job rests, twice as
 long each time, and is held as `pool_error` at the third since its last save. That is safe because a controller has only soft state, and the
-broker checks every change. Errors in what jobs share, such as granting links, still end the controller. The fault simulation fails on a
+broker checks every change. After an error in what jobs share, such as granting links, the process drops its connections and builds all of that state again, after 0.2 s, and up to 60 s if that repeats.
+An error at its start still ends it. The test is in `tests/server/test_controller_sockets.py`. The fault simulation fails on a
 contained error. `Replicas._choose` lost a thin uplink in the rounding of an absurd one and divided by zero; its divisor now has a floor.
 
 **Fix in the broker.** An error in the core's tick, or in dispatching, ended the broker, and then each that took over. Now it ends only the term, since the core may be half changed (`broker/chores.py`). The chore that failed rests for 2 s,

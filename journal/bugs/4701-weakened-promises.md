@@ -48,7 +48,6 @@ A job with a ring was declined, as the engine knows none. Nor could it learn to:
 
 - Under snapshots, `io_uring`, leases, `F_NOTIFY` and unlisted options of sockets fail. They work with `checkpoint = "files"`.
 - A restored job may hear of a ready descriptor once more, and see another pid for a Unix peer.
-- Forwarded reads beyond three tenths of a link's budget count as users' own traffic.
 - Saves may be six hours apart, and a restored job that starts many programs is slower. Both are matters of speed.
 
 **Tests.** The expected failure in `tests/snapshot/test_weakened_promises.py`.

@@ -9,7 +9,8 @@ from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
 from tidepool.broker.backup.old_ledgers import learn_from
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core.schema import Snapshot
+from tidepool.broker.core.schema import SkippedNumbers, Snapshot
+from tidepool.broker.core.storage import LOST_JOBS
 from tidepool.model import site_messages as site
 from tidepool.model.reasons import Reason
 
@@ -162,3 +163,17 @@ def test_a_host_that_saw_a_job_end_stands_in_for_its_lost_controller(copy_comes_
     pool.core.control.release("ada", job)
     pool.say("north", seen)
     assert pool.record(job).state != "held"
+
+
+def test_lost_jobs_copies_are_kept_for_a_day_however_often_the_leader_changes():
+    pool = Pool()
+    pool.running()
+    pool.checking, row = False, SkippedNumbers(Snapshot([])).add(LOST_JOBS, 10, 100)
+    for key, value in row.items():
+        pool.core._outbox.put_encoded(key, value)
+    pool.flush()
+    for _ in range(24):
+        pool.restart()
+        assert pool.core.storage.may_return("50")
+        pool.wait(3600)
+    assert not pool.core.storage.may_return("50")

@@ -84,3 +84,9 @@ def test_a_flood_of_requests_and_a_catch_up_together_leave_room_for_saves(pool):
     assert forward(pool, 1, {"two": (9000, 9000)}) == (375, 375)
     pool.core.uplinks.book_catch_up("two")
     assert forward(pool, 1, {"two": (9000, 9000)}) == (875, 375)
+
+
+def test_followers_reads_are_held_to_what_can_be_booked(pool):
+    pool.core.members.add(Member("near", Role.BROKER, "north", address="near:1"))
+    rates = pool.core.uplinks.rates_for_reads("one")
+    assert "near" not in rates and sum(rates.values()) == pytest.approx(375, abs=2)

@@ -120,7 +120,6 @@ async def test_it_gets_past_two_near_brokers_that_answer_pings_and_cannot_serve(
     assert set(asked[:2]) == {"near:1", "near:2"}
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="1034: a ping fills no jumbo frame")
 async def test_it_notices_a_route_that_drops_only_jumbo_frames(monkeypatch):
     for name, seconds in (("OVERDUE_SECONDS", 0.01), ("PING_SECONDS", 0.01), ("LAST_PING_SECONDS", 3.0)):
         monkeypatch.setattr(vault_line, name, seconds)

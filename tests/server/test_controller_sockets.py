@@ -15,6 +15,7 @@ from tidepool.net.http import client_session, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import client_context, server_context
 from tidepool.site import server
+from tidepool.site.relay_shares import RelayShares
 
 SITE = "campus1-site"
 HELLO = SiteHello("127.0.0.1:1", None)
@@ -129,3 +130,16 @@ async def test_a_controller_goes_to_an_heir_before_it_has_given_its_silent_leade
         async with serve(leader("first"), broker.listen, tls):
             await first_of(server.run(pool.folder(SITE)), until(lambda: "heir" in heard))
     assert list(heard) == ["first", "heir"] and isinstance(heard["heir"], SiteHello)
+
+
+async def test_a_controller_outlives_an_error_in_what_its_jobs_share(pool, monkeypatch, caplog):
+    divide, seen = RelayShares.divide, set()
+
+    def fail_once(self, *arguments):
+        seen.add(self)
+        return divide(self, *arguments) if len(seen) > 1 else 1 / 0
+
+    monkeypatch.setattr(RelayShares, "divide", fail_once)
+    async with asyncio.timeout(60):
+        await first_of(server.run(pool.folder(SITE)), until(lambda: len(seen) > 1))
+    assert caplog.text.count("begins afresh") == 1 and "ZeroDivisionError" in caplog.text

@@ -57,6 +57,16 @@ async def test_it_says_how_late_it_is_though_its_latest_job_has_ended(saving, tm
     assert eager not in read(tmp_path) and SavesFile(tmp_path).listed_until >= latest > 0
 
 
+async def test_a_clock_that_was_once_ahead_does_not_make_it_seem_later(saving, tmp_path):
+    pool, core, eager, _ = saving
+    file = SavesFile(tmp_path)
+    file.listed_until = 1e12
+    for _ in range(2):
+        pool.run(10)
+        await file.update(core)
+    assert SavesFile(tmp_path).listed_until == known(core)[eager].save.saved.at
+
+
 async def test_a_torn_line_costs_only_what_it_said(saving, tmp_path):
     pool, core, eager, _ = saving
     file, path = SavesFile(tmp_path), tmp_path / "saves.json"

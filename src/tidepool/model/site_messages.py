@@ -242,7 +242,7 @@ class SiteHello(Message, frozen=True):
     inside: Address | None = None  # see `Member`
     is_forwarded: bool = False  # its address is a NAT's
     lacks_list: bool | None = None  # `saves` is from a missing or damaged file. 0.5.0 never says.
-    listed_until: float = 0.0  # the latest `Saved.at` that it has ever listed, so `saves` is no older
+    listed_until: float = 0.0  # `Saved.at` of the last save that it saw made, so `saves` is no older
 
 
 class FromCampus(Message, frozen=True):

@@ -55,7 +55,14 @@ class SavesFile:
     async def update(self, core: ControllerCore) -> None:
         before, self._records = self._records, core.records()
         changed = core.known_saves(each for job, each in self._records.items() if before.get(job) is not each)
-        self.listed_until = max([self.listed_until, *(each.save.saved.at for each in changed)])
+        # Only new saves move it, but either way, as a broker's clock may have been ahead.
+        new = (
+            each.save.saved.at
+            for each in changed
+            if not self.listed_until
+            or (each.job in before and before[each.job].checkpoint != each.save.saved.checkpoint)
+        )
+        self.listed_until = max(new, default=self.listed_until)
         fresh = {each.job: Raw(msgspec.json.encode(each)) for each in changed}
         fresh = {job: each for job, each in fresh.items() if self._encoded.get(job) != each}
         gone = [job for job in self._encoded if not (job in self._records and self._records[job].saved)]
@@ -105,7 +112,7 @@ class SavesFile:
                 log.warning("%s is damaged, and will be written afresh.", self._path)
                 self.was_whole = False
                 continue
-            self.listed_until = max(self.listed_until, line.until)
+            self.listed_until = line.until
             saves.update((each.job, each) for each in line.latest)
             for job in line.gone:
                 saves.pop(job, None)

@@ -16,7 +16,7 @@ import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import UNEXPECTED, Code, TidepoolError
 from tidepool.model.host_messages import Beat, FromHost, Hello, ToHost, TurnAway
 from tidepool.model.ids import Address
 from tidepool.model.site_messages import (
@@ -43,6 +43,7 @@ from tidepool.relay.process import RelayProcess
 from tidepool.site.controller import ControllerCore, Grant, MustStop, Probe, ToConnection
 from tidepool.site.gathering import Gathering
 from tidepool.site.saves_file import SavesFile
+from tidepool.site.services.health import doubled
 from tidepool.site.stamp_file import StampFile
 
 HELLO_SECONDS = 10.0
@@ -57,11 +58,27 @@ SUGGESTED_BROKERS = 8
 REPORTS_A_TURN = 100  # of the loop, so that a wave of work delays no beat
 TURN_SECONDS = 0.1  # for a campus's decisions, likewise (journal/leader-at-scale.md)
 REPORTS_AHEAD = 64  # that one host may have waiting
+REST_SECONDS = (0.2, 60.0)  # after an unexpected error: least and most
 
 log = logging.getLogger(__name__)
 
 
 async def run(folder: Folder) -> None:
+    """An error in what jobs share may leave the core half changed. It is all soft state, so it is rebuilt."""
+    errors = 0
+    while True:
+        serving, began = asyncio.Event(), time.monotonic()
+        try:
+            await _serve(folder, serving)
+        except Exception:
+            if not serving.is_set():
+                raise
+            log.exception("%s, so this controller begins afresh", UNEXPECTED)
+        errors = errors + 1 if time.monotonic() < began + REST_SECONDS[1] else 1
+        await asyncio.sleep(doubled(REST_SECONDS[0], errors, REST_SECONDS[1]))
+
+
+async def _serve(folder: Folder, serving: asyncio.Event) -> None:
     tls = NodeTls(folder)
     session = client_session(tls.client, folder.source_ip)
     async with session, asyncio.TaskGroup() as tasks:
@@ -73,6 +90,7 @@ async def run(folder: Folder) -> None:
         async with serve(app, folder.listen, tls.server, controller.relay.handover):
             tasks.create_task(controller.relay.keep_running())
             tasks.create_task(controller.keep_placed(folder))
+            serving.set()
             await controller.act()
 
 

@@ -211,6 +211,7 @@ class BrokerCore:
             self._do("assigning campuses", self._assignments.review)
             self._do("reviewing the queue", self._dispatcher.tick)
             self._do("expiring uploads", self.storage.expire_pins)
+            self._do("ageing lost jobs", self.storage.count_lost_hours)
             self._do("expiring checkpoints", self.exports.expire)
             self._do("counting usage", self.meter.tick)
             self._do("purging removed jobs", self._jobs.purge)

@@ -368,6 +368,9 @@ class SkippedNumbers:
         """As `add`, if a broker was given up. Its numbers may have jumped too, into any later skip."""
         return self.add(counter, after, last) if self._ranges[counter] else {}
 
+    def last(self, counter: str) -> int:
+        return max((each[-1] for each in self._ranges[counter]), default=0)
+
     def has(self, counter: str, number: int) -> bool:
         is_in_range = any(number in each for each in self._ranges[counter])
         return is_in_range and f"{counter}/{number}" not in self._merged

@@ -27,7 +27,7 @@ from tidepool.model.units import format_size
 UPLOAD_COUNTER = "upload"
 HOUR_COUNTER = "hour"
 LOST_JOBS = "lost-job"  # among the skipped numbers, the ids that a restore or a recovery passed over
-KEEP_LOST_SECONDS = 24 * 3600.0  # of one leader's term, in case the wrong backup was restored
+KEEP_LOST_HOURS = 24  # of one term, or with jobs running, in case the wrong backup was restored
 SERIES_COUNTER = "series"  # of receipts. It changes when a disk is lost that may have been alone with files.
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
@@ -50,7 +50,8 @@ class Storage:
         self._accounts = accounts
         self._directory = directory
         self._clock = clock
-        self._keeps_lost_until = clock.now + KEEP_LOST_SECONDS
+        self._hour_ends = clock.now + 3600
+        self._keeps_lost_until = clock.now + KEEP_LOST_HOURS * 3600
         self._pin_seconds = pin_seconds
         self._inputs: dict[tuple[UserName, Digest], Inputs] = {}
         self._input_bytes: Counter[UserName] = Counter()
@@ -100,9 +101,26 @@ class Storage:
 
     def may_return(self, job: JobId) -> bool:
         """Whether its copies are kept for a ledger that may have issued its id."""
-        number, is_early = int(submission_of(job)), self._clock.now < self._keeps_lost_until
+        number, hours = int(submission_of(job)), self._outbox.last_issued(self._lost_hours)
+        is_early = self._clock.now < self._keeps_lost_until and hours < KEEP_LOST_HOURS
         was_given_up = self._skipped.has(SUBMISSION_COUNTER, number)
         return was_given_up or (is_early and self._skipped.has(LOST_JOBS, number))
+
+    def count_lost_hours(self) -> None:
+        """An idle ledger stays unchanged, so that it can still give way to a newer one."""
+        if self._clock.now < self._hour_ends:
+            return
+        self._hour_ends = self._clock.now + 3600
+        if self._skipped.last(LOST_JOBS) and self._outbox.last_issued(self._lost_hours) < KEEP_LOST_HOURS:
+            records = (self.record(job) for jobs in self._jobs.on_campus.values() for job in jobs)
+            if any(each and each.runner for each in records):
+                self._outbox.boundary()
+                self._outbox.issue(self._lost_hours)
+
+    @property
+    def _lost_hours(self) -> str:
+        """The counter of those since the latest loss."""
+        return f"lost-hours/{self._skipped.last(LOST_JOBS)}"
 
     def _is_own(self, counter: str, number: int) -> bool:
         """Files under a number that it skipped belong to a ledger which may yet come back."""
