@@ -6,7 +6,7 @@ State: open.
 
 **What has helped.** [A runner frees a draft](../drafts-on-the-peer.md) once its peer has it, and a snapshot waits for the memory of one that is being sent. So a host needs room for its largest delta, and no longer for the sum.
 
-**What would end it.** None of these was built.
+**What would end it.**
 
 | Option | Price |
 |---|---|
@@ -17,6 +17,17 @@ State: open.
 
 We looked again at the first, which is the only one that ends it. The job would stand still until a holder had the pages, which is for as long as the link's queue lasts, or the servers are away (against rule 11).
 So it needs a deadline. At the deadline the pages go to the disk after all, or the snapshot is given up, and behind a long queue the job is then never saved.
-The fix is to book the link before the pause. That changes the order of a save in the controller, and was not built.
+
+## Attempt: sending in the pause
+
+The plan was to book the link before the pause. [An experiment](../../experiments/sending_in_the_pause.py) took its best case: it froze a real job of 500 MiB, and sent its pages over an idle link, with no hashing and no controller. One run each:
+
+| Pages go | Pause |
+|---|--:|
+| To a file, with memory for the page cache | 0.5 s |
+| To a peer at 1 Gbit/s | 4.5 s |
+| At 100 Mbit/s | 43 s |
+
+Hosts that really lacked memory [paused for 0.5 to 17 s](../real-full-hosts.md). So the job would stand for as long as its link takes, and a pause [can change a job's answer](2931-pause-uses-up-a-timeout.md), while the file costs only wear. It was left out.
 
 **Test.** `test_memory_keeps_off_the_disk_of_a_runner_that_has_none_to_spare` in `tests/acceptance/test_memory_in_snapshots.py`.

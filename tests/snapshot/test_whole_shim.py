@@ -1,6 +1,7 @@
 """What the shim changes on the way out it undoes on the way in, so that no program can tell."""
 
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -213,26 +214,70 @@ async def test_valgrind_starts_after_a_restore(moved):
 SAMPLED = """
 #include <execinfo.h>
 #include <signal.h>
+#include <stdlib.h>
 #include <sys/stat.h>
-#include <unistd.h>
+#include <time.h>
 volatile int count, cut;
 void *frames[64];
 void sample(int unused) { count++, cut |= backtrace(frames, 64) < 5; }
+int main(int unused, char **words) {
+    struct stat status;
+    struct sigevent event = {.sigev_signo = atoi(words[1])};
+    timer_t timer;
+    backtrace(frames, 64), signal(event.sigev_signo, sample), timer_create(CLOCK_MONOTONIC, &event, &timer);
+    timer_settime(timer, 0, &(struct itimerspec){{0, 500000}, {0, 500000}}, 0);
+    while (count < 2000) stat(".", &status);
+    return cut || signal(event.sigev_signo, SIG_IGN) != sample;
+}
+"""
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="6201: no unwinder knows the shim")
+
+
+@pytest.mark.parametrize("number", [signal.SIGPROF, pytest.param(signal.SIGALRM, marks=UNKNOWN)])
+async def test_a_handlers_backtrace_is_whole(moved, tmp_path, number):
+    inputs = built(tmp_path, "gcc", SAMPLED)
+    assert await moved(f"move(); print(os.system('./p {number:d}'))", inputs=inputs) == "0\n"
+
+
+async def test_a_limit_on_addresses_leaves_as_much_room_after_a_restore(start):
+    script = """move() { touch waiting; while [ -e waiting ]; do sleep 0.01; done; }
+        look() { ls -d . && ulimit -Sv && ulimit -Hv; }
+        (ulimit -v 9000; ulimit -Sv 8000; move; look; seq 30000 | xargs touch; move; look)
+        (ulimit -v 8000; look; move; look); look"""
+    job = await start(["sh", "-c", script])
+    while await job.at_move():
+        await job.restore(await job.save())
+        job.go_on()
+    limits = ". 8000 9000 " * 2 + ". 8000 8000 " * 2 + ". unlimited unlimited"
+    assert (await job.finish()).stdout.split() == limits.split()
+
+
+JUMPING = """
+#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+jmp_buf start;
+volatile int count, blocked, is_ready;
+void jump(int unused) { if (is_ready) is_ready = 0, _longjmp(start, 1); }
+void ring(int unused) {}
 int main(void) {
     struct stat status;
-    for (backtrace(frames, 64), signal(SIGALRM, sample), ualarm(500, 500); count < 500;) stat(".", &status);
-    return cut;
+    struct sigaction alarm = {.sa_handler = ring, .sa_flags = SA_RESTART};
+    timer_t timer;
+    sigfillset(&alarm.sa_mask), sigaction(SIGALRM, &alarm, 0), ualarm(170, 170);
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = jump, .sa_flags = SA_RESTART | SA_NODEFER}, 0);
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGUSR1}, &timer);
+    timer_settime(timer, 0, &(struct itimerspec){{0, 313000}, {0, 313000}}, 0);
+    _setjmp(start);
+    sigprocmask(SIG_BLOCK, 0, &alarm.sa_mask), blocked += sigismember(&alarm.sa_mask, SIGALRM);
+    for (is_ready = ++count < 5000; count < 5000;) stat(".", &status);
+    printf("%d\\n", blocked);
 }
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6201: no unwinder knows the shim")
-async def test_a_handlers_backtrace_is_whole(moved, tmp_path):
-    assert await moved("move(); print(os.system('./p'))", inputs=built(tmp_path, "gcc", SAMPLED)) == "0\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6201: each process maps the table")
-async def test_a_program_needs_no_more_addresses_after_a_restore(moved):
-    size = "os.system('grep VmSize /proc/self/status')"
-    sizes = (await moved(f"os.system('seq 5000 | xargs touch'); {size}; move(); {size}")).split()
-    assert int(sizes[4]) < int(sizes[1]) + 500
+async def test_a_handler_that_jumps_out_of_the_shim_leaves_no_alarm_blocked(moved, tmp_path):
+    assert await moved("move(); os.system('./p')", inputs=built(tmp_path, "gcc", JUMPING)) == "0\n"

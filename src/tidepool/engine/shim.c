@@ -13,6 +13,7 @@
 #include "shim/proc.c"
 #include "shim/signals.c"
 #include "shim/filters.c"
+#include "shim/limits.c"
 #include "shim/sites.c"
 #include "shim/raw_clock.c"
 #include "shim/entry.c"

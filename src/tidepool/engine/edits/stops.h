@@ -2,22 +2,29 @@
 #include <sys/user.h>
 
 #define SHIM		0x552000000000L /* see shim/shim.h */
+#define LOW_SHIM	0x4000000000L
+#define FIRST_WAY_IN	16
 #define SHIM_SIZE	0xf000
 #define BLOCKED_IF_PARKED (1UL << 31) /* see calls.h */
 #define MOST_STOP_LOOKS 20000 /* a millisecond apart */
+
+static unsigned long shim_of(int pid)
+{
+	return (u8)ptrace(PTRACE_PEEKTEXT, pid, SHIM + FIRST_WAY_IN, 0) == 0xe9 ? SHIM : LOW_SHIM;
+}
 
 /* By one of the shim's instructions. A SIGSTOP of its own that comes meanwhile is sent again. */
 static void call_in(int pid, long number, long a, long b, long c, long d)
 {
 	struct user_regs_struct own, regs;
-	unsigned long mask, all = -1;
+	unsigned long mask, all = -1, shim = shim_of(pid);
 	bool is_to_stop = false;
 	int status;
 
 	if (ptrace(PTRACE_GETREGS, pid, 0, &own) || ptrace(PTRACE_GETSIGMASK, pid, sizeof(mask), &mask))
 		return;
-	for (regs = own, regs.rip = SHIM; (u16)ptrace(PTRACE_PEEKTEXT, pid, regs.rip, 0) != 0x050f; regs.rip++)
-		if (regs.rip == SHIM + SHIM_SIZE)
+	for (regs = own, regs.rip = shim; (u16)ptrace(PTRACE_PEEKTEXT, pid, regs.rip, 0) != 0x050f; regs.rip++)
+		if (regs.rip == shim + SHIM_SIZE)
 			return;
 	regs.orig_rax = -1, regs.rax = number, regs.rdi = a, regs.rsi = b, regs.rdx = c, regs.r10 = d, regs.r8 = 0;
 	ptrace(PTRACE_SETSIGMASK, pid, sizeof(all), &all);
@@ -75,13 +82,13 @@ static bool let_stop(struct pstree_item *child)
 
 static void take_sigchld(int pid)
 {
-	long words[] = { 1 << (SIGCHLD - 1), 0, 0 }, kept[3];
+	long words[] = { 1 << (SIGCHLD - 1), 0, 0 }, kept[3], room = shim_of(pid) + SHIM_SIZE - sizeof(words);
 
 	for (int i = 0; i < 3; i++)
-		kept[i] = ptrace(PTRACE_PEEKDATA, pid, SHIM + 8 * i, 0), ptrace(PTRACE_POKEDATA, pid, SHIM + 8 * i, words[i]);
-	call_in(pid, SYS_rt_sigtimedwait, SHIM, 0, SHIM + 8, 8);
+		kept[i] = ptrace(PTRACE_PEEKDATA, pid, room + 8 * i, 0), ptrace(PTRACE_POKEDATA, pid, room + 8 * i, words[i]);
+	call_in(pid, SYS_rt_sigtimedwait, room, 0, room + 8, 8);
 	for (int i = 0; i < 3; i++)
-		ptrace(PTRACE_POKEDATA, pid, SHIM + 8 * i, kept[i]);
+		ptrace(PTRACE_POKEDATA, pid, room + 8 * i, kept[i]);
 }
 
 static void take_back_stops(struct pstree_item *parent)

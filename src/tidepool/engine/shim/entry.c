@@ -10,10 +10,10 @@ __asm__(".text\n"
         ".macro let_in\n"
         "movabs $" TEXT(HAS_PUT_OFF) ", %rdx\n cmpl $0, (%rdx)\n je 2f\n mov $" TEXT(__NR_gettid) ", %eax\n syscall\n"
         "mov %eax, %ecx\n and $127, %ecx\n cmp %eax, 4(%rdx,%rcx,4)\n jne 2f\n"
-        "mov $" TEXT(__NR_rt_sigprocmask) ", %eax\n mov $1, %edi\n lea cancelling(%rip), %rsi\n xor %edx, %edx\n"
+        "mov $" TEXT(__NR_rt_sigprocmask) ", %eax\n mov $1, %edi\n lea unwinding(%rip), %rsi\n xor %edx, %edx\n"
         "mov $8, %r10d\n syscall\n 2:\n"
         ".endm\n"
-        "cancelling: .quad 3 << 31\n"
+        "unwinding: .quad " TEXT(UNWINDING) "\n"
         "way_in from_site, on_site\n .hidden from_site\n"
         "way_in from_trap, on_trap\n"
         /* From a lead, with its return address and what it has pushed. */
@@ -51,6 +51,7 @@ static int is_ours(const struct call *call) {
     case __NR_timer_settime: return call->b & TIMER_ABSTIME;
     case __NR_clock_nanosleep: return call->b & TIMER_ABSTIME && ((int)call->a < 0 || is_cpu_clock(call->a));
     case __NR_seccomp: return (int)call->a == SECCOMP_SET_MODE_FILTER;
+    case __NR_getrlimit: case __NR_setrlimit: case __NR_prlimit64: return limits_addresses(call);
     case __NR_prctl: return (int)call->a == PR_SET_SECCOMP;
     }
     return 0;
@@ -69,6 +70,7 @@ static __attribute__((noinline)) long make(struct call *call) {
     case __NR_pread64: return correct_if_stat_file((int)call->a) ?: as_asked(call);
     case __NR_timer_settime: return set_timer(call);
     case __NR_clock_nanosleep: return sleep_until(call);
+    case __NR_getrlimit: case __NR_setrlimit: case __NR_prlimit64: return limit_call(call);
     case __NR_seccomp: case __NR_prctl: return add_filter(call);
     }
     return clock_call(call);

@@ -7,6 +7,9 @@
 #include <linux/poll.h>
 
 #define SIGURG 23
+#define SIGPROF 27
+#define UNWINDING 0x184000000 /* that, and the two by which glibc and musl cancel a thread */
+#define SA_RESETHAND 0x80000000
 #define SA_ONSTACK 0x08000000
 #define SA_RESTART 0x10000000
 #define MSG_DONTWAIT 0x40
@@ -71,8 +74,8 @@ static int waits(const struct sigcontext *at) {
     return 0;
 }
 
-/* By which glibc and musl cancel a thread. Their handlers go by its address, and unwind its stack. */
-static int cancels(long signal) { return signal == 32 || signal == 33; }
+/* Its handlers go by the thread's address, and unwind its stack. */
+static int unwinds(long signal) { return signal > 0 && signal <= SIGNALS && UNWINDING >> (signal - 1) & 1; }
 
 static void put_back(struct sigcontext *at, const struct frame *frame) {
     const struct call *call = &frame->call;
@@ -112,15 +115,18 @@ static int put_off(long signal, struct sigcontext *at) {
     int *slot = &STATE->put_off[thread % COUNT(STATE->put_off)];
     __sync_val_compare_and_swap(slot, thread, 0);
     if (STATE->has_small_stacks || !is_in_shim((uint8_t *)at->rip) || __sync_val_compare_and_swap(slot, 0, thread)) return 0;
-    if (SYS(rt_tgsigqueueinfo, SYS(getpid, 0), thread, signal, details)) return *slot = 0;
+    if (SYS(rt_tgsigqueueinfo, SYS(getpid, 0), thread, signal, details) && SYS(tkill, thread, signal)) return *slot = 0;
     *mask |= 1UL << (signal - 1);
     return STATE->has_put_off = 1;
 }
 
 long before_handler(long index, struct sigcontext *at) {
     const long signal = index - HANDLERS + 1;
+    const unsigned long place = at->rip;
     step_out(at);
-    if (cancels(signal)) {
+    if (at->rip != place && STATE->has_put_off && STATE->put_off[SYS(gettid, 0) % COUNT(STATE->put_off)] == SYS(gettid, 0))
+        *(uint64_t *)(at + 1) &= ~UNWINDING; /* as its way out would have */
+    if (unwinds(signal)) {
         at->rip = (long)site_of_stub((uint8_t *)at->rip);
         return put_off(signal, at) ? (long)do_nothing : STATE->handlers[index];
     }
@@ -133,7 +139,7 @@ long before_handler(long index, struct sigcontext *at) {
  * has one more. */
 static int wrap(int signal, struct action *action) {
     if (signal == SIGURG && action->handler > 1 && action->flags & SA_ONSTACK) STATE->has_small_stacks = 1;
-    if (action->handler <= 1 || (action->flags & SA_RESTART && !cancels(signal)) || signal < 1 || signal > SIGNALS) return 0;
+    if (action->handler <= 1 || (action->flags & SA_RESTART && (!unwinds(signal) || action->flags & SA_RESETHAND)) || signal < 1 || signal > SIGNALS) return 0;
     if (action->handler - (long)thunks < (HANDLERS + SIGNALS) * THUNK) return 0;
     long i = action->flags & SA_RESTART ? HANDLERS : 0;
     for (unsigned long found; i < HANDLERS; i++)
@@ -154,7 +160,7 @@ long sigaction_call(const struct call *call) {
     long error = SYS(rt_sigaction, call->a, call->b ? &wanted : NULL, old, call->d);
     unsigned long i = error || !old ? -1 : (old->handler - (long)thunks) / THUNK;
     if (i < HANDLERS + SIGNALS) old->handler = i < HANDLERS ? STATE->handlers[i] : its_own;
-    if (i < HANDLERS + SIGNALS && !cancels(i - HANDLERS + 1)) old->flags &= ~SA_RESTART;
+    if (i < HANDLERS + SIGNALS && !unwinds(i - HANDLERS + 1)) old->flags &= ~SA_RESTART;
     return error;
 }
 

@@ -91,6 +91,7 @@ class Identity(Part):
         self._record = {
             "restores": self._restores,
             "table_size": self._size,
+            "allowance": self._allowance(),
             "ticks": self.shim.ticks(),
             "raw_lead": None if self.raw_shift is None else _raw_lead() + self.raw_shift,
             "tasks": tasks.measure(self.shim, [each.pid for each in job.everyone]),
@@ -118,6 +119,8 @@ class Identity(Part):
         if self._size > _LARGEST_TABLE or self._size & (self._size - 1) or self._restores < 1:
             raise Decline("its table of identities is malformed")
         self._map_empty_table()
+        with open(f"{image}/more-addresses", "wb") as file:
+            file.write((self._allowance() - int(record.get("allowance", 0))).to_bytes(8, "little"))
 
     def restore(self, job: Job, record: "Any") -> None:
         """It comes last, since the other parts change files."""
@@ -151,6 +154,10 @@ class Identity(Part):
             raise lasting(f"{takers[places[0]]} has reserved the addresses around {places[0]:#x}")
         if free[0] == LOW_CODE:
             write(f"{job.image}/{LOW_SHIM}", "")
+
+    def _allowance(self) -> int:
+        """By which each limit on addresses is raised. See engine/shim/limits.c."""
+        return CODE_SIZE + self._size + PAGE if self._restores else 0
 
     def _finish_walk(self) -> None:
         walked, self._walked = self._walked, None

@@ -71,6 +71,7 @@ def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
     is_far = step(LOAD, ARGUMENTS + 12) + step(IF_ANY_BIT, -(_FAR >> 32) % 2**32, 5)
     is_absolute = _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW
     is_raw_clock = step(IF_EQUAL, time.CLOCK_MONOTONIC_RAW, 4) * shifts_raw_clock
+    limits_addresses = step(IF_EQUAL, 9, 1) + ALLOW
     exceptions = {
         **(
             {158: _argument(0) + step(IF_EQUAL, _SET_FS, 1) + ALLOW} if shifts_raw_clock else {}
@@ -82,6 +83,8 @@ def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
         223: _passes_unless_it_has(1, _ABSOLUTE),  # timer_settime
         317: _argument(0) + step(IF_EQUAL, 1, 1) + ALLOW,  # seccomp, if it adds a filter
         157: _argument(0) + step(IF_EQUAL, 22, 1) + ALLOW,  # prctl, likewise
+        **dict.fromkeys((97, 160), _argument(0) + limits_addresses),  # getrlimit, setrlimit
+        302: _argument(1) + limits_addresses,  # prlimit
         9: _passes_unless_it_has(2, _EXECUTABLE) + _passes_unless_it_has(3, _OF_THE_LOADER),  # mmap
         61: _passes_if(3, 0),  # wait4, if it asks for the usage
         247: _passes_if(4, 0),  # waitid
