@@ -8,7 +8,8 @@ State: fixed.
 
 **Fix.** Controllers and holders keep the record's limits with the save, and the ledger raises its own to them. That covers memory, disk and cores too. Like the running time, they are not signed, and they can only rise.
 
-**Limits.** A release with no save since the backup is lost, as other changes are. So is one that only nodes of earlier releases kept.
+A release that no save had followed was still lost at first, though the controller's list and a salvaged ledger both had it. Both now give it back (`test_limits_that_were_raised_after_the_last_save_come_back`).
+With neither, it is gone like any other change since the backup.
 
 **Cost.** About 60 bytes for each job in a controller's greeting, and in the notes of controllers and holders. Earlier releases ignore the fields.
 

@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** Up to 5 KB in a withdrawal.
 
-**Left.** Beyond 300 ranges the whole array is cancelled, and `logs` warns.
+Beyond 300 ranges the whole array was still cancelled ([7505](7505-restore-cancels-a-large-arrays-successes.md)).

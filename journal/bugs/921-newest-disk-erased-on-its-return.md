@@ -54,9 +54,9 @@ If the generation that gave way had changed anything while in doubt, its stamps 
 Its results then stand for its readers. That costs a look at each unfinished job in a merge. The tests are in `tests/broker_core/test_core_two_histories.py`.
 
 **Two histories of one job** (`core/twins.py`). If both sides committed different output, either choice takes back some that may have been read. So the other side's record comes back as a twin: a new job that is over, and whose status names the first.
-So does a failure there, and a success of a job that was cancelled here. Output that is known to be the start of the pool's makes no twin.
+So does a success of a job that was cancelled here. Output that is known to be the start of the pool's makes no twin.
 
 Copying the files to the twin's namespace was rejected, as no broker leads during a merge. They stay in the first job's, which is kept whole until every twin is removed.
 Reading showed that the returning broker also trimmed those files, if the job had ended in the pool. It now trims no job that a set-aside ledger knows, and sends them again to brokers that did.
-A twin has no checkpoint, since the job itself goes on from the pool's. It costs its output's share of the quota, and a merge compares every job that both ledgers know.
-The tests are the last two of `tests/broker_core/test_core_two_histories.py`, and the last of `tests/server/test_merged_ledgers.py` and of `tests/vault/test_vault_ledger_files.py`.
+A twin has its checkpoint only if that had reached the vault. It costs its output's share of the quota, and a merge compares every job that both ledgers know.
+The tests are in `tests/broker_core/test_core_two_histories.py`, and the last of `tests/server/test_merged_ledgers.py` and of `tests/vault/test_vault_ledger_files.py`.

@@ -4,15 +4,18 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import Pool
+from tests.broker_core.harness import SIGNER, Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
 from tidepool.broker.backup.old_ledgers import learn_from
 from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.core import cancellations
 from tidepool.broker.core.schema import SkippedNumbers, Snapshot
 from tidepool.broker.core.storage import LOST_JOBS
+from tidepool.broker.core.trust import review_of
 from tidepool.model import site_messages as site
 from tidepool.model.reasons import Reason
+from tidepool.model.views import ReleaseRequest
 
 
 def restore(pool, backup, *listed, lacks_list=False, **more):
@@ -177,3 +180,52 @@ def test_lost_jobs_copies_are_kept_for_a_day_however_often_the_leader_changes():
         assert pool.core.storage.may_return("50")
         pool.wait(3600)
     assert not pool.core.storage.may_return("50")
+
+
+@pytest.mark.parametrize("is_salvaged", [False, True])
+def test_limits_that_were_raised_after_the_last_save_come_back(is_salvaged):
+    pool = Pool()
+    save(pool, job := pool.running(time_limit=60.0))
+    backup = list(pool.ledger.items())
+    pool.core.control.hold("ada", job)
+    pool.core.control.release("ada", job, ReleaseRequest(time_limit=3600.0))
+    pool.flush()
+    later, record = Snapshot(pool.ledger.items()), pool.record(job)
+    if is_salvaged:
+        pool.ledger = dict(_recovered(backup, [], 0))
+        pool.restart()
+        learn_from(later, pool.core)
+    else:
+        restore(pool, backup, site.KnownSave(job, record.committed(record.saved), record.holders))
+    assert pool.record(job).time_limit == 3600
+
+
+def test_a_list_ends_no_job_that_was_saved_after_it():
+    pool = Pool()
+    job = pool.running()
+    pool.wait(10)
+    first = save(pool, job)
+    restore(pool, list(pool.ledger.items()), was_away=True, listed_until=first.saved.at - 1)
+    assert not pool.record(job).has_lost_end
+
+
+def test_a_list_that_another_restore_has_emptied_ends_no_job():
+    pool = Pool()
+    save(pool, job := pool.running())
+    restored = _recovered(list(pool.ledger.items()), [], 0)
+    others = SIGNER.stamp(Snapshot(restored).floors().sequence + 1, "another")
+    pool.ledger = dict(_recovered(restored, [], 0)) | review_of(restored, is_logged=True, is_after_halt=True)
+    pool.restart()
+    for campus in ("north", "south"):
+        pool.core.sites.connect(f"{campus}-site", replace(hello_of(campus, others, []), lacks_list=False))
+    assert not (pool.core.trust.explain() or pool.record(job).has_lost_end)
+
+
+def test_a_cancellation_spares_any_number_of_successes(monkeypatch):
+    monkeypatch.setattr(cancellations, "RANGES_IN_A_NAME", 2)
+    pool, spared = Pool(), range(1, 11, 2)
+    array = pool.submit(array=12)
+    assert pool.open("north", 3)
+    for name in cancellations.names_of("ada", array, [], 7, spared=spared):
+        pool.core.control.cancel_again(name)
+    assert [n for n in range(12) if pool.record(f"{array}.{n}").state != "cancelled"] == list(spared)

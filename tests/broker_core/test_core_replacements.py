@@ -51,8 +51,7 @@ def test_only_a_host_of_the_tokens_lab_that_is_out_of_touch_is_replaced(pool):
 
 
 def test_a_machine_that_is_only_switched_off_keeps_its_name_from_another(pool):
-    report(pool, HostState.AWAY)
-    join(pool, "first", OWN)
+    pool.core.members.replace_host(pool.core.members.get(NAME), "first", 1, OWN, "north-a")
     report(pool, HostState.AWAY)
     for other in (replace(OWN, board="other"), replace(OWN, cards=("other",))):
         refused(Code.CONFLICT, join, pool, "second", other)
@@ -93,3 +92,8 @@ def test_a_ledger_that_lost_a_replacement_learns_it_from_the_certificate(pool):
     assert (renew(7).enrolment, renew(0).enrolment) == (7, 7)
     pool.core.members.revoke(NAME)
     refused(Code.FORBIDDEN, renew, 8)
+
+
+def test_an_unattended_join_takes_no_name_whose_machine_is_unknown(pool):
+    report(pool, HostState.AWAY)
+    assert "may be another machine" in refused(Code.CONFLICT, join, pool, "clone", OWN)

@@ -6,7 +6,7 @@ from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_lost_writes import commit_other_output, give_up, start
 from tests.broker_core.test_core_open_faults import roll_back_every_node
 from tests.broker_core.test_core_trust import restart_a_running_pool
-from tests.server.test_merged_ledgers import merge
+from tests.server.test_merged_ledgers import NEW, merge, upload
 from tidepool.broker.core import merging, recover
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
@@ -147,3 +147,23 @@ def test_a_ledger_that_is_only_behind_with_a_job_makes_no_twin(ends):
     assert not pool.save(job) and not (ends and pool.end(job))
     merge(pool, behind)
     assert ids(pool) == [job]
+
+
+@pytest.mark.parametrize("fate", ["failed", "cancelled", "cancelled here too"])
+def test_a_merge_brings_back_a_stopped_job_with_its_checkpoint(fate):
+    pool = Pool()
+    job = pool.running()
+    assert not pool.save(job)
+    old = pool.ledger.copy()
+    pool.end(job, code=1) if fate == "failed" else pool.core.control.cancel("ada", job)
+    pool.core.exports.take_salvaged(*pool.core._jobs.find(job), upload(pool, NEW), 0)
+    theirs, lost = pool.record(job), give_up(pool, old)
+    if fate == "cancelled here too":
+        pool.core.control.cancel("ada", job)
+    merge(pool, lost)
+    assert (pool.record(job).state, pool.record(job).output, ids(pool)) == (
+        theirs.state,
+        theirs.output,
+        [job],
+    )
+    assert pool.core.exports.files("ada", job, NEW.digest) and pool.core.storage.has_inputs("ada", NEW)

@@ -104,6 +104,7 @@ def host_join(
     """
     from tidepool.cli import unattended_join
     from tidepool.client.deployment import join_pool
+    from tidepool.node.hardware import this_machine
 
     if lent["always"] and lent["hours"]:
         raise click.UsageError("Give only one of --always and --hours.")
@@ -116,7 +117,8 @@ def host_join(
                 unattended_join.begin(directory)
             unattended_join.finish(directory)
         return
-    join = unattended_join.join if unattended else partial(join_pool, replace=replace)
+    hardware = None if replace else this_machine()  # with none, the pool takes the person's word
+    join = unattended_join.join if unattended else partial(join_pool, replace=replace, hardware=hardware)
     try:
         settings = host_settings(directory, **lent)
     except BadValue as error:

@@ -281,4 +281,4 @@ class Member(Struct, frozen=True):
     revoked: bool = False
     inside: Address | None = None  # where its own campus reaches it, if that differs
     enrolment: int = 0  # rises whenever a host's name passes to a new key
-    hardware: Hardware | None = None  # of a host that joined unattended
+    hardware: Hardware | None = None  # of a host, as it was when it joined

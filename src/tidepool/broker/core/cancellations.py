@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import Checkpoint, JobRecord, Outcome, Output, Saved
+from tidepool.model.limits import MAX_ARRAY
 
 OUTPUTS_IN_A_NAME = 16  # up to 6 KB, in each of thousands of withdrawals
 RANGES_IN_A_NAME = 300
@@ -38,6 +39,7 @@ class Account(Struct, frozen=True, array_like=True):
     saves: dict[JobId, LastSave] = {}
     by_admin: bool = False
     spared: tuple[tuple[int, int], ...] = ()  # ranges of an array's tasks that had ended by themselves
+    window: tuple[int, int] | None = None  # the tasks that `spared` speaks for, if it takes several names
 
 
 def names_of(
@@ -54,9 +56,22 @@ def names_of(
         outputs = {each.id: each.output for each in records[start:end]}
         saves = {each.id: _last_save(each, each.saved) for each in records[start:end] if each.saved}
         account = Account(outputs, count - start, end >= len(records), saves, by_admin)
-        if account.is_last and len(ranges := _as_ranges(spared)) <= RANGES_IN_A_NAME:
-            account = replace(account, spared=ranges)
-        yield f"{user}/{job} {msgspec.json.encode(account).decode()}"
+        for part in _sparing(account, _as_ranges(spared)) if account.is_last else [account]:
+            yield f"{user}/{job} {msgspec.json.encode(part).decode()}"
+
+
+def _sparing(last: Account, ranges: tuple[tuple[int, int], ...]) -> Iterator[Account]:
+    if len(ranges) <= RANGES_IN_A_NAME:
+        yield replace(last, spared=ranges)
+        return
+    yield replace(last, is_last=False)
+    first = 0
+    for start in range(0, len(ranges), RANGES_IN_A_NAME):
+        spared = ranges[start : start + RANGES_IN_A_NAME]
+        is_last = spared[-1] == ranges[-1]
+        end = MAX_ARRAY if is_last else spared[-1][1]
+        yield Account(is_last=is_last, by_admin=last.by_admin, spared=spared, window=(first, end))
+        first = end
 
 
 def _as_ranges(tasks: Iterable[int]) -> tuple[tuple[int, int], ...]:

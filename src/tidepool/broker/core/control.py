@@ -26,6 +26,7 @@ from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.limits import MAX_ARRAY
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import VM
 from tidepool.model.views import Affected, ReleaseRequest, Saving
@@ -141,23 +142,25 @@ class Control:
             self._outbox.boundary()
             self._jobs.amend(family, replace(family.submission, may_lack_ends=True))
         if spared:
-            self._cancel_all_but(family, spared, Sweep(JobState.CANCELLED, by_admin=account.by_admin))
+            self._cancel_all_but(family, spared, account)
         elif account.is_last:
             self.cancel(user, job, account.by_admin)
 
-    def _cancel_all_but(self, family: Family, spared: set[int], sweep: Sweep) -> None:
+    def _cancel_all_but(self, family: Family, spared: set[int], account: cancellations.Account) -> None:
+        sweep = Sweep(JobState.CANCELLED, by_admin=account.by_admin)
+        window = range(*account.window) if account.window else range(MAX_ARRAY)
         for task in sorted(spared.difference(family.records)):
             if old := self._jobs.record(family, task):  # which parts it from the rest
                 self._outbox.boundary()
                 self._jobs.put(family, old, replace(old, version=old.version + 1))
-        if family.rest_count and family.submission.rest is not sweep.state:
+        if account.is_last and family.rest_count and family.submission.rest is not sweep.state:
             self._outbox.boundary()
             hold = sweep if sweep.by_admin else None
             self._jobs.amend(
                 family, replace(family.submission, rest=sweep.state, held_for=None, rest_hold=hold)
             )
         for record in _records(family, None):
-            if task_of(record.id) not in spared:
+            if task_of(record.id) in window and task_of(record.id) not in spared:
                 self._change(family, record, sweep)
 
     def sweep_all(self, sweep: Sweep) -> None:

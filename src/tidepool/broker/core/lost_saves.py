@@ -32,6 +32,7 @@ from tidepool.model.job import (
 )
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
+from tidepool.model.spec import Resources
 from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
@@ -92,7 +93,10 @@ class LostSaves:
         for jobs in list(self._jobs.on_campus.values()):
             for family, old in filter(None, map(self._jobs.find, list(jobs))):
                 is_old = old.checkpoint and old.checkpoint.epoch < self._outbox.floors.epoch
-                if is_old and self._is_unlisted(old) and not old.runner:
+                is_too_new = (
+                    not are_current and old.saved and 0 < until.get(old.campus or "", 0) < old.saved.at
+                )
+                if is_old and self._is_unlisted(old) and not (old.runner or is_too_new):
                     self._outbox.boundary()
                     self._jobs.put(family, old, _as_ended(old))
         # A list from a disk may lack a job that had only just been saved.
@@ -132,6 +136,7 @@ class LostSaves:
 
     def take_record(self, later: JobRecord, holders: list[HostInfo]) -> None:
         """Its save, and all its output if it has ended. A cancellation comes back as a withdrawal."""
+        self._raise_limits(later.id, later.needs, later.time_limit)
         has_ended = later.state in (JobState.SUCCEEDED, JobState.FAILED)
         if not ((found := self._jobs.find(later.id)) and later.saved and later.campus):
             return
@@ -154,8 +159,18 @@ class LostSaves:
                 self._outbox.boundary()
                 self._jobs.put(family, old, new)
 
+    def _raise_limits(self, job: JobId, needs: Resources, time_limit: float | None) -> None:
+        family, old = self._jobs.find(job) or (None, None)
+        if not (family and old) or old.state in FINAL_STATES or old.runner:
+            return
+        if (new := _with_limits(old, needs, time_limit)) != old:
+            self._outbox.boundary()
+            self._jobs.put(family, old, replace(new, version=old.version + 1))
+
     def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
+        if save.needs and self._outbox.doubt.review:  # a release may have followed the save
+            self._raise_limits(job, save.needs, save.time_limit)
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old):
             return
@@ -171,10 +186,8 @@ class LostSaves:
         if any(gap.after.length <= gap.before.length for gap in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names, salvaged_end=None)
-        if kept := save.needs:  # or the work that it saved may be past its old limits
-            limits = ReleaseRequest(kept.memory, kept.disk, kept.cores, save.time_limit)
-            needs, time_limit = raised(old.needs, old.time_limit, limits)
-            new = replace(new, needs=needs, time_limit=time_limit)
+        if save.needs:  # or the work that it saved may be past its old limits
+            new = _with_limits(new, save.needs, save.time_limit)
         read = submission.spec.read_jobs
         has_ended = _epoch(save) <= old.ended_epoch or self._would_be_listed(
             save, campus, old.campus or campus
@@ -212,6 +225,12 @@ class LostSaves:
         rest = JobState.QUEUED if family.submission.held_for else family.submission.rest
         family.awaited = ""
         self._jobs.amend(family, replace(family.submission, is_waiting=False, held_for=None, rest=rest))
+
+
+def _with_limits(record: JobRecord, needs: Resources, time_limit: float | None) -> JobRecord:
+    limits = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
+    needs, time_limit = raised(record.needs, record.time_limit, limits)
+    return replace(record, needs=needs, time_limit=time_limit)
 
 
 def _as_ended(record: JobRecord) -> JobRecord:

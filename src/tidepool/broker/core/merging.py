@@ -73,7 +73,7 @@ class _Merger:
         self._outcome = outcome
         self._removed_there = cache(self._their_jobs.removed_tasks)
         self._unpacked: set[str] = set()
-        self._succeeded: set[JobId] = set()
+        self._ended: set[JobId] = set()
         self._last_number = max(
             each.row(Table.COUNTER, SUBMISSION_COUNTER, int) or 0 for each in (ours, theirs)
         )
@@ -104,8 +104,9 @@ class _Merger:
         for number in lost:
             yield from self._submission(number, self._their_jobs.rows(number))
         for number in sorted(set(self._their_jobs.numbers()).difference(lost)):
-            yield from self._successes(number)
+            yield from self._ends(number)
             yield from self._twin(number)
+        yield from self._checkpoints_of_stopped_jobs()
         for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):
             if self._skipped.has(WITHDRAWAL_COUNTER, withdrawal.number) and not self._is_of_a_server(
                 withdrawal
@@ -137,7 +138,7 @@ class _Merger:
         self._unpacked.add(volume.key)
         return {volume.key: None, **dict(rows_in(volume))}
 
-    def _successes(self, number: int) -> Iterator[Writes]:
+    def _ends(self, number: int) -> Iterator[Writes]:
         """Of jobs that both ledgers know, unless that would take back what this one has shown."""
         volume = self._our_jobs.volume_of_single(number)
         if (volume and volume.state in FINAL_STATES) or self._our_jobs.is_over(number):
@@ -152,15 +153,41 @@ class _Merger:
         for task, later in self._their_jobs.records(number).items():
             record = records.get(task)
             state = record.state if record else None if task in records else ours.rest
-            if not (later and later.state is JobState.SUCCEEDED and state and state not in FINAL_STATES):
+            if not (later and later.state in FINAL_STATES and state and state not in FINAL_STATES):
                 continue
+            kept = self._kept(later, later.id)
+            if later.state is not JobState.SUCCEEDED and later.resumable and not kept:
+                continue  # here it still has a checkpoint
             history = rows.get(key := Table.HISTORY.key(later.id))
             if record is None or twins.leads_to(record, our_rows.get(key), later, history):
-                self._succeeded.add(later.id)
+                self._ended.add(later.id)
                 version = max(later.version, record.version if record else self._floors.version) + 1
                 ended = replace(later, version=version, export=None)
                 yield self._unpack(number)
-                yield {Table.JOB.key(later.id): _encode(ended), key: history}
+                yield {Table.JOB.key(later.id): _encode(ended), key: history, **kept}
+
+    def _kept(self, record: JobRecord, job: JobId) -> Writes:
+        """Gives `job` that record's last checkpoint, if the other ledger has it in the vault."""
+        kept, last = self._theirs.row(Table.KEPT, record.id, Kept), record.resumable
+        if not (kept and kept.origin and last and kept.origin.number == last.number):
+            return {}
+        upload = self._upload(kept.user, kept.origin.bundle)
+        return {} if upload is None else upload | {Table.KEPT.key(job): _encode(kept)}
+
+    def _checkpoints_of_stopped_jobs(self) -> Iterator[Writes]:
+        """A cancellation may have come by a controller, after the holders had deleted their copies."""
+        for job, ours in self._ours.rows(Table.KEPT, Kept):
+            if ours.origin or job not in self._theirs.raw(Table.KEPT):
+                continue
+            record, other = (each.record(job) for each in (self._our_jobs, self._their_jobs))
+            if not (record and other and record.state in FINAL_STATES):
+                continue
+            if record.checkpoint == other.checkpoint and (kept := self._kept(other, job)):
+                if record.export:
+                    kept[Table.JOB.key(job)] = _encode(
+                        replace(record, version=record.version + 1, export=None)
+                    )
+                yield kept
 
     def _twin(self, number: int) -> Iterator[Writes]:
         """Of those jobs that both ledgers know, and whose output or results would otherwise be lost."""
@@ -190,14 +217,14 @@ class _Merger:
         if others:
             self._last_number += 1
             yield {Table.COUNTER.key(SUBMISSION_COUNTER): _encode(self._last_number)}
-            *first, last = twins.rows_of_twin(self._last_number, ours, others, rows)
+            *first, last = twins.rows_of_twin(self._last_number, ours, others, rows, self._kept)
             yield from first
             yield last | _claim(SUBMISSION_COUNTER, self._last_number)
 
     def _has_come_back(self, record: JobRecord) -> bool:
         twin = self._ours.row(Table.TWIN, twins.name_of(record), str)
         is_whole = twin and f"{SUBMISSION_COUNTER}/{submission_of(twin)}" in self._ours.raw(Table.MERGED)
-        return bool(is_whole) or record.id in self._succeeded
+        return bool(is_whole) or record.id in self._ended
 
     def _as_reader(self, number: int, submission: Submission) -> tuple[Submission, bool]:
         """It waits again unless it would read what it did. Also whether part of an array has gone since."""

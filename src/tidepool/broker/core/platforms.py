@@ -20,13 +20,18 @@ NAMED_JOBS = 20
 def platforms_in_use(jobs: Jobs, directory: Directory) -> Iterator[PlatformView]:
     bound: defaultdict[Platform, list[JobId]] = defaultdict(list)
     for (platform, _), ids in _bound_jobs(jobs).items():
-        bound[platform] += ids
+        if platform:
+            bound[platform] += ids
     offers = _hosts_by_offer(directory)
     for platform, ids in bound.items():
         suitable = (
             line for (offer, _), lines in offers.items() if not offer.lacks(platform) for line in lines
         )
-        yield _view(platform, ids, {line.lab for line in suitable if not directory.is_drained(line)})
+        yield _view(
+            describe_platform(platform),
+            ids,
+            {line.lab for line in suitable if not directory.is_drained(line)},
+        )
 
 
 def stranded_by_drains(
@@ -34,8 +39,10 @@ def stranded_by_drains(
 ) -> Iterator[tuple[PlatformView, set[HostName | LabName]]]:
     """The jobs that no host could resume unless it is drained, with the hosts and labs that could."""
     offers = _hosts_by_offer(directory)
-    staying = dict.fromkeys(
-        offer for offer, lines in offers.items() if not all(map(directory.is_drained, lines))
+    staying = dict.fromkeys(  # a host that is off may never return, or not as it was
+        offer
+        for offer, lines in offers.items()
+        if any(each.state.in_touch and not directory.is_drained(each) for each in lines)
     )
     leaving = [offer for offer in offers if offer not in staying]
     for (platform, demand), ids in _bound_jobs(jobs).items():
@@ -43,16 +50,17 @@ def stranded_by_drains(
             suitable = (
                 line for each in leaving if _resumes(*each, platform, demand) for line in offers[each]
             )
-            yield _view(platform, ids, set()), {name for line in suitable for name in (line.name, line.lab)}
+            needs = describe_platform(platform) if platform else f"a VM of {demand.flavour}"
+            yield _view(needs, ids, set()), {name for line in suitable for name in (line.name, line.lab)}
 
 
-def _resumes(offer: Offer, campus: CampusName, platform: Platform, demand: Demand) -> bool:
+def _resumes(offer: Offer, campus: CampusName, platform: Platform | None, demand: Demand) -> bool:
     suits = offer.can_run(demand) and demand.needs.within(offer.total) and allows(demand.campuses, campus)
     return suits and not offer.lacks(platform)
 
 
-def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform, Demand], list[JobId]]:
-    bound: defaultdict[tuple[Platform, Demand], list[JobId]] = defaultdict(list)
+def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform | None, Demand], list[JobId]]:
+    bound: defaultdict[tuple[Platform | None, Demand], list[JobId]] = defaultdict(list)
     reruns = (
         (family, jobs.record(family, task))
         for family in jobs.families.values()
@@ -60,8 +68,9 @@ def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform, Demand], list[JobId]]:
     )
     queued = ((family, record) for family, record in reruns if record and record.campus is None)
     for family, record in chain(placed_jobs(jobs), queued):
-        platform = bound_platform(record, family.submission.spec_of(task_of(record.id)))
-        if platform and record.state not in FINAL_STATES:
+        spec = family.submission.spec_of(task_of(record.id))
+        platform, is_saved_vm = bound_platform(record, spec), spec.flavour and (record.saved or spec.resume)
+        if (platform or is_saved_vm) and record.state not in FINAL_STATES:
             bound[platform, family.demand(record.needs)].append(record.id)
     return bound
 
@@ -69,10 +78,10 @@ def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform, Demand], list[JobId]]:
 def _hosts_by_offer(directory: Directory) -> dict[tuple[Offer, CampusName], list[HostInfo]]:
     hosts: defaultdict[tuple[Offer, CampusName], list[HostInfo]] = defaultdict(list)
     for line in filter(None, map(directory.usable, directory.lines)):
-        if line.offer and line.offer.snapshot_platform:
+        if line.offer:
             hosts[line.offer, line.campus].append(line)
     return hosts
 
 
-def _view(platform: Platform, ids: list[JobId], labs: set[LabName]) -> PlatformView:
-    return PlatformView(describe_platform(platform), len(ids), tuple(ids[:NAMED_JOBS]), tuple(sorted(labs)))
+def _view(needs: str, ids: list[JobId], labs: set[LabName]) -> PlatformView:
+    return PlatformView(needs, len(ids), tuple(ids[:NAMED_JOBS]), tuple(sorted(labs)))

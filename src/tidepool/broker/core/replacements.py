@@ -38,9 +38,9 @@ class Replacements:
             raise _taken(f"{name} is another machine. Join under another name.")
         if known.revoked:
             self._require_new_controllers()
+        elif hardware and not is_itself:
+            raise _taken(f"{name} may be another machine. Join under another name.")
         elif self._is_in_touch(known):
-            if hardware and not is_itself:
-                raise _taken(f"{name} is another machine, which is running. Join under another name.")
             raise TidepoolError(
                 Code.CONFLICT,
                 f"{name} is in touch with the pool. Stop its agent first, or join under another name.",

@@ -8,7 +8,7 @@ import msgspec
 from tidepool.broker.core.archive import rows_in
 from tidepool.broker.core.family import Family, Volume
 from tidepool.broker.core.schema import Snapshot, Submission, Table
-from tidepool.model.ids import submission_of, task_of
+from tidepool.model.ids import JobId, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 
 _FAILED = (JobState.FAILED, JobState.CANCELLED)
@@ -21,6 +21,7 @@ class StoredJobs:
         self._volumes: defaultdict[int, list[Volume]] = defaultdict(list)
         self._unpacked = set(map(int, ledger.raw(Table.SUBMISSION)))
         self._open = lru_cache(8)(_by_submission)
+        self._rows_of = lru_cache(8)(self.rows)
         for table in (Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.KEPT):
             for job, row in ledger.raw(table).items():
                 self._loose[int(submission_of(job))][table.key(job)] = row
@@ -77,6 +78,10 @@ class StoredJobs:
         family = Family.of(number, submission)
         family.records.update(self.records(number))
         return {task: state for task in family.tasks if (state := family.state_of(task))}
+
+    def record(self, job: JobId) -> JobRecord | None:
+        row = self._rows_of(int(submission_of(job))).get(Table.JOB.key(job))
+        return _decode_record(row) if row else None
 
     def records(self, number: int) -> dict[int, JobRecord | None]:
         rows = ((key.partition("/"), row) for key, row in self.rows(number).items())

@@ -250,8 +250,8 @@ class LedgerTrust:
         """Whether a controller that kept running took its jobs from the ledger that was lost."""
         if stamp is None or review.sequence is None or stamp.sequence < review.sequence:
             return False
-        if review.is_after_halt:  # or the old disk has served it, and so replaced its list
-            return self._outbox.lacks_write(stamp)
+        if review.is_after_halt and not self._outbox.lacks_write(stamp):
+            return False  # the old disk has served it, and so replaced its list
         return stamp.sequence // SEQUENCES_PER_ERA == review.sequence // SEQUENCES_PER_ERA
 
     def issue_admin_token(self) -> None:

@@ -3,7 +3,7 @@
 One id cannot have two outputs, and either may have been read. The twin's files stay where they are.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 from blake3 import blake3
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tidepool.broker.core import transitions
 from tidepool.broker.core.family import Family, to_bitmap
 from tidepool.broker.core.schema import Submission, Table
+from tidepool.model.ids import JobId
 from tidepool.model.job import FINAL_STATES, Head, JobRecord, JobState, Stream
 from tidepool.model.reasons import Reason
 from tidepool.model.views import InstanceView
@@ -45,9 +46,13 @@ def name_of(record: JobRecord) -> str:
 
 
 def rows_of_twin(
-    number: int, submission: Submission, records: dict[int, JobRecord], rows: dict[str, bytes]
+    number: int,
+    submission: Submission,
+    records: dict[int, JobRecord],
+    rows: dict[str, bytes],
+    keep: Callable[[JobRecord, JobId], dict[str, bytes | None]],
 ) -> Iterator[dict[str, bytes | None]]:
-    """It is over, and stands for no other job. Its own row comes last."""
+    """It is over, and stands for no other job. Its own row comes last. `keep` gives it a checkpoint."""
     spec = submission.spec
     only = to_bitmap(records, spec.array) if spec.array else None
     origins = {task: origin for task, origin in submission.origins.items() if task in records}
@@ -64,7 +69,9 @@ def rows_of_twin(
         new = replace(
             new, id=job, twin_of=record.files_under, saved=None, holders=(), former_holders=(), export=None
         )
-        yield {
+        if kept := keep(record, job):
+            new = replace(new, saved=record.saved)
+        yield kept | {
             Table.JOB.key(job): _encode(new),
             Table.HISTORY.key(job): rows.get(Table.HISTORY.key(record.id)),
             Table.TWIN.key(name_of(record)): _encode(job),
