@@ -129,9 +129,14 @@ sys.exit({then == "fails"} and not steps.exists())
     assert "cleaned" in world.instances(job)[0].ended
 
 
+NO_MAJORITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="940: the third answers pings")
+
+
 @pytest.mark.usefixtures("on_disk")
-def test_a_young_job_is_not_stopped_for_a_move_while_no_broker_could_start_it_again(up):
-    world = up()
+@pytest.mark.parametrize("brokers", [1, pytest.param(3, marks=NO_MAJORITY)])
+def test_a_young_job_is_not_stopped_for_a_move_while_no_broker_could_start_it_again(up, brokers):
+    world = up("--brokers", str(brokers))
+    world.run("brokers", "--wait")
     maps = """
 while not os.path.exists("/tmp/finish-" + os.environ["TIDEPOOL_JOB"]): time.sleep(0.05)
 with open("state", "w+b") as file:
@@ -142,7 +147,7 @@ time.sleep(500)
     job = world.submit("--", "python3", "-c", PROGRAM + maps)
     host = world.status(job, lambda view: view.state == "running").host
     world.until(lambda: world.tmp_folders(host))
-    world.local("kill", "broker1")
+    world.local("kill", *["broker1", "broker2"][:brokers])
     world.tell_to_finish(job, host)
     time.sleep(12)
     assert list(_directories(world, host))

@@ -192,3 +192,15 @@ def test_so_does_one_that_looks_again_on_its_way_out(up):
     job = world.submit("--checkpoint=files", "--checkpoint-every=1s", "--", "python3", "-c", source, 1)
     world.run("wait", job)
     assert world.run("logs", job).stdout == "1\n2\n3\ntotal 3\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="996: only a snapshot keeps a folder's order")
+def test_a_job_of_files_finds_its_folders_in_the_same_order_after_a_restore(up):
+    world = up()
+    script = "[ -d d ] && exec ls -U d; mkdir d; touch $(seq -f d/%g 50 | shuf); ls -U d; "
+    script += "while cat $TIDEPOOL_SAFE_POINT; do sleep 0.1; done"
+    job = world.submit("--checkpoint=files", "--memory=99MB", "--disk=9MB", "--", "sh", "-c", script)
+    world.local("kill", host := world.saved(job).host)
+    world.local("start", host)
+    world.run("wait", job)
+    assert (names := world.run("logs", job).stdout.split())[:50] == names[50:]

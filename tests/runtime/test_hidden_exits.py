@@ -154,3 +154,10 @@ SOLVE = (
 async def test_the_next_case_on_stdin_is_no_new_start(start, feed, cases, is_whole):
     job = await start(f"echo a >a.in; echo b >b.in; for c in {cases}; do {feed} {SOLVE}; done")
     assert (await job.finish()).is_success == is_whole
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7302: a process that ended may have made it")
+async def test_nor_is_an_fallocate_that_is_called_off_while_other_processes_end(start):
+    script = 'while :; do sleep 0.01; done & python3 -c "$0"; kill $!'
+    job = await start(["sh", "-c", script, ALLOCATES.format(interrupts=True)], disk=100 << 20)
+    assert (await job.finish()).is_success

@@ -216,3 +216,22 @@ async def test_input_that_was_meant_for_another_process_fails_no_job(start, monk
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
     source = "import subprocess, time; subprocess.Popen('sleep 500; :', shell=True); time.sleep(4)"
     assert (await (await start(["sh", "-c", 'seq 100 | python3 -c "$0"', source])).finish()).is_success
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "f() { echo >>log; [ $((n += 1)) = 15 ] && echo 42 && exit; }\nwhile :; do f; sleep 0.4; done &",
+        "(set -e; trap 'echo 42' 0; while :; do echo >>log; [ $((n += 1)) != 15 ]; sleep 0.4; done) &",
+        'python3 -c "$0" &',
+        'python3 -c "$1" &',
+    ],
+)
+async def test_a_loop_whose_way_out_is_elsewhere_is_no_monitor(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.5)
+    monkeypatch.setattr(leftovers, "POLLING_SECONDS", 3.0)
+    source = "import sys, time\nleft = [0] * {}\ndef step(): {}; print(file=sys.stderr)\n"
+    source += "try:\n while True:\n  step(); time.sleep(0.4)\nfinally: print(42)"
+    sources = source.format(15, "left.pop(); left or sys.exit()"), source.format(999, "left.pop()")
+    job = await start(["sh", "-c", script, *sources])
+    assert ((await job.finish()).is_success, job.stdout) == (True, "42\n")

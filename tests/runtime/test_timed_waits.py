@@ -69,3 +69,18 @@ async def test_a_call_goes_on_waiting_after_its_thread_was_held(start, monkeypat
             frozen += bool(await job.sandbox.freeze())
         await job.sandbox.resume()
     assert (event.is_success, frozen > 0, job.stdout, job.launch.stderr.read_text()) == (True, True, "", "")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="7301: the kernel writes over its buffer's size"
+)
+async def test_so_does_a_half_done_recvmsg_with_room_for_descriptors(start, monkeypatch):
+    call = "theirs.send(b'x'), ours.recvmsg(2, 64, socket.MSG_WAITALL)"
+    look_too_early(monkeypatch)
+    sender = "socket.send_fds(theirs, [b'y'], [0]); time.sleep(1); os._exit(0)"
+    job = await start(["python3", "-c", PROGRAM.replace("os._exit(0)", sender), call])
+    job.sandbox.set_wanted(True)
+    while isinstance(event := await job.sandbox.next_event(), SafePoint):
+        await job.sandbox.freeze()
+        await job.sandbox.resume()
+    assert event.is_success

@@ -97,10 +97,10 @@ guest.save_in_background(str)"""
     assert (await job.sandbox.freeze()).stdout == len("row\n")
 
 
-@still_open("209: nothing shows whether a program wrote its state before it left")
-async def test_an_exit_with_85_without_its_state_does_not_double_the_output(start):
+@pytest.mark.parametrize("note", ["", pytest.param("x", marks=still_open("209: any file may be its state"))])
+async def test_an_exit_with_85_without_its_state_does_not_double_the_output(start, note):
     source = "print(1); guest.save_in_background(str)\n"
-    source += "os.path.exists('left') or sys.exit(open('left', 'w') and 85)"
+    source += f"os.path.exists('left') or sys.exit([open('left', 'w').write({note!r}), 85][1])"
     job = await start(["python3", "-c", PRELUDE + source])
     assert not (await job.finish()).is_success or job.stdout == "1\n"
 
@@ -161,3 +161,26 @@ async def test_a_job_succeeds_only_if_its_earlier_lines_were_kept(start, script,
 async def test_another_case_is_no_new_start_though_it_has_a_flag_to_resume(start):
     solve = "sh -c '[ $0 = b ] || exit 85; sleep 1'"
     assert not (await (await start(f"{solve} a; {solve} b --resume")).finish()).is_success
+
+
+@pytest.mark.parametrize("own", ["", "state7", "final"])
+async def test_an_exit_with_85_after_a_background_save_needs_a_newer_state(start, own):
+    source = f"""os.path.exists("left") and sys.exit()
+write = lambda folder: (folder / "state1").write_text("step")
+while not guest.save_in_background(write): time.sleep(0.01)
+print(2); guest.save_in_background(write)
+{own!r} and open({own!r}, "w").write("step")
+open("left", "w"); sys.exit(85)"""
+    job = await start(["python3", "-c", PRELUDE + source])
+    job.sandbox.set_due(True)
+    await job.reach_safe_point()
+    job.sandbox.set_due(False)
+    assert (await job.finish()).is_success == bool(own)
+
+
+@still_open("810: a message that waits may be one that a new start sends again")
+async def test_a_job_is_not_saved_with_a_message_between_its_processes(start):
+    job = await start(f"echo task | sleep 99 & sleep 0.3; {OFFER}")
+    await job.reach_safe_point()
+    with pytest.raises(Declined):
+        await job.sandbox.freeze()

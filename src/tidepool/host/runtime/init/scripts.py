@@ -12,6 +12,29 @@ _KEYWORD = re.compile(r"(?:^|[;&|({\n]|\b(?:do|then|else)\b)[ \t]*(for|while|unt
 _FOR_EVER = re.compile(r"while\s+(:|true|\[ 1 \]|sleep \S+?)\s*[;\n]")
 _WAY_OUT = re.compile(r"\b(break|exit|return|raise|quit|exec|kill)\b")
 _MOVES_ON = re.compile(r"\b(for|read|shift|let|set|eval|source)\b|\w\+?=(?!\$\?)|\$\(|\(\(|`")
+_ENDS_AT_AN_ERROR = re.compile(r"\b(set|sh|bash|dash)[ \0]+(-\w+[ \0]+)*-\w*e|errexit|\bERR\b")
+_WATCHING_COMMANDS = {
+    *(
+        ":",
+        "true",
+        "sleep",
+        "date",
+        "echo",
+        "printf",
+        "cat",
+        "free",
+        "ps",
+        "top",
+        "df",
+        "du",
+        "uptime",
+        "vmstat",
+    ),
+    *("nvidia-smi", "head", "tail", "sort", "tee", "done"),
+}
+_WATCHING_CALL = re.compile(
+    r"print|open|round|sleep|(time|psutil|datetime)\..*|.*\.(write|flush|read|getloadavg)"
+)
 _TESTS_FOR_85 = re.compile(r"(=|-eq|-ne)\s*85\b")
 
 
@@ -34,13 +57,17 @@ def never_ends(pid: str) -> bool:
     program, text = _script_of(pid)
     if program.startswith("python"):
         loops = [each for each in _while_blocks(text) if re.match(r"\s*while (True|1):", each)]
-        has_way_out = any(map(_WAY_OUT.search, loops))
+        body = "\n".join(loops)  # any other call, or an index, may raise the error that ends it
+        has_way_out = _WAY_OUT.search(body) or not all(
+            map(_WATCHING_CALL.fullmatch, re.findall(r"([\w.]+)[(\[]", body))
+        )
         is_asleep = "nanosleep" in read_proc(pid, "wchan").decode() and status_of(pid, b"Threads") == "1"
         return (
             is_asleep
             and not has_way_out
             and 0 < text.count("sleep(") == sum(each.count("sleep(") for each in loops)
         )
+    is_strict = bool(_ENDS_AT_AN_ERROR.search(os.fsdecode(read_proc(pid, "cmdline")) + text))
     text = _unquoted(text)
     sleep = "(?!)"  # a subshell that is not asleep may be in any part of the text
     for child in read_proc(pid, f"task/{pid}/children").decode().split():
@@ -48,9 +75,22 @@ def never_ends(pid: str) -> bool:
             sleep = rf"sleep +({re.escape(found[1].decode())}(?![\w.])|[^\d. ])"
     loops = [loop for start, end in _loops(text) if re.search(sleep, loop := text[start:end])]
     are_all = len(re.findall(sleep, text)) == len(re.findall(sleep, "\n".join(loops)))
+    others = {name for loop in loops for name in _commands(loop)} - _WATCHING_COMMANDS
+    functions = set(re.findall(r"([\w-]+) *\(\)", text) + re.findall(r"\bfunction +([\w-]+)", text))
+    if (
+        (others and is_strict)
+        or (others & functions and (_WAY_OUT.search(text)))
+        or others & {".", "source", "eval"}
+    ):
+        return False
     return (
         bool(loops) and are_all and all(_FOR_EVER.match(each) and not _WAY_OUT.search(each) for each in loops)
     )
+
+
+def _commands(text: str) -> "list[str]":
+    steps = re.split(r"[;|(\n`]|(?<!>)&|\b(?:while|do)\b", text)
+    return [each.split()[0] for each in steps if each.strip()]
 
 
 def _is_repeated(text: str, start: int, end: int) -> bool:
