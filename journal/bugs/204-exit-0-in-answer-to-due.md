@@ -54,7 +54,7 @@ Its next start is not asked for 5 s, or twice what it took to leave, and that do
 
 **Cost.** A sound job that is saved in its last step is restored once, and repeats what follows that step. One whose steps are longer than its interval always is. A job that offers, but cannot resume, now shows that without any loss.
 
-**Tests.** The last two of `tests/acceptance/test_resuming.py`.
+**Tests.** `test_a_job_that_ends_straight_after_a_save_does_all_its_work_once`, and the next.
 
 ## Attempt
 

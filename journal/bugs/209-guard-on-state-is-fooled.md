@@ -1,6 +1,6 @@
 # 209: the guard against a safe point without state was fooled
 
-State: open. The last section is the latest.
+State: open in part. The last section is the latest.
 
 **Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
 
@@ -29,3 +29,10 @@ The host has no fact here: that program writes a marker file, and a sound one wr
 **Tests.** `tests/runtime/test_unsound_safe_points.py`.
 
 **Failed attempt.** The host failed a job whose new start repeated all the output of the one before. That also failed a sound program that prints only a banner, so it was not kept.
+
+## Attempt
+
+`tidepool.guest` now looks, as a program that has passed up a save exits, for any file that could be a newer state: one of the last save's, or a newer one of at least half the size. If there is none and the code is 85, the job fails.
+A program that also writes a log, or any other such file, still passes. That is the expected failure.
+
+**Cost.** A walk of the job's folders at such a program's exit. A job for which the repeated steps would have done no harm fails too.

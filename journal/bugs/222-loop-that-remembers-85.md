@@ -48,5 +48,5 @@ Independent testing of jobs' ends met it again. No new way was found: `solve --r
 
 ## Attempt
 
-That does not reach `solve first || solve --restart`, the expected failure, or `--restart FILE`. To accept those would also accept `solve a; solve b --resume`, which the last test of `tests/runtime/test_unsound_safe_points.py` shows to be half done.
+That does not reach `solve first || solve --restart`, the expected failure, or `--restart FILE`. To accept those would also accept `solve a; solve b --resume`, which `test_another_case_is_no_new_start_though_it_has_a_flag_to_resume` shows to be half done.
 No fact was found to replace the reading of the script for piped input. What the pipe held is gone before the host knows that the program will exit with 85.

@@ -17,3 +17,5 @@ still one. Readers open for reading, and tidying gives way to EROFS.
 **Cost.** A copy that stays unreadable keeps its space until the host hears that its job is over, which it may never do.
 
 **Test.** Three tests in `tests/host/test_troubled_disks.py`.
+
+**Since then.** The host asks its controller about every job in its store, and drops a copy that the ledger has outlived, readable or not ([4301](4301-read-error-erases-a-copy.md)).

@@ -23,3 +23,7 @@ No offer under a launcher takes a short cut, so each takes a millisecond or two.
 **Open.** Workers that are not ranks, ranks that do not offer equally often or are over 5 minutes apart, and a message that is received a step after it was sent.
 
 **Tests.** `tests/runtime/test_ranks.py`, with an expected failure for workers that are not ranks.
+
+## Jobs of files today
+
+Open. An offer is taken though a message waits between two of the job's processes. The expected failure is in `tests/runtime/test_unsound_safe_points.py`. Declining it was not built: a job that is fed by `cat input |` always has bytes waiting, and would never be saved.

@@ -1,6 +1,6 @@
 # 988: `check` never restored from the second half of a job
 
-State: fixed.
+State: fixed, but for brief stages, which have an expected failure.
 
 **Found by** independent testing of every promise. A job whose last third keeps a sum only in memory passed.
 

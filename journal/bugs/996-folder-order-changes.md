@@ -20,3 +20,5 @@ But a call that waits for seccomp can be interrupted, which a listing of a local
 **Cost.** `check` needs the job's `disk` free in `/dev/shm` to try this. A job that prints in the order of a listing now gets exit code 4.
 
 **Test.** `test_a_job_that_counts_on_the_order_of_a_folder_is_caught` in `tests/cli/test_check.py`. For snapshots, `test_a_program_sees_no_change_however_it_was_built` in `tests/snapshot/test_identity.py`.
+
+For a job of files it is open, with an expected failure in `tests/acceptance/test_resuming.py`.
