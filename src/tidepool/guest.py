@@ -90,7 +90,7 @@ class _Unsaved:
 
     def __init__(self) -> None:
         self._saved: dict[str, int] = {}  # the last save's files, with their change times
-        self._since, self._least_bytes = time.time() - 1, 1
+        self._since, self._least_bytes = time.time() - 0.01, 1  # a file's time may lag by a tick
         self._pid = 0  # that has passed one up
         atexit.register(self._at_exit)
 
