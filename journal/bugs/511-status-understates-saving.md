@@ -26,4 +26,29 @@ A C program swept 1,000 MiB for 58 s, with a save due every 20 s. It lost its ru
 | A mapped file | 15.5 and 18.5 s | 9.1 and 11.1 s |
 
 It took under 25 page faults, so those are not the cause. One cause is known: waits for a core are read only at a capture, so those that sending the latest checkpoint causes are left out. A save's waits came to about 3 s here.
-That has an expected failure in `tests/host/test_save_cost.py`. It cannot explain a long job's gap.
+That cannot explain a long job's gap.
+
+## After 0.5.0
+
+Three things went uncounted, and now count in "Time lost":
+
+| Left out | Now |
+|---|---|
+| Letting the job go. The pause was timed only until the capture was taken. | It is added once the last thread runs. |
+| Waits for a core that a rehearsal had. They count only as far as the agent has worked, and a rehearsal is another process. | Its CPU counts as the agent's. |
+| Waits after the latest capture, or of a process that ended before the next | They are read for two minutes after each capture, while the agent works. The sum goes with the job's use, so an end reports it too. |
+
+Two jobs of 40 s timed themselves, with a save every 8 s. The pool shared four cores at a load of 80 to 120, so some of their waits were not saving's. One run each:
+
+| Job | Before: it stood and waited; `status` | After |
+|---|---|---|
+| Rewrites 1,000 MiB | 3.3 and 18.4 s; 11.6 s | 2.8 and 15.9 s; 13.2 s |
+| The first of 200 processes | 21.7 and 6.9 s; 29.7 s | 15.2 and 6.2 s; 33.7 s |
+
+The second is now overstated, probably since `status` counts until the last process runs, and adds up all their waits. Whether the large job's gap is closed needs a quiet machine, and was not shown.
+
+**Attempt: brief processes.** Looking more often catches only a process that lives through a look. Linux hands a child's CPU time to its parent, but not its waits. An expected failure shows it.
+
+**Cost.** Up to 22 readings of each thread's `schedstat` after a capture.
+
+**Tests.** `tests/host/test_save_cost.py` and `tests/acceptance/test_cost_of_saving.py`.

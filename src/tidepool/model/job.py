@@ -193,6 +193,7 @@ class ResourceUse(Struct, frozen=True, array_like=True):
     peak_memory: int = 0
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # without work that was lost with a host
+    saving_seconds: float = 0.0  # as `SaveCost.so_far`, with what the latest save cost after its capture
 
     def joined(self, other: "ResourceUse | None") -> "ResourceUse":
         other = other or self
@@ -200,6 +201,7 @@ class ResourceUse(Struct, frozen=True, array_like=True):
             max(self.peak_memory, other.peak_memory),
             max(self.peak_disk, other.peak_disk),
             max(self.cpu_seconds, other.cpu_seconds if isfinite(other.cpu_seconds) else 0.0),
+            max(self.saving_seconds, other.saving_seconds if isfinite(other.saving_seconds) else 0.0),
         )
 
 

@@ -17,7 +17,8 @@ def losses_of(record: JobRecord, instances: list[InstanceView], now: float) -> L
     if stopped_at and not is_over:
         waiting += max(0.0, now - stopped_at)
     redone = sum(each.unsaved_seconds for each in (instances[:-1] if is_over else instances))
-    return Losses(record.saved.cost.so_far if record.saved and record.saved.cost else 0.0, redone, waiting)
+    saving = record.saved.cost.so_far if record.saved and record.saved.cost else 0.0
+    return Losses(max(saving, record.use.saving_seconds if record.use else 0.0), redone, waiting)
 
 
 def _stopped_at(instance: InstanceView) -> float | None:

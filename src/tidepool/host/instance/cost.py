@@ -5,13 +5,16 @@ The work that a job goes on doing between a checkpoint's falling due and its not
 """
 
 import asyncio
+import threading
 import time
 from math import inf
 
 from msgspec.structs import replace
 
 from tidepool.host.runtime import usage
+from tidepool.host.runtime.interface import Use
 from tidepool.host.runtime.looks import LookFolder, Looks
+from tidepool.host.tasks import in_thread
 from tidepool.model.job import SaveCost
 from tidepool.model.spec import JobSpec
 
@@ -19,10 +22,15 @@ LONGEST_START_SECONDS = 600.0
 SHORTEST_POLL_SECONDS = 0.05
 POLL_SHARE = 0.05  # of the time since the start, which bounds the error
 KERNEL_FACTOR = 1.5  # the agent's CPU, with what the kernel does for it elsewhere
+LOOK_GAPS = [0.5 * 1.2**step for step in range(22)]  # seconds, after a capture
+QUIET_SHARE = 0.05  # of a core
 
 
 class CostMeter:
-    def __init__(self, looks: LookFolder, spec: JobSpec, origin: SaveCost | None = None) -> None:
+    def __init__(
+        self, looks: LookFolder, spec: JobSpec, origin: SaveCost | None = None, use: Use | None = None
+    ) -> None:
+        self._use = use or Use()
         self._looks = Looks(looks)
         self._is_asked = not spec.snapshots
         self._due_at: float | None = None
@@ -32,7 +40,9 @@ class CostMeter:
         self._so_far = origin.so_far if origin else 0.0
         self._cost = SaveCost()
         self._cores = spec.cores
-        self._waits: tuple[dict[str, float], float] = {}, time.process_time()
+        self._waits: dict[str, float] = {}
+        self._waited = self._shared = 0.0  # since the last capture
+        self._worked_before, self._lock = self._worked(), threading.RLock()
         self.can_be_saved = spec.snapshots  # or it has looked for TIDEPOOL_DUE, or offered a safe point
 
     def falls_due(self) -> None:
@@ -59,22 +69,48 @@ class CostMeter:
         self._looks.forget()
 
     def shared_cpu(self, pids: list[int]) -> float:
-        """Call after `taken`. It blocks. A wait that the agent's work cannot explain is not saving's."""
-        (before, agent_before), now = self._waits, (usage.waits_for_cores(pids), time.process_time())
-        waited = sum(max(seconds - before.get(thread, 0.0), 0.0) for thread, seconds in now[0].items())
-        self._waits = now
-        seconds = min(waited, KERNEL_FACTOR * (now[1] - agent_before)) / self._cores
-        self._so_far += seconds
+        """Call after `taken`. It blocks."""
+        self.look(pids)
+        with self._lock:
+            seconds, self._shared, self._waited, self._worked_before = self._shared, 0.0, 0.0, self._worked()
+            self.add(seconds)
         return seconds
+
+    def look(self, pids: list[int]) -> None:
+        """It blocks. A wait that the agent's work cannot explain is not saving's."""
+        waits = usage.waits_for_cores(pids)
+        with self._lock:
+            before, self._waits = self._waits, waits
+            self._waited += sum(max(seconds - before.get(each, 0.0), 0.0) for each, seconds in waits.items())
+            self._shared = (
+                min(self._waited, KERNEL_FACTOR * (self._worked() - self._worked_before)) / self._cores
+            )
+            self.add(0.0)
+
+    async def keep_looking(self) -> None:
+        """While a capture is rehearsed and sent. A process's waits go with it, perhaps before the next."""
+        for gap in LOOK_GAPS:
+            before = self._worked()
+            await asyncio.sleep(gap)
+            if self._worked() - before > QUIET_SHARE * gap:
+                await in_thread(lambda: self.look(self._use.pids()))
+
+    def add(self, seconds: float) -> None:
+        with self._lock:
+            self._so_far += seconds
+            self._use.saving_seconds = self._so_far + self._shared
+
+    def _worked(self) -> float:
+        return time.process_time() + self._use.rehearsing_seconds
 
     def taken(self, pause: float) -> SaveCost:
         self._due_at, self._offers_unasked = None, False
         cost = replace(self._cost, pause=pause, earlier=self._so_far)
-        self._so_far = cost.so_far
+        self.add(cost.seconds)
         return cost
 
     def at_end(self) -> SaveCost:
-        return SaveCost(earlier=self._so_far)
+        return SaveCost(earlier=self._so_far + self._shared)
 
     async def time_start(self) -> None:
         """Call as the command starts. Its first look comes after its start-up, and one step of its work."""

@@ -59,7 +59,8 @@ class Worker:
         self._paused_at = self._unwanted_seconds = 0.0
         self._passing: asyncio.TimerHandle | None = None
         saved = place.order.record.saved
-        self._meter = CostMeter(place.looks, place.order.spec, saved.cost if saved else None)
+        self._meter = CostMeter(place.looks, place.order.spec, saved.cost if saved else None, place.use)
+        self._metering: asyncio.Task[None] | None = None
         self._timing: asyncio.Task[None] | None = None
         self._refusal: Outcome | None = None
         self._point = SafePoint()
@@ -231,7 +232,9 @@ class Worker:
             if not event.exited and self._is_output_quiet():
                 self._pass_offers(sandbox, self._paused_at - previous)
             if not self._killed:
+                held_until = time.monotonic()
                 await sandbox.resume()
+                self._meter.add(self.place.order.spec.snapshots * (time.monotonic() - held_until))
                 if event.exited:
                     self._time_start()
         await self._kill_once_taken()
@@ -357,6 +360,10 @@ class Worker:
                 self.place.spool.turn
             ):  # in line before the job goes on, or later output could go first
                 cpu = await in_thread(lambda: self._meter.shared_cpu(self.place.use.pids()))
+                if self._metering:
+                    self._metering.cancel()
+                if not self._killed:
+                    self._metering = self._begin(self._meter.keep_looking)
                 await save.upload()
                 was_retaken, self._stale = self._killed, None
                 if was_retaken:

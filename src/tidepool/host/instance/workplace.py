@@ -100,7 +100,7 @@ class Workplace:
         """A VM's memory and drive are files here, which say nothing of what its guest uses."""
         cpu = (self.order.record.use or ResourceUse()).cpu_seconds + self.use.cpu_seconds
         peaks = (0, 0) if self.order.spec.runtime == VM else (self.use.peak_memory, self.use.peak_disk)
-        return ResourceUse(*peaks, round(cpu, 2))
+        return ResourceUse(*peaks, round(cpu, 2), round(self.use.saving_seconds, 3))
 
     def launch(self, epoch: int) -> Launch:
         record = self.order.record

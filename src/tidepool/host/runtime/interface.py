@@ -45,6 +45,8 @@ class Use:
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # of the whole sandbox
     ended_cpu_seconds: float = 0.0  # of that, in the command's runs that are over
+    rehearsing_seconds: float = 0.0  # of CPU, beside the sandbox
+    saving_seconds: float = 0.0  # that the job has lost
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
     pids: Callable[[], list[int]] = list  # likewise

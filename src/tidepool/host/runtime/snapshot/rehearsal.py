@@ -50,13 +50,13 @@ async def _try(
     folder = launch.directory.with_name("rehearsal")  # on the job's own file system
     try:
         hollow = await in_thread(_lay_out, manifest, essentials, is_thinned, folder / "state")
-        sandbox = SnapshotSandbox(
-            shutil.which("bwrap") or "/usr/bin/bwrap", _beside(launch, folder, hollow), ANYWHERE
-        )
+        beside = _beside(launch, folder, hollow)
+        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", beside, ANYWHERE)
         try:
             outcome = await sandbox.next_event()
         finally:
             await uninterrupted(sandbox.kill())
+            launch.use.rehearsing_seconds += beside.use.cpu_seconds
         assert isinstance(outcome, Outcome)
         return outcome
     except TidepoolError as error:
