@@ -10,3 +10,7 @@ Placement prefers a host with the memory, but takes any free slot rather than no
 **Not tried.** Leaving such a slot idle would spare the disk, and lose as much time in the queue. Moving the job that changes least to the disk would save the time, and still write 2.6 TB a day. An owner's `daily_writes` does stop it.
 
 **Test.** An expected failure in `tests/simulator/test_simulated_open_bugs.py`.
+
+## Attempt
+
+We made a hard limit of 150 GB a day every host's default, and ran that test's pool for six simulated hours. Its three hosts wrote 1.1 TB for the directory in place of 4.5, still over the limit. The job's saved deltas fell from 31 GB to 4.6, as one would expect if it had nowhere to run for most of the time. It was not kept.
