@@ -326,9 +326,9 @@ DECLINED = [
      "if not (c := os.fork()): libc.munmap(ctypes.c_long(start), end - start); signal.pause()\n"
      "while 'vdso' in open(f'/proc/{c}/maps').read(): pass", "vDSO", "os.kill(c, 9); os.wait()"),
     ("a, b = connected(); sent = fill(a); a.close()", "on its way", "assert b.makefile('rb').read() == sent; b.close(); time.sleep(0.3)"),
-    ("a, b = connected(); a.send(b'ab!', 1); select.select([], [], [b]); b.recv(1, 1); a.send(b'cd')", "or urgent", "assert b.recv(9) + b.recv(9) == b'abcd'"),
-    ("u = socket.socket(type=2); u.bind(('127.0.0.1', 0)); u.connect(u.getsockname()); u.send(b'a', socket.MSG_MORE)", "part of a datagram", "u.send(b'b'); assert u.recv(9) == b'ab'"),
-    ("a, b = connected(); a.send(b'x', socket.MSG_OOB)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
+    ("a, b = connected(); a.send(b'ab!', 1); select.select([], [], [b]); b.recv(1, 1); a.send(b'cd'); a.shutdown(1)", "or urgent", "assert b.recv(9) + b.recv(9) == b'abcd'"),
+    ("u = socket.socket(type=2); u.bind(('127.0.0.1', 0)); u.connect(u.getsockname()); u.send(b'a' * 64000, socket.MSG_MORE)", "part of a datagram", "u.send(b'b'); assert u.recv(65000) == b'a' * 64000 + b'b'"),
+    ("a, b = connected(); a.send(b'x', socket.MSG_OOB); a.shutdown(1)", "urgent", "assert b.recv(1, socket.MSG_OOB); b.close(); a.close()"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 256); os.mkdir('/tmp/d')", "events", "os.read(i, 99)"),
     ("i = libc.inotify_init(); libc.inotify_add_watch(i, b'/tmp', 32)", "being opened", "os.close(i)"),
     ("import termios; m, s = os.openpty(); os.write(s, b'x'); termios.tcflow(s, 0)", "unread text", "assert not select.select([], [s], [], 0)[1] and os.read(m, 9) == b'x'; termios.tcflow(s, 1)"),

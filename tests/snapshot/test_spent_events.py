@@ -73,15 +73,35 @@ print(epoll.poll(0))"""
     "then",
     ["a.shutdown(SHUT_WR)", "a.close()", "b.shutdown(SHUT_RD)"],
 )
-async def test_an_empty_message_declines_until_it_is_read(start, kind, then):
+async def test_an_empty_message_comes_back_without_its_sender(start, kind, then):
     program = f"""from socket import *
 a, b = socketpair(AF_UNIX, {kind})
-for message in (b"1", b"", b"end"): a.send(message)
+for message in (b"", b"1", b"", b"", b"22", b"", b"end"): a.send(message)
 {then}
+print([move() or [b.recv(9) for _ in range(count)] for count in (1, 4, 2)])"""
+    for restores in (False, True):
+        job = await start(python=program)
+        while await job.at_move():
+            await job.rehearse()
+            if restores:
+                await job.restore(await job.save())
+            job.go_on()
+        assert (await job.finish()).stdout == "[[b''], [b'1', b'', b'', b'22'], [b'', b'end']]\n"
+
+
+@pytest.mark.parametrize("kind", ["SOCK_SEQPACKET", "SOCK_DGRAM"])
+@pytest.mark.parametrize("steps", ["a.close(), move(), b.recv(9)", "move(), a.close()"])
+async def test_empty_messages_that_cannot_be_counted_decline_until_they_are_read(start, kind, steps):
+    program = f"""from socket import *
+a, b = socketpair(AF_UNIX, {kind})
+for message in (b"1", b"", b"", b"end"): a.send(message)
+{steps}
 move()
 while b.recv(9) != b"end": pass
 move()"""
     job = await start(python=program)
+    assert await job.at_move() and await job.save()
+    job.go_on()
     await job.at_move()
     for _ in range(2):
         with pytest.raises(Declined, match="has datagrams to read"):

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
+from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot.init.job import Job
 from tidepool.host.runtime.snapshot.init.part import Decline
 from tidepool.host.runtime.snapshot.init.tasks import Tasks
@@ -68,6 +69,16 @@ child = subprocess.Popen("./a.out", stdin=-1, stdout=-1); child.stdout.readline(
 @pytest.mark.parametrize("case", CASES)
 async def test_it_comes_back(moved, case):
     await moved(PROGRAM + CASES[case])
+
+
+@pytest.mark.xfail(strict=True, raises=Declined, reason="4218: it cannot be told from a running handler's")
+async def test_an_old_signals_frame_while_that_signal_is_blocked(moved):
+    await moved(
+        PROGRAM
+        + CASES["an old signal's frame, while `system` runs"]
+        .replace("return step();", "return sighold(SIGALRM), step();")
+        .replace('"gcc",', '"gcc", "-w",')
+    )
 
 
 async def test_a_job_that_is_only_saved_still_ignores_sigtrap(start):

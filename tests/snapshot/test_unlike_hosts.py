@@ -12,6 +12,7 @@ import pytest
 
 from tests.containers.small import make_root
 from tidepool.host.runtime import bubblewrap
+from tidepool.host.runtime.interface import Declined
 from tidepool.host.runtime.snapshot import host_files
 from tidepool.model.spec import Bundle
 
@@ -81,6 +82,15 @@ print([seen[count] + [each.name for each in its] == order for count, its in list
         job.go_on()
     result = await job.finish()
     assert result.stdout == "[True, True, True]\n", result.outcome
+
+
+@pytest.mark.xfail(strict=True, raises=Declined, reason="227: the next host's ext4 could not make them")
+async def test_a_file_with_65001_names_is_saved(start):
+    program = "open('f', 'w').close(); [os.link('f', str(n)) for n in range(65_000)]; move()"
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        job = await start(python=program, folders=(Path(memory, str(number)) for number in count()))
+        assert await job.at_move()
+        await job.rehearse()
 
 
 async def test_a_folder_in_a_containers_usr_keeps_its_order(start):

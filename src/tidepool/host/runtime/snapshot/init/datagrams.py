@@ -10,6 +10,7 @@ import struct
 
 from tidepool.host.runtime.snapshot.init.borrowing import unread
 from tidepool.host.runtime.snapshot.init.criu import Crashed
+from tidepool.host.runtime.snapshot.init.job import Job
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -50,6 +51,38 @@ def first(each: _socket.socket) -> "bytes | None":
         return None
     finally:
         each.setsockopt(_socket.SOL_SOCKET, SO_PEEK_OFF, offset)
+
+
+class EmptyMessages:
+    """Of queues that nobody can send to again. A peek sees each only once, so their places are remembered."""
+
+    def __init__(self) -> None:
+        self._behind: dict[int, list[int]] = {}  # by inode: the bytes that follow each
+        self._told: list[str] = []
+
+    def count(self, each: _socket.socket, first: bytes, sizes: "list[int]", end: "int | None") -> None:
+        """`sizes` are from the first `peek`, and at `end` the connection's end reads as one."""
+        places = [] if first else [0]
+        while sizes and not sizes[-1] and sum(sizes) != end:
+            places.append(sum(sizes))
+            sizes = [len(content) for content, _, _ in peek(each)]
+        self._behind[os.fstat(each.fileno()).st_ino] = [sum(sizes) - place for place in places]
+
+    def tell_engine(self, job: Job, each: _socket.socket, first: bytes, end: "int | None") -> bool:
+        """False if it is not certain which are left. See engine/edits/empty_messages.toml."""
+        inode, seen = os.fstat(each.fileno()).st_ino, list(peek(each))
+        if inode not in self._behind or any(has_more or (name and not end) for _, has_more, name in seen):
+            return False
+        total = sum(len(content) for content, _, _ in seen)
+        places = [total - behind for behind in self._behind[inode] if behind < total + (not first)]
+        self._told.append(path := f"{job.scratch}/empty-{inode}")
+        with open(path, "wb") as file:
+            file.write(struct.pack(f"{len(places)}i", *places))
+        return places.count(0) == (not first)
+
+    def release(self) -> None:
+        while self._told:
+            os.unlink(self._told.pop())
 
 
 def is_open_to_all(each: _socket.socket) -> bool:

@@ -5,7 +5,13 @@ import fcntl
 import os
 import select
 
-from tidepool.host.runtime.snapshot.init import datagrams, error_queues, socket_errors, socket_options
+from tidepool.host.runtime.snapshot.init import (
+    datagrams,
+    error_queues,
+    socket_errors,
+    socket_options,
+    unfinished,
+)
 from tidepool.host.runtime.snapshot.init.borrowing import BorrowedSockets, unread
 from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.loopback import Loopback
@@ -28,7 +34,7 @@ _KINDS = {
     *((_socket.AF_UNIX, 0), (_socket.AF_NETLINK, _socket.NETLINK_ROUTE)),
 }
 _ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 6, 7, 10
-_TCP_REPAIR, _SIOCUNIXFILE, _SIOCOUTQ = 19, 0x89E0, 0x5411
+_TCP_REPAIR, _SIOCUNIXFILE = 19, 0x89E0
 _SET_OWNER, _GET_OWNER = 15, 16
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
@@ -50,6 +56,9 @@ class Network(Part):
         self._owners: list[tuple[int, str]] = []  # those that are single threads
         self._errors: list[tuple[int, int, str]] = []
         self._error_queues: list[tuple[int, error_queues.Queue]] = []
+        self._urgent: list[tuple[int, int, str, str]] = []  # a socket, its peer, and `copy_urgent`'s
+        self._halves: list[tuple[int, str, int, str]] = []
+        self._empty = datagrams.EmptyMessages()
         self._usual_buffers: dict[str, str] = {}
 
     def check(self, job: Job) -> None:
@@ -59,16 +68,22 @@ class Network(Part):
     def _check(self, job: Job, sockets: "list[tuple[str, _socket.socket]]") -> None:
         self._folders, self._gone, self._queues, self._pairs = set(), set(), {}, []
         self._is_connected = any(_has_a_peer(each) for _, each in sockets)
-        if self._is_connected:  # or a late packet could leave one end's queue after the other end was saved
+        halves = [
+            at for at, (_, each) in enumerate(sockets) if each.proto == _UDP and unfinished.unsent(each)
+        ]
+        if self._is_connected or halves:  # or a late packet could leave one end after the other was saved
             self._loopback.hold()
         _check_unowned()
         _check_passed_files(job)
         if any(each.proto == _UDP for _, each in sockets):
             _check_groups()
-        for name, each in sockets:
+        self._urgent = []
+        for at, (name, each) in enumerate(sockets):
             _check_kind(name, each)
-            if not self._can_keep_messages(each, _check_queue(name, each), sockets):
+            if not self._can_keep_messages(job, each, _check_queue(name, each), sockets):
                 raise passing(f"{name} has datagrams to read")
+            if _has_urgent_data(each):
+                self._urgent.append((at, *_copy_urgent(name, each, sockets)))
             if each.family == _socket.AF_UNIX and isinstance(bound := each.getsockname(), str) and bound:
                 file = fcntl.ioctl(each.fileno(), _SIOCUNIXFILE)
                 self._folders.add(nearest_folder(path := os.readlink(f"/proc/self/fd/{file}")))
@@ -88,6 +103,7 @@ class Network(Part):
             for at, (_, each) in enumerate(sockets)
             if _events(each) & select.POLLERR and not error_queues.is_kept_by(each)
         ]
+        self._halves = [(at, *unfinished.copy_half(sockets[at][1])) for at in halves]
         self._error_queues = [
             (at, error_queues.copy(each))
             for at, (_, each) in enumerate(sockets)
@@ -95,7 +111,7 @@ class Network(Part):
         ]
 
     def _can_keep_messages(
-        self, each: _socket.socket, events: int, sockets: "list[tuple[str, _socket.socket]]"
+        self, job: Job, each: _socket.socket, events: int, sockets: "list[tuple[str, _socket.socket]]"
     ) -> bool:
         inode, has_ended = os.fstat(each.fileno()).st_ino, events & select.POLLRDHUP
         if not events & select.POLLIN:
@@ -114,8 +130,13 @@ class Network(Part):
             self._queues[datagrams.name_of(each.getsockname())] = datagrams.copy_queue(each, senders)
             return True
         sizes = [len(content) for content, _, _ in seen]
+        is_first_sight = inode not in self._have_empty
         if not (first and (all(sizes) or sum(sizes) == left)):
             self._have_empty.add(inode)
+        if inode in self._have_empty and _can_only_shrink(each, bool(has_ended)):
+            if is_first_sight:
+                self._empty.count(each, first, sizes, left)
+            return self._empty.tell_engine(job, each, first, left)
         if inode in self._have_empty and not has_ended and self._copy_pair(each, seen, sockets):
             return True
         return inode not in self._have_empty and not (
@@ -134,13 +155,12 @@ class Network(Part):
         if (other := datagrams.peer_that_can_send(own)) not in inodes:
             return False
         peer = sockets[inodes.index(other)][1]
-        sent = int.from_bytes(fcntl.ioctl(peer.fileno(), _SIOCOUTQ, bytes(4)), "little")
         if (
             any(has_more or name != datagrams.name_of(peer.getsockname()) for _, has_more, name in seen)
             or (_events(peer) | _events(each)) & select.POLLERR
             or each.getsockopt(_socket.SOL_SOCKET, _socket.SO_PASSCRED)
             or _peeks_from_an_offset(each)
-            or sent >= peer.getsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF)
+            or unfinished.unsent(peer) >= peer.getsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF)
         ):
             return False
         self._pairs.append((inodes.index(own), inodes.index(other), datagrams.copy_through(each, peer)))
@@ -157,10 +177,13 @@ class Network(Part):
             "options": self._options,
             "owners": self._owners,
             "errors": self._errors,
+            "urgent": self._urgent,
+            "halves": self._halves,
             "error_queues": self._error_queues,
         }
 
     def release(self) -> None:
+        self._empty.release()
         self._loopback.release()
 
     def prepare(self, image: str, record: "dict[str, Any]") -> None:
@@ -204,6 +227,10 @@ def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, An
             each.setsockopt(_TCP, _TCP_REPAIR, 1)
             each.setsockopt(_TCP, _TCP_REPAIR, 0)
             each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
+    for at, peer, byte, after in record.get("urgent", ()):
+        unfinished.send_urgent(sockets[at][1], sockets[peer][1], byte, after)
+    for at, host, port, content in record.get("halves", ()):
+        unfinished.send_half(sockets[at][1], host, port, content)
     for at, owner in record.get("owners", ()):
         fcntl.fcntl(sockets[at][1].fileno(), _SET_OWNER, bytes.fromhex(owner))
     for at, errors in record.get("error_queues", ()):
@@ -242,13 +269,13 @@ def _events(each: _socket.socket) -> int:
 def _check_queue(name: str, each: _socket.socket) -> int:
     """Returns what `poll` says of a socket that has messages, and not a stream."""
     events, state = _events(each), _state(each)
-    if (
-        events & select.POLLPRI
-        or (state and _has_a_mark(each, state))
-        or (events & select.POLLERR and not socket_errors.pending(each))
-    ):
+    if events & select.POLLERR and not socket_errors.pending(each):
         raise passing(f"{name} has a socket with an error or urgent data to read")
-    if each.proto == _UDP and any(fcntl.ioctl(each.fileno(), _SIOCOUTQ, bytes(4))):
+    if (
+        each.proto == _UDP
+        and unfinished.unsent(each)
+        and (events & select.POLLERR or not unfinished.can_copy_half(each))
+    ):
         raise passing(f"{name} has sent only a part of a datagram")
     is_listening = each.getsockopt(_socket.SOL_SOCKET, _socket.SO_ACCEPTCONN)
     if state == _SYN_SENT or (is_listening and events & select.POLLIN):
@@ -258,14 +285,33 @@ def _check_queue(name: str, each: _socket.socket) -> int:
     return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
 
 
-def _has_a_mark(each: _socket.socket, state: int) -> bool:
-    """Whether unread bytes lie around the place of an urgent one, where CRIU's copy would stop."""
-    if state == _LISTENING or each.getsockopt(_socket.SOL_SOCKET, _socket.SO_OOBINLINE):
+def _has_urgent_data(each: _socket.socket) -> bool:
+    """Or unread bytes around its place, where CRIU's copy would stop."""
+    beyond = _state(each) not in (0, _LISTENING) and unfinished.from_the_mark(each)
+    return bool(_events(each) & select.POLLPRI or (beyond and beyond + unread(each.fileno()) > 1))
+
+
+def _copy_urgent(
+    name: str, each: _socket.socket, sockets: "list[tuple[str, _socket.socket]]"
+) -> "tuple[int, str, str]":
+    ends = [_state(it) == _ESTABLISHED and (it.getsockname(), it.getpeername()) for _, it in sockets]
+    if _state(each) == _ESTABLISHED and (wanted := (each.getpeername(), each.getsockname())) in ends:
+        peer = ends.index(wanted)
+        copy = unfinished.copy_urgent(each, bool(_events(each) & select.POLLPRI))
+        if copy and not unfinished.unsent(sockets[peer][1]):
+            return peer, *copy
+    raise passing(f"{name} has a socket with an error or urgent data to read")
+
+
+def _can_only_shrink(each: _socket.socket, has_ended: bool) -> bool:
+    """Whether its queue can, and holds nothing but bytes from one sender."""
+    if _peeks_from_an_offset(each) or each.getsockopt(_socket.SOL_SOCKET, _socket.SO_PASSCRED):
         return False
-    each.setsockopt(_socket.SOL_SOCKET, _socket.SO_OOBINLINE, 1)
-    in_all = unread(each.fileno())
-    each.setsockopt(_socket.SOL_SOCKET, _socket.SO_OOBINLINE, 0)
-    return in_all > max(unread(each.fileno()), 1)
+    if each.type == _socket.SOCK_SEQPACKET:
+        return has_ended
+    return not each.getsockname() and (
+        has_ended or not datagrams.peer_that_can_send(os.fstat(each.fileno()).st_ino)
+    )
 
 
 def _peeks_from_an_offset(each: _socket.socket) -> bool:

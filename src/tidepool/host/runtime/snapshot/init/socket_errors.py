@@ -10,6 +10,7 @@ import time
 
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.borrowing import unread
+from tidepool.host.runtime.snapshot.init.job import read
 from tidepool.host.runtime.snapshot.init.privileges import checked
 
 _TCP, _ZEROCOPY_RECEIVE, _INQ = _socket.IPPROTO_TCP, 35, 36
@@ -27,11 +28,16 @@ def pending(each: _socket.socket) -> int:
         return errno.ECONNREFUSED
     info = each.getsockopt(_TCP, _socket.TCP_INFO, _TRIES_AND_ROUND_TRIP.size)
     failed_tries, round_trip = _TRIES_AND_ROUND_TRIP.unpack(info)
-    if not round_trip:  # it never connected
-        return 0 if failed_tries else errno.ECONNREFUSED
-    if failed_tries or each.getsockopt(_TCP, _socket.TCP_USER_TIMEOUT):  # which a full window can pass too
+    if failed_tries and _has_any_timed_out():
         return 0
+    if not round_trip:  # it never connected
+        return errno.ECONNREFUSED
     return errno.EPIPE if _has_had_its_end(each) else errno.ECONNRESET
+
+
+def _has_any_timed_out() -> bool:
+    names, counts = (line.split() for line in read("/proc/net/netstat").splitlines()[:2])
+    return counts[names.index("TCPAbortOnTimeout")] != "0"
 
 
 def ahead(each: _socket.socket) -> bytes:

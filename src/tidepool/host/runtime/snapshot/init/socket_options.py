@@ -13,7 +13,7 @@ KEPT = {
     _IP: (1, 2, 4, 6, 7, 8, *range(10, 14), 15, 18, 20, 21, 23, 24, 25, 32, 33, 34, 49, 50),
     _IPV6: (11, *range(16, 20), 23, 25, 26, 29, 33, *_TO_RECEIVE, 62, 67, 70, 72, 73, 76, 78),
     _TCP: (1, *range(3, 10), 16, 18, 23, 25, 36),
-    _UDP: (101, 102, 103, 104),
+    _UDP: (1, 101, 102, 103, 104),
     _NETLINK: (3, 4, 5, 10, 11, 12),
 }  # fmt: skip
 # CRIU keeps these or needs them itself, or snapshots are declined while they last.
@@ -22,7 +22,6 @@ OTHERS = {
     _IP: (3, 19, 22, *range(35, 42), *_GROUPS),  # what needs a capability, and multicast
     _IPV6: (20, 21, 75, *_GROUPS),
     _TCP: (12, *range(19, 23), 24, 29),  # QUICKACK, which wears off by itself, and repair
-    _UDP: (1,),  # CORK
     _NETLINK: (1, 2),
 }
 # Hints for speed that depend on the host, or that the kernel changes. Setting one does nothing.
