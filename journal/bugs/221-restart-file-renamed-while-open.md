@@ -24,7 +24,9 @@ Since [the guesses were deleted](../deleting-the-guesses.md) no restart file nee
 
 **Still open.** A snapshot is declined while a 32-bit program runs, and `status` says so. With our guard taken out, the engine itself refused: "Can't dump task running in 32-bit mode". It is built without that mode.
 
-Building it in was not tried, since the restore would not be exact. [The filter and the shim](../snapshot-identity.md) know only 64-bit calls, so the program would see other inode numbers, and lose its place in a half-read folder.
+## Attempt
+
+The engine was built with that mode, and a 32-bit program was saved and restored. It ran on, but found that its own file had another inode number, so the change was undone. [The filter and the shim](../snapshot-identity.md) know only 64-bit calls, so the program would also lose its place in a half-read folder.
 Its timed waits would also begin anew at every dump. That needs a second shim and a second table of calls.
 
 **Tests.** `tests/snapshot/test_ordinary_scripts.py` has the renamed file, and an expected failure for the 32-bit program.

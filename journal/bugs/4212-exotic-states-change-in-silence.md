@@ -1,6 +1,6 @@
 # 4212: Exotic states lost bytes or changed in silence
 
-State: fixed. Two states are declined.
+State: fixed. Some forms of two states are declined.
 
 Found by independent testing of snapshots, deltas and software, and with outside programs.
 
@@ -12,9 +12,14 @@ Found by independent testing of snapshots, deltas and software, and with outside
 | The size of the output's pipe | The pipe is the new sandbox's. | It is recorded. |
 | A file's time after 2262 | A manifest holds nanoseconds in 64 bits. | A snapshot's attributes have it. A checkpoint of files still gets the nearest time. |
 | `SO_REUSEPORT` on connections | CRIU leaves it on. | It is cleared. |
-| The first part of a UDP datagram | No call reads it. | Declined until it is sent. |
-| TCP bytes around an urgent mark | A peek stops at the mark. | Declined until they are read. |
+| The first part of a UDP datagram | No call reads it. | In the pause it is sent to the held loopback, overheard, and begun again. `UDP_CORK` is kept too. |
+| TCP bytes around an urgent mark | A peek stops at the mark. | A restore has the peer send the urgent byte, and what follows, again. |
 
-No restore of the last two was built. In a trial, neither a half-sent datagram's bytes nor its address could be read. A peek passes an urgent mark only with `SO_PEEK_OFF`, which TCP lacks before Linux 6.9.
+## Attempt
 
-Tests: tests/snapshot/test_uncommon_states.py, two declined cases in test_kernel_state.py, one case each in test_host_files.py and test_shared_state.py, and tests/checkpoint/test_attributes.py.
+Both restores were built, and work. These forms stay declined until they are read or sent:
+
+- Urgent data whose sender has closed or has bytes unsent, that would send SIGURG again, or that is read inline or on a Unix socket. Before Linux 6.9, also bytes after the mark, as only `SO_PEEK_OFF` passes it. The first case has an expected failure.
+- Half a datagram that the loopback might split.
+
+Tests: tests/snapshot/test_unfinished_sends.py, tests/snapshot/test_uncommon_states.py, two declined cases in test_kernel_state.py, one case each in test_host_files.py and test_shared_state.py, and tests/checkpoint/test_attributes.py.

@@ -10,6 +10,6 @@ An unread error cannot be looked at without clearing it. On a UDP socket it is t
 
 Nothing peeks at the queue of `IP_RECVERR`, so it is read out in the pause and at once made again, by ICMP messages on the sandbox's loopback. If that fails, the job goes back to its checkpoint.
 
-Still declined is a TCP error after retransmissions. It may be a timeout or a reset, and only taking it from the job would tell. So is any error under `TCP_USER_TIMEOUT`: in writing the expected failure (`tests/snapshot/test_unread_timeouts.py`), we saw a timeout behind a full window come back as a reset.
+A TCP error after retransmissions was declined, as it may be a timeout or a reset. That is now restored too (7101).
 
 Tests: tests/snapshot/test_ended_sockets.py, and "watches on deleted files, and on a link" in tests/snapshot/test_shared_state.py.

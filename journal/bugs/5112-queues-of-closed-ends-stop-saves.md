@@ -8,4 +8,8 @@ State: partly fixed.
 
 **Fix.** The FIFO is restored (6101). **Open:** a `SOCK_SEQPACKET` socket that was reset with messages unread. It reports its error before them, so a peek takes that from the running job, and with the peer gone nothing can put it back.
 
+## Attempt
+
+With the guard taken out, the snapshot's first peek failed with `ECONNRESET`. In trials, a peek from an offset, `recvmmsg` with `MSG_ERRQUEUE` and `splice` each took the error too. Neither way to put it back worked: `connect` gave `EISCONN`, and `recvmmsg` stores only an error that its own second read meets, such as `EFAULT`.
+
 **Tests.** `tests/snapshot/test_random_states.py`. It is expected to fail.

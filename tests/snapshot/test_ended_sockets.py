@@ -20,6 +20,12 @@ CASES = {
     + "a.send(b'x'); b.recv(1, socket.MSG_PEEK); b.close(); fails(lambda: a.recv(1))",
     "written to after its peer's end": TCP
     + "a, b = b, a; b.close(); a.recv(1); a.send(b'x'); a.setblocking(False)",
+    "timed out before a full window": TCP + "a.setsockopt(6, socket.TCP_USER_TIMEOUT, 500); fill(a)",
+    "accepted and timed out, with bytes to read": "server = socket.create_server((HOST, 0), family=FAMILY); make.kept = server; (b := socket.create_connection(server.getsockname()[:2])).send(b'y'); a = server.accept()[0]; a.setsockopt(6, socket.TCP_USER_TIMEOUT, 500); fill(a)",
+    "reset after another has timed out": TCP
+    + "a.setsockopt(6, socket.TCP_USER_TIMEOUT, 500); fill(a); events(a, 0, 20000); "
+    + TCP
+    + "a.send(b'x'); b.send(b'y'); b.recv(1, socket.MSG_PEEK); b.close()",
     "refused": "b = socket.socket(FAMILY); b.bind((HOST, 0)); a = socket.socket(FAMILY); a.settimeout(9); a.connect_ex(b.getsockname())",
     "an unheard datagram": UDP,
     "an unheard datagram, before IP_RECVERR": UDP + "; a.setsockopt(0, 11, 1)",

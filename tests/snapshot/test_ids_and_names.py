@@ -76,17 +76,19 @@ print(os.wait()[1])"""
 
 async def test_each_thread_keeps_its_own_children(moved):
     program = """def children(): return open("/proc/thread-self/children").read().split()
-def fork(depth):
+def fork(depth, both):
     if not (zombie := os.fork()): os._exit(7)
     if not (child := os.fork()):
         threads = start(depth - 1) if depth else []
         theirs.send(b"."), theirs.recv(1), [each.join() for each in threads], os._exit(5)
+    both.wait()  # or the other's child could inherit that file
     before = children()
     theirs.send(b"."), theirs.recv(1)
     is_same = sorted(children()) == sorted(before)
     os.write(1, b"%d%d%d " % (is_same, *(os.waitpid(each, 0)[1] >> 8 for each in (zombie, child))))
 def start(depth):
-    return [(each := threading.Thread(target=fork, args=[depth])).start() or each for _ in "12"]
+    both = threading.Barrier(2)
+    return [(each := threading.Thread(target=fork, args=[depth, both])).start() or each for _ in "12"]
 ours, theirs = socket.socketpair()
 start(1), ours.recv(12, socket.MSG_WAITALL), move(), move(), ours.send(bytes(12))"""
     assert await moved(LIBC + program) == "175 " * 6

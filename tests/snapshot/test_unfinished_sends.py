@@ -63,7 +63,6 @@ async def test_a_refusal_after_retransmissions(start):
     assert await printed(start, DROPPED % steps) == "ECONNREFUSED\n"
 
 
-@pytest.mark.xfail(strict=True, raises=Declined, reason="4217: only taking the error tells it from a reset")
 async def test_a_timeout(start):
     steps = "a.setsockopt(6, socket.TCP_USER_TIMEOUT, 1); a.connect_ex(b.getsockname())"
     assert await printed(start, DROPPED % steps) == "ETIMEDOUT\n"

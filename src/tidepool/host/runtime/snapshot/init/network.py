@@ -67,6 +67,8 @@ class Network(Part):
 
     def _check(self, job: Job, sockets: "list[tuple[str, _socket.socket]]") -> None:
         self._folders, self._gone, self._queues, self._pairs = set(), set(), {}, []
+        failed = [at for at, (_, each) in enumerate(sockets) if _events(each) & select.POLLERR]
+        taken = {at: socket_errors.take_and_renew(sockets[at][1]) for at in failed}
         self._is_connected = any(_has_a_peer(each) for _, each in sockets)
         halves = [
             at for at, (_, each) in enumerate(sockets) if each.proto == _UDP and unfinished.unsent(each)
@@ -80,6 +82,7 @@ class Network(Part):
         self._urgent = []
         for at, (name, each) in enumerate(sockets):
             _check_kind(name, each)
+            _known_error(name, each, taken.get(at, 0))
             if not self._can_keep_messages(job, each, _check_queue(name, each), sockets):
                 raise passing(f"{name} has datagrams to read")
             if _has_urgent_data(each):
@@ -99,8 +102,8 @@ class Network(Part):
             (at, owner.hex()) for at, owner in enumerate(owners) if any(owner) and not any(owner[:4])
         ]
         self._errors = [
-            (at, socket_errors.pending(each), socket_errors.ahead(each).hex())
-            for at, (_, each) in enumerate(sockets)
+            (at, _known_error(name, each, taken.get(at, 0)), socket_errors.ahead(each).hex())
+            for at, (name, each) in enumerate(sockets)
             if _events(each) & select.POLLERR and not error_queues.is_kept_by(each)
         ]
         self._halves = [(at, *unfinished.copy_half(sockets[at][1])) for at in halves]
@@ -266,11 +269,17 @@ def _events(each: _socket.socket) -> int:
     return sum(events for _, events in poller.poll(0))
 
 
+def _known_error(name: str, each: _socket.socket, taken: int) -> int:
+    if not _events(each) & select.POLLERR:
+        return 0
+    if error := taken or socket_errors.pending(each):
+        return error
+    raise passing(f"{name} has a socket with an error or urgent data to read")
+
+
 def _check_queue(name: str, each: _socket.socket) -> int:
     """Returns what `poll` says of a socket that has messages, and not a stream."""
     events, state = _events(each), _state(each)
-    if events & select.POLLERR and not socket_errors.pending(each):
-        raise passing(f"{name} has a socket with an error or urgent data to read")
     if (
         each.proto == _UDP
         and unfinished.unsent(each)

@@ -7,14 +7,18 @@ import os
 import select
 import struct
 import time
+from contextlib import suppress
 
 from tidepool.host.runtime.init.seccomp import libc
 from tidepool.host.runtime.snapshot.init.borrowing import unread
+from tidepool.host.runtime.snapshot.init.criu import Crashed
 from tidepool.host.runtime.snapshot.init.job import read
 from tidepool.host.runtime.snapshot.init.privileges import checked
 
-_TCP, _ZEROCOPY_RECEIVE, _INQ = _socket.IPPROTO_TCP, 35, 36
-_TRIES_AND_ROUND_TRIP = struct.Struct("2xH64xI")  # in TCP_INFO
+_TCP, _REPAIR, _ZEROCOPY_RECEIVE, _INQ = _socket.IPPROTO_TCP, 19, 35, 36
+_ATTACH_FILTER = 26
+_FITS = 16384  # bytes, in a new connection's window
+_ROUND_TRIP = slice(68, 72)  # in TCP_INFO
 
 
 def pending(each: _socket.socket) -> int:
@@ -26,16 +30,39 @@ def pending(each: _socket.socket) -> int:
         return 0
     if each.proto == _socket.IPPROTO_UDP:  # the sandbox has only its loopback
         return errno.ECONNREFUSED
-    info = each.getsockopt(_TCP, _socket.TCP_INFO, _TRIES_AND_ROUND_TRIP.size)
-    failed_tries, round_trip = _TRIES_AND_ROUND_TRIP.unpack(info)
-    if failed_tries and _has_any_timed_out():
+    if _may_have_timed_out(each):  # see `take_and_renew`
         return 0
-    if not round_trip:  # it never connected
+    if not any(each.getsockopt(_TCP, _socket.TCP_INFO, _ROUND_TRIP.stop)[_ROUND_TRIP]):  # it never connected
         return errno.ECONNREFUSED
     return errno.EPIPE if _has_had_its_end(each) else errno.ECONNRESET
 
 
-def _has_any_timed_out() -> bool:
+def take_and_renew(each: _socket.socket) -> int:
+    """0 unless its error may be a timeout, which only taking it tells. The loopback must be open."""
+    if each.proto != _TCP or each.type != _socket.SOCK_STREAM or not _may_have_timed_out(each):
+        return 0
+    before, name = ahead(each), each.getsockname()
+    if len(before) > min(_FITS, each.getsockopt(_socket.SOL_SOCKET, _socket.SO_RCVBUF) // 8):
+        return 0
+    reuses, error = (
+        each.getsockopt(_socket.SOL_SOCKET, at) for at in (_socket.SO_REUSEADDR, _socket.SO_ERROR)
+    )
+    try:
+        each.setsockopt(_TCP, _REPAIR, 1)  # so that it keeps its port, which may be a listener's
+        with suppress(OSError):  # it has never lost one that it chose itself
+            each.bind(name)
+        each.setsockopt(_TCP, _REPAIR, 0)
+        each.setsockopt(_socket.SOL_SOCKET, _socket.SO_REUSEADDR, reuses)
+        bring_about(each, error, before)
+    except OSError as failure:
+        raise Crashed(f"the error of the job's socket taken out ({failure})") from None
+    return error
+
+
+def _may_have_timed_out(each: _socket.socket) -> bool:
+    failed_tries = each.getsockopt(_TCP, _socket.TCP_INFO, 4)[2:]
+    if not (any(failed_tries) or each.getsockopt(_TCP, _socket.TCP_USER_TIMEOUT)):
+        return False
     names, counts = (line.split() for line in read("/proc/net/netstat").splitlines()[:2])
     return counts[names.index("TCPAbortOnTimeout")] != "0"
 
@@ -56,7 +83,7 @@ def bring_about(each: _socket.socket, error: int, before: bytes) -> None:
         if each.proto == _TCP and error == errno.ECONNREFUSED:
             _be_refused(each, other)
         elif each.proto == _TCP:
-            _reset(each, other, error == errno.EPIPE, before)
+            _break(each, other, error, before)
         else:
             peer = each.getpeername()
             each.connect(other.getsockname())
@@ -92,7 +119,7 @@ def _be_refused(each: _socket.socket, deaf: _socket.socket) -> None:
     os.set_blocking(each.fileno(), blocks)
 
 
-def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool, before: bytes) -> None:
+def _break(each: _socket.socket, listener: _socket.socket, error: int, before: bytes) -> None:
     listener.listen()
     checked(libc.connect(each.fileno(), bytes(16), 16))  # makes it as new
     each.connect_ex(listener.getsockname())
@@ -108,12 +135,24 @@ def _reset(each: _socket.socket, listener: _socket.socket, after_its_end: bool, 
             if time.monotonic() > deadline:
                 raise OSError("a reset socket has no room for its unread bytes")
             time.sleep(0.001)
-        if after_its_end:
+        if error == errno.ETIMEDOUT:
+            _time_out(each, peer)
+        elif error == errno.EPIPE:
             peer.shutdown(_socket.SHUT_WR)
             await_event(each, select.POLLRDHUP)
         peer.setsockopt(_socket.SOL_SOCKET, _socket.SO_LINGER, struct.pack("2i", 1, 0))
     finally:
         peer.close()
+
+
+def _time_out(each: _socket.socket, peer: _socket.socket) -> None:
+    drop = ctypes.c_long(6)  # a filter that returns 0
+    peer.setsockopt(_socket.SOL_SOCKET, _ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop)))
+    patience = each.getsockopt(_TCP, _socket.TCP_USER_TIMEOUT)
+    each.setsockopt(_TCP, _socket.TCP_USER_TIMEOUT, 1)
+    each.send(b".")
+    await_event(each, select.POLLERR)
+    each.setsockopt(_TCP, _socket.TCP_USER_TIMEOUT, patience)
 
 
 def await_event(each: _socket.socket, event: int) -> None:
