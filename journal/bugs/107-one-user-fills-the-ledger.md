@@ -15,7 +15,9 @@ A user with over 1 MB is also held to a quarter of what is free. Cancelling and 
 **Rejected.** Charging the storage quota: quotas may add up to more than the disk. Counting volumes at their packed size: variables that compress to nothing come back whole when
 one job of the volume is cancelled.
 
-**Not covered.** Only the leader's disk is measured. Histories are covered by the 100 bytes only on average, and a removed job's old revisions stay in etcd for a minute.
+At first only the leader's disk was measured. The budget now follows the smallest broker's (`test_the_ledgers_budget_follows_the_smallest_disk`).
+
+**Not covered.** Histories are covered by the 100 bytes only on average, and a removed job's old revisions stay in etcd for a minute.
 
 **etcd's own quota.** Under its NOSPACE alarm no removal can be written, as every write also puts its term's mark. A write of deletions alone would not do: it could not update the checksum. So members now run with no quota, and
 the budget above and the disk are the limits. An alarm from a member of an earlier release is seen to within a second, not 30.

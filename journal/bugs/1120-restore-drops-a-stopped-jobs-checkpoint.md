@@ -26,4 +26,8 @@ as the backup has it, held at its older checkpoint, as the manual says.
 **Since [5520](5520-restore-reruns-an-ended-job.md),** such a job's status says that it has ended and that its checkpoint is an older one, and `logs` exits 1. Without `--salvage`, its last checkpoint is on no disk that the pool has.
 With it, the old ledger is read after all, where it can be ([4503](4503-salvage-omits-output.md)).
 
-**Built, run and dropped:** having holders keep a stopped job's checkpoint after its export. Nothing looks after a job that is over, so nothing deletes those copies, and 27 tests of exports and of the simulation failed. The hold and the exit code of `logs` report the loss.
+## Attempt
+
+Built, run and dropped: having holders keep a stopped job's checkpoint after its export. Nothing looks after a job that is over, so nothing deletes those copies, and 27 tests of exports and of the simulation failed. The hold and the exit code of `logs` report the loss.
+
+Keeping them for the export's week would fill owners' disks with copies that no controller may delete, and so stop the saves of running jobs. The expected failure is the last test of `tests/acceptance/test_restored_checkpoints.py`.

@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** It then names the interface of its default route. A controller also looks again every 30 s, since its address may change and DNS may not have answered at its start.
 
-**Left.** A broker's private address is recorded when it joins. If that changes behind a NAT with no loopback, its own campus uses the other brokers, and the manual says to keep it fixed.
+A broker's private address was recorded only when it joined, so after a change its own campus lost it. Brokers now look every 30 s too, and the leader records the change (the last test of `tests/server/test_brokers_behind_nat.py`).
 
 **Test.** The last of `tests/net/test_forwarded_ports.py`.

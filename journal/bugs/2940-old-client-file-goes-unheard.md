@@ -8,7 +8,7 @@ State: fixed.
 controller had said which tokens were revoked, although the steps have you revoke a lost controller only afterwards.
 
 **Fix.** The command waits up to 10 s for a leader, and says so if none comes. The leader keeps what an administrator showed, and takes it in once the controllers have been heard, unless they revoked that token.
-It keeps that in memory, so repeat the step if the broker restarts before then.
+At first it kept that in memory, where a restart lost it. It is now in the ledger, and the test restarts the leader.
 
 **Wrong turn.** The manual first said to repeat the command until a broker led. The same script showed that this left the second cause.
 

@@ -19,7 +19,7 @@ State: fixed.
 
 **A broker that does not answer** hands nothing over, though `revoke` succeeds as for any other. With three brokers, that takes a quorum of the other two, which vote only once they are filled.
 But the first of two leads as soon as it has taken its ledger back, so a second that fell silent then could be revoked and erased with the only copy of every file.
-The first now notes on its disk whose files it awaits, and refuses that revocation until they have come, or until `broker recover`. The test is the last of `tests/server/test_two_disks.py`.
+The first now notes on its disk whose files it awaits, and refuses that revocation until they have come, or until `broker recover`. The test is `test_a_silent_second_is_not_revoked_while_it_has_the_only_copy_of_files`.
 
 **Limits.** What a vault has been told about a leaver is in memory, and each repeat of the request renews it.
 

@@ -13,7 +13,7 @@ State: fixed.
 
 **Not changed.** Uploads that share a part by hard link still rot together, since they are one copy on one disk, as `docs/formats/vault.md` says. Each name is mended from another broker, and a rotten file is never linked to again. Storing them apart is what made backups fail to restore (304).
 
-**Limit.** The catch-up itself, which reads only keys and changes, must fit in etcd's minute. Otherwise the backup fails and says so.
+**Limit.** The catch-up itself, which reads only keys and changes, must fit in etcd's minute. One stall failed the backup, so it now gets five tries (`test_a_read_that_outlasts_etcds_history_still_shows_one_moment`).
 
 **Cost.** Small output is read from the disk once, about a minute after it was written.
 

@@ -16,6 +16,6 @@ A job that is past its last save before a closing moves from what it has.
 **Cost.** A move whose saves take 100 s more than their bytes need makes three more of them. A failover makes each move that is under way prepare again.
 
 **Left in 0.5.0.** A job that had run for under 20 s was stopped at once for a move into memory, and independent testing of jobs' ends saw it stand still through an outage.
-It now moves only if a broker answers a ping at that moment. One that answers without a majority behind it still lets the job stop.
+It now moves only if a broker has a leader's word at that moment. A ping was taken for that at first, which a broker with no majority answers too.
 
 **Tests.** `tests/site/test_site_stale_moves.py` and `tests/acceptance/test_directories_in_memory.py`.

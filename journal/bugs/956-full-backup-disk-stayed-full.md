@@ -14,6 +14,6 @@ After any other failure the files stay, so that the next run need not copy them 
 **Wrong turn.** The first fix missed small segments, which are appended to a job's pack. Trimming a pack wrote a second copy of what is kept, which a full disk refuses, and the test's disk was not really full.
 Independent testing of the fix found it. With no room for that copy, the pack is now cut after the last record that is kept.
 
-**Limit.** What a killed run left can cost one more failure.
+What a killed run left still cost one more failure. A run now tries again at once if clearing up has left more room than it began with.
 
 **Tests.** The two about a full disk in `tests/server/test_backup_losses.py`.

@@ -129,11 +129,8 @@ sys.exit({then == "fails"} and not steps.exists())
     assert "cleaned" in world.instances(job)[0].ended
 
 
-NO_MAJORITY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="940: the third answers pings")
-
-
 @pytest.mark.usefixtures("on_disk")
-@pytest.mark.parametrize("brokers", [1, pytest.param(3, marks=NO_MAJORITY)])
+@pytest.mark.parametrize("brokers", [1, 3])
 def test_a_young_job_is_not_stopped_for_a_move_while_no_broker_could_start_it_again(up, brokers):
     world = up("--brokers", str(brokers))
     world.run("brokers", "--wait")

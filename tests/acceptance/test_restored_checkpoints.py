@@ -96,3 +96,16 @@ def test_without_salvage_an_older_checkpoint_does_not_pass_for_a_cancelled_jobs_
     restore(world, job, salvage=False)
     done = world.run("fetch", "--checkpoint", job, world.folder / "after", check=False)
     assert done.returncode == 1 and f"Every copy of checkpoint {last} is gone" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="1120: holders delete a checkpoint once it is in the vault")
+def test_a_failed_jobs_last_checkpoint_outlasts_the_loss_of_every_vault(up):
+    world = up()
+    world.run("hold", job := count(world))
+    back_up(world)
+    world.run("release", job)
+    world.next_save(job)
+    world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
+    files = fetch(world, job, "before")
+    restore(world, job, salvage=False)
+    assert fetch(world, job, "after") == files

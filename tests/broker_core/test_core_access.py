@@ -130,6 +130,8 @@ def test_an_administrator_who_calls_before_the_controllers_is_heard_after_them_u
     pool.restart()
     pool.wait(1)
     pool.core.trust.hear_client("bob-token", *given)
+    pool.flush()
+    pool.restart()
     for campus in ("north", "south"):
         hello = hello_of(campus, stamp, pool.kept[campus])
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)

@@ -160,3 +160,16 @@ def test_the_watches_outlive_an_overflow(many):
         (many.folder / "lib/c").read_text()
     assert b"c" in read_at_a_capture(many)
     assert b"c" not in read_at_a_capture(many)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2902: only the job has seen the wrong bytes")
+def test_bytes_that_were_wrong_for_one_reading_are_noticed(tmp_path, monkeypatch):
+    monkeypatch.setattr(Unpacked, "_stamps_now", lambda _: b"")
+    files = unpack_table(tmp_path, 4096)
+    with (files.folder / "table").open("r+b") as file:
+        os.pwrite(file.fileno(), b"y", 0)
+        read = subprocess.check_output(["head", "-c1", file.name])
+        os.pwrite(file.fileno(), b"x", 0)
+    files.compare_with_disk(time.monotonic())
+    files.check(time.monotonic(), is_in_use=True)
+    assert files.is_damaged == (read != b"x")

@@ -4,7 +4,10 @@ import asyncio
 import errno
 import os
 import random
+import signal
 import subprocess
+import sys
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -285,3 +288,40 @@ def test_a_backup_that_is_taken_again_meanwhile_is_not_called_damaged(broker, tm
     else:
         with pytest.raises(TidepoolError, match="taken again"):
             asyncio.run(restore_backup(backup, tmp_path / "new"))
+
+
+def test_what_a_killed_run_has_left_does_not_fail_the_next(brokers, small_disk, tmp_path):
+    pool, data, backup = brokers(1), tmp_path / "data", BackupFolder(small_disk / "backup")
+    backup.prepare()
+    disk = Disk(backup.vault, reserve=0)
+    with suppress(TidepoolError, OSError):
+        for _ in range(1000):
+            disk.put(Namespace.of_job("ada", "99"), *blobs.encode(os.urandom(200_000)))
+    data.write_bytes(os.urandom(1_000_000))
+    with pool.client() as client:
+        client.submit(JobSpec(("true",)), inputs=[data])
+    assert asyncio.run(take_backup(pool.folder("broker1"), backup)).vault_bytes > 1_000_000
+
+
+DIES_AT_WORK = """
+import os, sys
+from tidepool.broker.backup import restore
+from tidepool.cli.backup import backup
+async def work(source, *_):
+    (source.vault / "mended").mkdir(parents=True)
+    os.kill(os.getpid(), int(sys.argv[1]))
+restore._read_whole = work
+backup(["verify", sys.argv[2]])
+"""
+NO_LAST_WORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="954: nothing runs after it")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGHUP, pytest.param(9, marks=NO_LAST_WORD)])
+def test_root_leaves_nothing_of_its_own_even_if_it_is_killed(broker, tmp_path, end):
+    backup = back_up(Pool(), broker, tmp_path / "backup")
+    for path in backup.path.rglob("*"):
+        os.chown(path, 4321, 4321)
+    command = ["env", "--default-signal", sys.executable, "-c", DIES_AT_WORK, str(int(end)), backup.path]
+    subprocess.run(command, check=False)
+    assert (backup.vault / "mended").stat().st_uid == 4321

@@ -128,3 +128,17 @@ def test_the_first_of_two_brokers_is_not_revoked_until_they_can(brokers):
 
         pool.eventually(is_refused_for_the_port)
         pool.submit(1)
+
+
+def test_a_campus_is_told_a_brokers_new_private_address(nat, brokers):
+    pool = brokers(2)
+    pool.wait_until_ready()
+    second, moved = pool.folder("broker2"), f"127.2.2.2:{pool.plan.port}"
+    pool.pool.kill("broker2")
+    write_settings(second.path, replace(second.settings, listen=moved))
+    subprocess.run(["nft", "delete table ip test"], check=True)
+    for public, private in (("127.1.1.1", pool.folder("broker1").listen), ("127.1.1.2", moved)):
+        firewall("nat hook output", f"ip daddr {public} dnat to {split_address(private)[0]}")
+    pool.pool.launch(pool.pool.select(["broker2"]))
+    with pool.client("broker1") as client:
+        pool.eventually(lambda: moved in [each.inside for each in client.admin.members()])

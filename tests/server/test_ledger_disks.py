@@ -29,13 +29,18 @@ from tidepool.broker.replication.storage import Storage
 make_disk = test_file_systems.make_disk
 
 
-async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_path):
+@pytest.mark.parametrize("compactions", [1, 2], ids=["once", "and in its catch-up"])
+async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_path, compactions):
     expected = {b"r/%04d" % number: b"old" for number in range(FEWEST_PAIRS + 20)}
     async with one_member(tmp_path) as cluster:
         gateway, ask, asked = cluster.gateway, cluster.gateway.ask, []
         await gateway.transact([], [put(*pair) for pair in expected.items()])
 
         async def compact_after_the_first_page(path, body, *arguments, **options):
+            if body.get("keys_only") and 0 < len(asked) < compactions:
+                asked.append(body)
+                done = await gateway.transact([], [put(b"r/0001", b"new")])
+                await ask("kv/compaction", {"revision": str(done.header.revision), "physical": True}, object)
             answer = await ask(path, body, *arguments, **options)
             assert "min_mod_revision" not in body  # with which etcd ignores the limit as it loads
             if body.get("limit") and not asked:
@@ -51,7 +56,7 @@ async def test_a_read_that_outlasts_etcds_history_still_shows_one_moment(tmp_pat
 
         gateway.ask = compact_after_the_first_page
         assert await gateway.snapshot(b"r/") == expected
-        assert asked
+        assert len(asked) == compactions
 
 
 async def test_a_read_is_not_finished_at_an_earlier_revision_than_it_began(tmp_path):

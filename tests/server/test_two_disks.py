@@ -19,6 +19,7 @@ from tidepool.broker.peers import read_roster
 from tidepool.broker.recovery import Notes, recover, start_without
 from tidepool.broker.replication.storage import SQLITE
 from tidepool.model.errors import TidepoolError
+from tidepool.model.spec import JobSpec
 
 
 def upload(pool, tmp_path):
@@ -278,3 +279,24 @@ def test_a_silent_second_is_not_revoked_while_it_has_the_only_copy_of_files(brok
         else:
             recover(pool.folder("broker1"))
         assert client.admin.revoke_member("broker2").revoked
+
+
+def test_the_ledgers_budget_follows_the_smallest_disk(brokers, mount):
+    pool = brokers(2)
+    pool.pool.kill("broker2")
+    pool.pool.wipe("broker2")
+    mount(pool.folder("broker2").data, "-t", "tmpfs", "-o", "size=100m", "small")
+    pool.pool.start("broker2")
+    with pool.client("broker1") as client:
+
+        def is_refused():
+            try:
+                job = client.submit(JobSpec(("true",), array=90_000))
+            except TidepoolError as error:
+                return "left for all users' jobs" in error.message
+            client.cancel(job)
+            client.remove(job)
+            return False
+
+        pool.eventually(is_refused)
+    pool.pool.kill("broker2")

@@ -97,6 +97,8 @@ class Report(Struct, frozen=True):
     plans_move: bool = False  # of the ledger to etcd, though the pool has fewer than three brokers
     ports_reached: tuple[Address, ...] | None = None  # see `replication.ports`; None from 0.4.0
     logs_joins: bool = False  # of hosts, as 0.5.0 did not
+    disk_size: int = 0
+    inside: Address | None = None  # see `Member`
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -119,6 +121,8 @@ class BrokerPeers:
         self.roster = read_roster(folder)
         self.standing = Standing()
         self.leading = False
+        self.disk_size = 0
+        self.inside: Address | None = None
         self.disk_trouble = ""
         self.vault_run = ""
         self.last_led: tuple[int, Stamp] | None = None
@@ -421,6 +425,8 @@ class BrokerPeers:
             plans_move=time.monotonic() < self._plans_move_until,
             ports_reached=self.ports_reached,
             logs_joins=True,
+            disk_size=self.disk_size,
+            inside=self.inside,
         )
 
     def _adopt(self, heard: Roster) -> None:

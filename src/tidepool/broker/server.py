@@ -9,6 +9,7 @@ from functools import partial
 from typing import NoReturn
 
 import aiohttp
+from msgspec.structs import replace
 
 from tidepool.broker import peers
 from tidepool.broker.api.dates import ConnectionDates
@@ -36,6 +37,7 @@ from tidepool.node.renewal import NodeTls
 from tidepool.node.running import Work
 from tidepool.node.version import VERSION
 
+MACHINE_SECONDS = 30.0
 ANNOUNCE_SECONDS = 0.1
 
 log = logging.getLogger(__name__)
@@ -98,6 +100,7 @@ class Broker:
             await first_of(
                 self._ledger.run(self._forwarder.follow),
                 self._keep_in_step(),
+                self._watch_machine(),
                 self._peers.run(),
                 self._ledger.echo.run(),
                 self._ledger.mirror.keep_scrubbing(),
@@ -128,7 +131,24 @@ class Broker:
     def _measure_disk(self, core: BrokerCore) -> None:
         with suppress(OSError):
             disk = shutil.disk_usage(self._folder.data)
-            core.note_disk(disk.total, disk.free)
+            current = self._peers.brokers().values()
+            others = [each.disk_size for at, each in self._peers.reports.items() if at in current]
+            core.note_disk(min(filter(None, [disk.total, *others]), default=0), disk.free)
+
+    async def _watch_machine(self) -> NoReturn:
+        while True:
+            with suppress(OSError):
+                self._peers.disk_size = (await asyncio.to_thread(shutil.disk_usage, self._folder.data)).total
+                self._peers.inside = await asyncio.to_thread(lambda: self._folder.inside_address)
+            await asyncio.sleep(MACHINE_SECONDS)
+
+    def _note_inside_addresses(self, core: BrokerCore) -> None:
+        found = {at: each.inside for at, each in self._peers.reports.items()}
+        found[self._folder.address] = self._peers.inside
+        for name, address in self._peers.brokers().items():
+            member, inside = core.members.get(name), found.get(address)
+            if member and member.inside and inside not in (None, member.inside) and not member.revoked:
+                core.members.add(replace(member, inside=inside))
 
     async def _keep_in_step(self) -> NoReturn:
         """The leader tells the others who the brokers are, and they learn from it who leads."""
@@ -149,6 +169,8 @@ class Broker:
                     self._compare_stamps()
                     self._compare_releases()
                     await self._announce()
+                    if not (self._leadership.doubt or self._leadership.halted):
+                        self._leadership.commit_loop().apply(self._note_inside_addresses)
                 with suppress(TidepoolError, OSError):
                     await self._hand_over_rescue_token()
             elif not self._peers.standing.generation:  # etcd, once it runs, says so sooner

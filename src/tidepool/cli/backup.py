@@ -1,5 +1,6 @@
 """`tidepool backup`."""
 
+import signal
 from collections.abc import Coroutine
 from datetime import UTC, datetime
 from pathlib import Path
@@ -23,6 +24,9 @@ _backup = click.argument("place", metavar="BACKUP", type=click.Path(file_okay=Fa
 @click.group()
 def backup() -> None:
     """Back up the ledger and the vault, and restore them."""
+    for each in (signal.SIGTERM, signal.SIGHUP):  # as Ctrl-C, after which root gives its files to the owner
+        if signal.getsignal(each) is signal.SIG_DFL:
+            signal.signal(each, signal.default_int_handler)
 
 
 @backup.command()

@@ -79,6 +79,13 @@ class VaultLine:
     async def has_a_broker(self) -> bool:
         return await self._first_to_answer(self._brokers(), LAST_PING_SECONDS, FULL_PACKET_BYTES) is not None
 
+    async def has_a_leader(self) -> bool:
+        with suppress(TidepoolError):
+            if address := await self._first_to_answer(self._brokers(), LAST_PING_SECONDS, FULL_PACKET_BYTES):
+                await self._exchange(address, "GET", f"{ping.KEY_PATH}?led", None, LAST_PING_SECONDS)
+                return True
+        return False
+
     async def request(self, method: str, path: str, body: Body = None) -> bytes:
         alarm = asyncio.get_running_loop().call_later(OVERDUE_SECONDS, self._overdue.set)
         try:

@@ -5,6 +5,7 @@ unless a user removes it meanwhile. Then the ledger is read again, and only what
 """
 
 import asyncio
+import shutil
 import sqlite3
 import tempfile
 import time
@@ -42,10 +43,24 @@ STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
 
 async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     """An earlier backup in `target` is brought up to date, and stays whole until that is done."""
+    free = shutil.disk_usage(target.path).free
+    try:
+        return await _take_or_clear_up(broker, target)
+    except (TidepoolError, OSError) as error:
+        if not _is_of_the_disk(error) or shutil.disk_usage(target.path).free <= free:
+            raise
+    return await _take_or_clear_up(broker, target)  # what a killed run had left was in the way
+
+
+def _is_of_the_disk(error: TidepoolError | OSError) -> bool:
+    return isinstance(error, OSError) or error.code is Code.UNFIT_MACHINE
+
+
+async def _take_or_clear_up(broker: Folder, target: BackupFolder) -> Summary:
     try:
         return await _take(broker, target)
     except (TidepoolError, OSError) as error:
-        if isinstance(error, OSError) or error.code is Code.UNFIT_MACHINE:
+        if _is_of_the_disk(error):
             with suppress(TidepoolError, OSError):
                 await _give_room_back(target)
         raise

@@ -81,7 +81,10 @@ class Accounts:
 
     def belongs_to_an_administrator(self, token: str) -> bool:
         """Even if a recovery has taken its rights."""
-        user = self._bearers.get(digest := hash_token(token))
+        return self.is_an_administrators(hash_token(token))
+
+    def is_an_administrators(self, digest: str) -> bool:
+        user = self._bearers.get(digest)
         return user is not None and self._accounts[user].admin and not self._issued.has_expired(digest)
 
     def may_end_review(self, token: str) -> bool:

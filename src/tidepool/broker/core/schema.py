@@ -102,6 +102,7 @@ class Review(Struct, frozen=True):
     lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
     lacks_lists: bool = False  # nor even those that it had written to its disk
     lists_until: dict[str, float] = {}  # `SiteHello.listed_until`, by campus
+    shown_early: dict[str, int] = {}  # as `shown_by_admin`, by the hash of a token that may prove revoked
 
 
 class Attendance(Struct, frozen=True):

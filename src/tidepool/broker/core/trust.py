@@ -26,6 +26,7 @@ from tidepool.broker.core.recovery import NUMBERS_PER_ERA
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, Review, Snapshot, Sweep, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.core.storage import SERIES_COUNTER, UPLOAD_COUNTER
+from tidepool.broker.core.tokens import hash_token
 from tidepool.broker.core.unheard_hosts import UnheardHosts
 from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
@@ -147,7 +148,6 @@ class LedgerTrust:
         self._controllers = _RollCall(OTHER_CONTROLLERS_SECONDS)
         self._hosts = _RollCall(OTHER_HOSTS_SECONDS)
         self._callers: set[str] = set()  # controllers, with a stamp or without
-        self._shown_early: dict[str, int] = {}  # the last withdrawal, by administrator's token
         self._hosts_heard: Counter[CampusName] = Counter()
 
     @property
@@ -276,9 +276,11 @@ class LedgerTrust:
         if self._accounts.may_report_withdrawals(token):
             self.hear_administrator(stamp, last_withdrawal, may_end=self._accounts.may_end_review(token))
         elif self._accounts.belongs_to_an_administrator(token) and self._is_from_before_recovery(stamp):
-            self._shown_early[token] = max(
-                self._within_lost_eras(last_withdrawal), self._shown_early.get(token, 0)
-            )
+            digest, number = hash_token(token), self._within_lost_eras(last_withdrawal)
+            doubt = self._outbox.doubt
+            if (review := doubt.review) and number > review.shown_early.get(digest, 0):
+                review = replace(review, shown_early=review.shown_early | {digest: number})
+                self._settle(replace(doubt, review=review))
 
     def _within_lost_eras(self, number: int) -> int:
         """A client's count is not signed. One `accept` must answer any that it could name."""
@@ -290,11 +292,10 @@ class LedgerTrust:
         )
 
     def _with_what_was_shown_early(self, review: Review) -> Review:
-        while self._shown_early:
-            token, number = self._shown_early.popitem()
-            if self._accounts.belongs_to_an_administrator(token) and self._outbox.lacks_withdrawal(number):
+        for digest, number in review.shown_early.items():
+            if self._accounts.is_an_administrators(digest) and self._outbox.lacks_withdrawal(number):
                 review = replace(review, shown_by_admin=max(number, review.shown_by_admin or 0))
-        return review
+        return replace(review, shown_early={})
 
     def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int, *, may_end: bool = True) -> None:
         """A client is the one witness of what it withdrew while no controller listened."""

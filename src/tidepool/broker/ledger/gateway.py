@@ -21,6 +21,7 @@ PATIENCE_SECONDS = 3.0  # outlasts an election
 HEDGE_SECONDS = 0.25  # before the next member is asked as well
 SLOWEST_BYTES_PER_SECOND = 2 << 20
 PAGE_BYTES = 4 << 20
+CATCH_UP_TRIES = 5
 FEWEST_PAIRS, MOST_PAIRS = 100, 10_000  # to a page
 OUT_OF_RANGE = 11  # the code for a revision that is compacted, or yet to come
 _NO_DEADLINE = aiohttp.ClientTimeout()
@@ -136,6 +137,7 @@ class Gateway:
         etcd soon forgets a revision. What has been read by then is brought up to a later one.
         """
         found, read_at, start = dict[bytes, bytes](), 0, b""
+        tries = CATCH_UP_TRIES
         while True:
             revision = (
                 await self.ask("kv/range", {"key": prefix, "serializable": True}, Range)
@@ -151,7 +153,8 @@ class Gateway:
                     start = page[-1].key.removeprefix(prefix) + b"\0" if page else start
                 return found
             except Unanswered as error:
-                if error.code != OUT_OF_RANGE or read_at != revision:
+                tries -= read_at != revision
+                if error.code != OUT_OF_RANGE or not tries:
                     raise
 
     async def _brought_up(

@@ -136,7 +136,8 @@ class Keeper:
         elif view.disk.opened and not self._peers.enrolled:
             if not self._has_read_after_revocation and self._me not in view.disk.seats:
                 await self._set_aside_what_it_lacks(cluster)
-            self._peers.say("This broker has been revoked. Stop it.")
+            kept = " Its ledger has writes that the pool lacks, in data/ledger/set-aside-*."
+            self._peers.say("This broker has been revoked. Stop it." + kept * self._storage.has_set_aside())
         elif view.disk.opened and not self._peers.disk_trouble and (others := self._peers.yet_to_fill()):
             # It keeps its seat meanwhile, so the loss of a second disk stops a cold start, and is not silent.
             self._peers.say(FILLING.format(" and ".join(others)))

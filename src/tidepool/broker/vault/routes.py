@@ -135,8 +135,10 @@ class _Public:
         self._inputs = LruCache[tuple[Namespace, Digest], bytes](RECENT_INPUTS_BYTES)
 
     async def get_ping_key(self, request: web.Request) -> web.Response:
-        host = require_member(request, Role.HOST).name
-        return json_response(ping.Key(host, await self._vault(Vault.ping_secret, host)))
+        host = require_member(request, Role.HOST)
+        if "led" in request.query:  # it wants no answer unless the pool has a leader
+            await self._vault(Vault.ask, AdmitHost(host.name, host.enrolment))
+        return json_response(ping.Key(host.name, await self._vault(Vault.ping_secret, host.name)))
 
     async def offer_inputs(self, request: web.Request) -> web.Response:
         token = bearer_token(request)

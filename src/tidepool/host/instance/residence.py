@@ -27,8 +27,8 @@ async def watch_writes(place: Workplace, meter: CostMeter) -> None:
         age = time.monotonic() - began
         maps_much = min(use.mapped, use.directory) > LEAST_REWRITTEN_BYTES
         rewrites = use.written - use.directory > max(LEAST_REWRITTEN_BYTES, LEAST_REWRITE_RATE * age)
-        # A young job is stopped at once, and only a broker can start it again.
-        if meter.can_be_saved and (maps_much or rewrites) and await place.services.vault.line.has_a_broker():
+        # A young job is stopped at once, and only a leader can start it again.
+        if meter.can_be_saved and (maps_much or rewrites) and await place.services.vault.line.has_a_leader():
             footprint = use.memory + max(use.directory, min(use.mapped, 2 * use.directory))
             place.services.tell(events.RewritesMuch(place.job, place.ticket, footprint))
         await asyncio.sleep(min(max(least, LOOK_SHARE_OF_AGE * age), most))
