@@ -14,8 +14,8 @@ from snakemake_executor_plugin_tidepool import in_job
 from snakemake_executor_plugin_tidepool.outputs import Outputs
 from snakemake_executor_plugin_tidepool.paths import absolute, is_in, outermost
 from snakemake_executor_plugin_tidepool.reads import SnakefileReads
-from snakemake_executor_plugin_tidepool.values import texts_of, values_of
-from tidepool.client import Code, TidepoolError, sets
+from snakemake_executor_plugin_tidepool.values import settings_of, texts_of, values_of
+from tidepool.client import Code, TidepoolError, sent_files, sets
 
 MOST_OTHER_NAMES = 5_000  # in folders that nothing was seen to use
 SMALL_BYTES = 256 << 10
@@ -47,10 +47,11 @@ class JobFiles:
         declared = [str(file) for file in inputs if file != os.devnull and not is_in(file, made)]
         self._absolute = [str(file) for file in (*declared, *products) if os.path.isabs(file)]
         updated = absolute(file for file in products if "update" in file.flags and os.path.exists(file))
-        words = _words_in(text for each in members for text in texts_of(each))
+        self._settings = {text for each in members for text in settings_of(each) if text and "\0" not in text}
+        words = _words_in(text for each in members for text in texts_of(each)) | self._settings
         project = (f"{job.dag.workflow.workdir_init}/", f"{job.dag.workflow.basedir}/")
         words = {os.path.relpath(each) if each.startswith(project) else each for each in words}
-        self._outside = sorted(each for each in words if not _is_near(each) and os.path.isfile(each))
+        self._outside = sorted(each for each in words if not _is_near(each) and _has_content(each))
         named = _named_by(words)
         scripts = absolute(
             os.path.join(str(each.rule.basedir), each.rule.script) for each in members if each.rule.script
@@ -85,7 +86,11 @@ class JobFiles:
                 names.append((self._name(path) + "/" * path.is_dir(), status.st_size, status.st_mtime))
                 unlisted += [self._name(path)] * (path.is_dir() and path not in listed)
         plan = {"jobs": self._values, "root": self.root, "folder": os.getcwd(), "outside": self._outside}
-        plan |= {"folders": list(map(self._name, self._folders)), "sets": Path(sets.__file__).read_text()}
+        plan |= {
+            "folders": list(map(self._name, self._folders)),
+            "settings": sorted(self._settings & {*self._outside}),
+        }
+        plan |= {"sets": Path(sets.__file__).read_text(), "sent_files": Path(sent_files.__file__).read_text()}
         return {
             in_job.PROGRAM: Path(in_job.__file__).read_bytes(),
             in_job.PLAN: pickle.dumps(plan | {"names": names, "unlisted": unlisted}),
@@ -126,6 +131,13 @@ def _words_in(texts: Iterable[str]) -> set[str]:
 
 def _is_near(word: str) -> bool:
     return word[0] != "/" or word.startswith(f"{os.getcwd()}/")
+
+
+def _has_content(path: str) -> bool:
+    """A folder above the project's, such as the home, is named for other reasons."""
+    with suppress(OSError), os.scandir(path) as entries:
+        return any(entries) and not Path.cwd().is_relative_to(path)
+    return os.path.isfile(path)
 
 
 def _is_a_script(path: Path) -> bool:

@@ -78,6 +78,7 @@ class _Submitter:
     def __init__(self, plan: dict[str, Any], root: str) -> None:
         self._jobs, self._root = plan["jobs"], root
         self._outside: list[str] = plan["outside"]
+        self._settings: list[str] = plan["settings"]
         self._scope: dict[str, Any] = {}
         self._sets: dict[str, Any] = {}
         exec(plan["sets"], self._sets)
@@ -87,6 +88,7 @@ class _Submitter:
 
     def instruct(self, job: Any) -> None:
         from snakemake.io import IOFile
+        from snakemake.shell import shell
         from snakemake_interface_common.exceptions import WorkflowError
 
         told = self._jobs.get(identity(job), {"facts": {}})
@@ -109,6 +111,9 @@ class _Submitter:
         for module, variables in told["variables"].items():
             mine = scope if module == SNAKEFILE else getattr(sys.modules.get(module), "__dict__", {})
             for name, pickled in variables.items():
+                if isinstance(pickled, dict):
+                    self._loaded(mine.get(name), pickled)
+                    continue
                 if (key := (id(mine.get(name)), pickled)) not in made:
                     made[key] = mine.get(name), self._loaded(mine.get(name), pickled)
                 mine[name] = made[key][1]
@@ -119,23 +124,30 @@ class _Submitter:
         if job.threads != told["threads"]:
             values = [None if at in told["threaded"] else each for at, each in enumerate(values)]
         _fill(job.params, list(map(self._loaded, chain(job.params, repeat(None)), values)), places)
+        for name, text in told["shell"].items():
+            setattr(shell, name, self._settled(getattr(shell, name), text))
         if command := self._settled(job.rule.shellcmd, told["command"]):
-            from snakemake.shell import shell
-
             scope = scope | {"shell": partial(shell, command)}  # which looks at its caller's frame
             job.rule.shellcmd = command
             job.rule.run_func = FunctionType(body.__code__, scope, argdefs=body.__defaults__)
         for path in self._outside:
-            if (
-                ours := self._settled(None, path)
-            ) in f"{job.shellcmd} {list(job.params)}" and not os.path.exists(ours):
+            ours = self._settled(None, path)
+            is_used = path in self._settings or ours in f"{job.shellcmd} {list(job.params)}"
+            is_made = re.search(
+                rf"""(?:(?<!>)>\s*["']?|mkdir\s[^;&|\n]*){re.escape(ours)}""", job.shellcmd or ""
+            )
+            if is_used and not is_made and not os.path.exists(ours):
                 raise WorkflowError(
                     f"The rule {job.rule.name} names {path}, which its job does not have. "
                     "Name it by a relative path, which may be a link."
                 )
 
-    def _loaded(self, own: object, pickled: bytes | None) -> object:
-        if pickled is None:
+    def _loaded(self, own: Any, pickled: bytes | dict[Any, Any] | None) -> object:
+        if not isinstance(pickled, bytes):
+            for key, part in pickled.items() if pickled and own is not None else ():
+                mine = own.get(key) if isinstance(own, dict) else getattr(own, key, None)
+                if (loaded := self._loaded(mine, part)) is not mine:
+                    _set_part(own, key, loaded)
             return own
         theirs = self._settled(own, _Unpickler(pickled, self._scope, self._sets).load())
         with suppress(Exception):  # our own stays where it can, since others may hold it too
@@ -159,9 +171,23 @@ class _Submitter:
                 if isinstance(value, str | PurePath):
                     vars(theirs)[name] = self._settled(getattr(own, "__dict__", {}).get(name), value)
         if isinstance(theirs, dict):
-            for key, value in theirs.items():
+            keys = self._keys(own, theirs)
+            values = list(theirs.values())
+            if keys != list(theirs):
+                theirs.clear()
+            for key, value in zip(keys, values, strict=True):
                 theirs[key] = self._settled(own.get(key) if isinstance(own, dict) else None, value)
+        if isinstance(theirs, set | frozenset):
+            items = self._keys(own, theirs)
+            if items != list(theirs):
+                theirs = self._sets["make"](set if isinstance(theirs, set) else frozenset, items)
+                self._sets["fill"](theirs, items)
         return theirs
+
+    def _keys(self, own: Any, theirs: Any) -> list[object]:
+        known = own if isinstance(own, dict | set | frozenset) else ()
+        paths = {each for each in theirs if isinstance(each, str | PurePath) and self._theirs in str(each)}
+        return [self._settled(None, each) if each in paths and each not in known else each for each in theirs]
 
     def _with_own_paths(self, own: str, theirs: str) -> str:
         ours, parts = (re.split(f"({_PATH_BEGINS}/{_IN_A_PATH}+)", each) for each in (own, theirs))
@@ -170,6 +196,13 @@ class _Submitter:
             if is_the_hosts and not os.path.exists(parts[at]):
                 parts[at] = ours[at]
         return "".join(parts)
+
+
+def _set_part(whole: Any, key: Any, part: object) -> None:
+    if isinstance(whole, type):
+        setattr(whole, key, part)
+    else:
+        (whole if isinstance(whole, dict) else vars(whole))[key] = part
 
 
 def _is_a_place(path: str) -> bool:
@@ -248,6 +281,14 @@ def main() -> None:
         os.makedirs(folder, exist_ok=True)
     os.chdir(folders[0])
     Workflow.workdir = lambda *_: os.chdir(folders[-1])  # the Snakefile may name it by the submitter's path
+    exec(plan["sent_files"], scope := dict[str, Any]())
+    files, include = scope["SentFiles"](root), Workflow.include
+
+    def include_again(*given: Any, **options: Any) -> Any:
+        with files.kept(plan["root"]):
+            return include(*given, **options)
+
+    Workflow.include = include_again
     sys.argv[1:] = arguments
     if (changes := Path(root, CHANGES)).exists():  # Snakemake has started this copy, for one rule of a group
         cli.main()

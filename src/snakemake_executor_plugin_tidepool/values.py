@@ -2,15 +2,18 @@
 
 import inspect
 import io
+import os
 import pickle
 import re
 import sys
 import sysconfig
+from argparse import Namespace
 from collections.abc import Iterator
+from enum import EnumMeta
 from functools import cache
 from itertools import chain, repeat
 from pathlib import Path, PurePath
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, fixed_facts
@@ -24,10 +27,12 @@ _WRAPPERS: tuple[Any, ...] = (FunctionType, staticmethod, classmethod, type(cach
 
 def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
     """What follows from a file that is still to be `made`, as in a group, is left to the job."""
+    from snakemake.shell import shell
+
     scope = job.rule.run_func.__globals__
-    variables: dict[str, dict[str, bytes]] = {}
+    variables: dict[str, dict[str, object]] = {}
     for own, name in _variables_of(job):
-        if not callable(own[name]) and (pickled := _pickled(own[name], scope)):
+        if pickled := _whole_or_in_parts(own[name], scope, set()):
             variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = pickled
     is_early = any(is_in(file, made) for file in job.input)
     params = [
@@ -50,6 +55,28 @@ def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
         "threads": job.threads,
         "threaded": [at for at, given in enumerate(job.rule.params) if _takes(given, "threads", "resources")],
         "command": job.rule.shellcmd and str(job.rule.shellcmd),
+        "shell": {name: getattr(shell, name) for name in ("_process_prefix", "_process_suffix")},
+    }
+
+
+def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int]) -> object:
+    """Of a class, or of what holds code, the job's own gets the parts that can travel."""
+    if not callable(value) and (pickled := _pickled(value, scope)):
+        return pickled
+    kind = value if isinstance(value, type) else type(value)
+    is_own = _is_own(getattr(sys.modules.get(kind.__module__), "__dict__", {}))
+    is_own |= kind in (SimpleNamespace, Namespace) or (
+        scope.get(kind.__name__) is kind and _is_the_snakefiles(kind)
+    )
+    if id(value) in seen or isinstance(kind, EnumMeta) or not (is_own or isinstance(value, dict)):
+        return None
+    seen.add(id(value))
+    parts = value if isinstance(value, dict) else getattr(value, "__dict__", {})
+    return {
+        key: part
+        for key, each in list(parts.items())
+        if type(key) in (str, int) and str(key)[:2] != "__" and not hasattr(type(each), "__get__")
+        if (part := _whole_or_in_parts(each, scope, seen))
     }
 
 
@@ -104,6 +131,22 @@ def texts_of(job: Any) -> Iterator[str]:
                 yield str(scope[word])
     elif job.shellcmd:
         yield job.shellcmd
+
+
+def settings_of(job: Any) -> Iterator[str]:
+    """The texts in `config` whose keys the job's code or script gives."""
+    scope, script = job.rule.run_func.__globals__, Path(str(job.rule.basedir), job.rule.script or "")
+    if job.is_run:
+        words = set(_words_in(job.rule.run_func.__code__, scope))
+    else:
+        lines = script.read_text(errors="replace").splitlines() if os.path.isfile(script) else []
+        words = set(re.findall(r"[\w-]+", " ".join(f"config {each}" for each in lines if "config" in each)))
+    found: list[object] = [{"config": scope.get("config")}]
+    for value in found:
+        if isinstance(value, dict):
+            found += (each for key, each in value.items() if key in words)
+        else:
+            yield from _texts_in(value)
 
 
 def _texts_in(value: object) -> Iterator[str]:

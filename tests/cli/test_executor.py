@@ -465,3 +465,55 @@ def test_what_travels_with_a_call_does_it_no_harm(python, tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="6616: only a subclass can keep its order")
 def test_a_set_arrives_as_a_plain_set(executor):
     assert executor.submit(lambda given: type(given) is set, {"a", "b"}).result()
+
+
+STATEFUL = b"""
+import json, sqlite3, types
+settings = types.SimpleNamespace(heat=1, log=None)
+(db := sqlite3.connect(":memory:")).execute("create table hits(gene)")
+json.dump([], open("best.json", "w"))
+class Base:
+    def rate(self): return 1
+class Model(Base):
+    pass
+"""
+AS_AT_HOME = {
+    "holder of a log": """own.settings.heat, own.settings.log = 300, open("log", "w")
+same(lambda: own.settings.heat)""",
+    "database": """own.db.execute("insert into hits values (1)")
+same(lambda: own.db.execute("select * from hits").fetchall())""",
+    "input written on import": 'Path("best.json").write_text("[1]"); same(Path("best.json").read_text)',
+    "linked folder": 'Path("shared/w").write_text("2"); same(Path("data/model/w").read_text)',
+    "mapped file": """mapped = mmap.mmap(os.open("data/m", os.O_RDWR), 0)
+for mapped[0] in b"23": same(Path("data/m").read_text)""",
+    "nested input": 'same(lambda: glob.glob("deep/raw/*"))',
+    "edited module": """Path("own.py").write_text(Path("own.py").read_text() + "    def rate(self): return 9")
+same(lambda: own.Model().rate())""",
+    "returned class": """class Fit:
+    error = functools.cached_property(lambda self: 1)
+    def open(self):
+        global lock
+        lock = threading.Lock()
+        return self
+assert type(pool.submit(Fit().open).result()) is Fit""",
+    "time zone": 'os.environ["TZ"] = "JST-9"; time.tzset(); same(lambda: time.ctime(0))',
+}
+BESIDE_THE_SCRIPT = pytest.param(
+    'same((Path(__file__).resolve().parent / "data/m").read_text)',
+    id="absolute path",
+    marks=pytest.mark.xfail(strict=True, reason="7610: a job's inputs are not at the caller's paths"),
+)
+COMPARING = """import functools, glob, mmap, os, threading, time, own, tidepool.client
+from pathlib import Path
+pool = tidepool.client.Executor(inputs=["best.json", "data", "deep/raw"])
+def same(call): assert (got := pool.submit(call).result()) == call(), got
+"""
+
+
+@pytest.mark.parametrize("case", [*(pytest.param(v, id=k) for k, v in AS_AT_HOME.items()), BESIDE_THE_SCRIPT])
+def test_a_call_gives_what_it_would_at_home(python, tmp_path, case):
+    write(tmp_path, {"own.py": STATEFUL, "shared/w": b"1", "data/m": b"1", "deep/raw/a": b""})
+    (tmp_path / "data/model").symlink_to("../shared")
+    (tmp_path / "main.py").write_text(COMPARING + case)
+    (script := python("main.py")).communicate()
+    assert script.returncode == 0

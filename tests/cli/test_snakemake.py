@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -451,3 +452,46 @@ def test_a_helpers_values_keep_their_identities_and_places(both_ways, monkeypatc
     monkeypatch.setenv("K", "7")
     monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
     both_ways({"Snakefile": WITH_A_HELPER, "helper.py": HELPER, "data/unsent": b"1"})
+
+
+SET_UP_AND_USE = {
+    "written input": ('open("in", "w").write(K)', 'open("in").read()'),
+    "written place": (
+        'open("in", "w").write(os.getcwd())\nonsuccess: os.remove("in")',
+        'open("in").read() == os.getcwd()',
+    ),
+    "holder of code": ('G = defaultdict(lambda: []); G["a"].append(os.getenv("K"))', 'G["a"]'),
+    "class": ('class S:\n    k = os.getenv("K")', "S.k"),
+    "prefix": ('shell.prefix(f"B={K}; ")', 'shell("echo $B", read=True)'),
+    "set of paths": ('P = {Path("in").resolve(), Path("x")}', 'Path("in").resolve() in P'),
+    "keys of paths": ('P = {os.path.abspath("in"): 1}', 'P.get(os.path.abspath("in"))'),
+    "folder in config": ('config["panel"] = "../" + "normals"', 'glob.glob(config["panel"] + "/*")'),
+}
+USING = """import glob
+from collections import defaultdict
+K = os.getenv("K", "default")
+%s
+rule a:
+    input: "in"
+    output: "o"
+    run: Path("o").write_text(str(%s))
+"""
+
+
+@pytest.mark.parametrize("case", SET_UP_AND_USE)
+def test_what_the_snakefile_sets_up_is_as_at_home(both_ways, monkeypatch, case):
+    monkeypatch.setenv("K", "7")
+    both_ways({"Snakefile": (USING % SET_UP_AND_USE[case]).encode(), "in": b"", "../normals/a": b"1"})
+
+
+def test_a_folder_that_config_names_by_an_absolute_path_is_not_found_empty(snakemake, tmp_path):
+    case = f'config["panel"] = "{tmp_path}/normals"', 'glob.glob(config["panel"] + "/*")'
+    write(tmp_path, {"project/Snakefile": (USING % case).encode(), "project/in": b"", "normals/a": b"1"})
+    assert "normals, which its job does not have" in ends(snakemake(tmp_path / "project"), 1)
+
+
+def test_a_command_may_make_a_scratch_folder_that_home_has_too(snakemake, tmp_path):
+    with tempfile.TemporaryDirectory(dir="/tmp") as scratch:
+        Path(scratch, "x").touch()
+        rule = f'rule a:\n output: "o"\n shell: "mkdir -p {scratch}; echo >{scratch}/x; cp {scratch}/x o"'
+        ends(snakemake(write(tmp_path, {"Snakefile": rule.encode()})))

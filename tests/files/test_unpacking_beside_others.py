@@ -160,3 +160,15 @@ def test_a_file_that_appears_after_the_last_look_is_not_replaced(tmp_path, monke
     with pytest.raises(TidepoolError, match="has just made"):
         unpack(packed.bundle, packed.blob, here)
     assert [each.read_bytes() for each in here.iterdir()] == [b"theirs"]
+
+
+def test_a_resumed_unpacking_closes_a_read_only_folder(tmp_path, monkeypatch):
+    (write(tmp_path / "source", {"o/a": b"new"}) / "o").chmod(0o555)
+    packed, here, modes = contents_of(tmp_path / "source"), tmp_path / "here", []
+    for left in (0o755, 0o555):
+        (write(here, {"o/a": b"old"}) / "o").chmod(left)
+        interrupting(monkeypatch, lambda: modes.append((here / "o").stat().st_mode & 0o777))
+        unpack(packed.bundle, packed.blob, here, overwrite=True)
+        assert (here / "o").stat().st_mode & 0o777 == 0o555
+        (here / "o").chmod(0o755)
+    assert modes == [0o755, 0o755]

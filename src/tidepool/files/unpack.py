@@ -82,6 +82,7 @@ class Unpacking:
         directory.mkdir(parents=True, exist_ok=True)
         self._in_place = survey([item.entry for item in items], directory, overwrite=overwrite)
         self.wanted = [item for item in items if item.path not in self._in_place]
+        self._folders = [item for item in items if item.entry.kind is Kind.DIRECTORY]
         self.refused: dict[bytes, str] = {}
         self._root, self._overwrite, self._is_lenient = directory, overwrite, lenient
         self._stem = f".tidepool-{label[:16]}".encode()
@@ -102,6 +103,7 @@ class Unpacking:
             self.require_room()
         data = _Data(self.wanted, source, on_used_up)
         with Cursor() as cursor:
+            settled = self._in_place - set(self._reopen(cursor) if self.wanted else ())
             for folder in sorted({parent_of(item.path) for item in self.wanted} & self._in_place):
                 _remove_remains(cursor.directory(Place(self._root, folder)), self._stem)
             names = _Names(cursor, self._root, self._in_place, self._overwrite)
@@ -110,9 +112,19 @@ class Unpacking:
                     self.refused[item.path] = why
                 data.let_go(item)
             # Last and from the inside out, since a directory's mode may shut us out of it.
-            for item in reversed(self.wanted):
-                if item.entry.kind is Kind.DIRECTORY and item.path not in self.refused:
+            for item in reversed(self._folders):
+                if item.path not in settled and item.path not in self.refused:
                     self._set_attributes(cursor.directory(Place(self._root, item.path)), item.entry)
+
+    def _reopen(self, cursor: Cursor) -> Iterator[bytes]:
+        """The read-only directories that an earlier unpacking made, whether or not it got to close them."""
+        for item in self._folders:
+            if item.path in self._in_place and not item.entry.mode & stat.S_IWUSR:
+                with suppress(PermissionError):  # it is another user's
+                    folder = cursor.directory(Place(self._root, item.path))
+                    if not ((mode := os.fstat(folder).st_mode) ^ item.entry.mode) & 0o077:
+                        os.chmod(folder, mode | stat.S_IWUSR)
+                        yield item.path
 
     def _try(self, cursor: Cursor, item: Item, data: "_Data", names: "_Names") -> str:
         """Why this disk cannot hold it, if so."""

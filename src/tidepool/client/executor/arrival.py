@@ -17,7 +17,7 @@ from importlib import import_module
 from importlib.machinery import ModuleSpec
 from importlib.util import find_spec
 from pathlib import PurePath
-from types import MappingProxyType, ModuleType
+from types import FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 _NAME_AT_HOME = "tidepool.client.executor.arrival"
@@ -41,6 +41,14 @@ class Parcel(NamedTuple):
     states: bytes  # a pickle for each module and class
     value: bytes
     home: str  # the caller's folder
+
+
+class Unsent(NamedTuple):
+    """What cannot be pickled, such as a connection or what holds one. The job's own gets its parts."""
+
+    kind: str
+    parts: dict[object, object]
+    database: bytes  # if it is SQLite's, and in memory
 
 
 class Lacking(ImportError):
@@ -175,6 +183,7 @@ class Modules:
         self._sources: dict[str, Source] = {}
         self._imported: dict[str, dict[str, bytes]] = {}
         self._home = os.getcwd()
+        self._files = import_module("_tidepool_sent_files").SentFiles(os.getcwd())
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
 
@@ -229,7 +238,7 @@ class Modules:
         if name not in self._imported:
             exec(whole, vars(module))
             return
-        with _silence():  # the caller has seen what it prints
+        with _silence(), self._files.kept(self._home):  # the caller has had what it prints and writes
             for statement in tree.body:
                 self._run(statement, module, whole.co_flags & __future__.annotations.compiler_flag)
         module.__doc__ = ast.get_docstring(tree, clean=False)
@@ -290,21 +299,35 @@ def _bound_by(node: ast.AST) -> set[str]:
     return set[str]().union(*map(_bound_by, ast.iter_child_nodes(node)))
 
 
-def _set_state(owner: Any, values: dict[str, Any], kinds: dict[str, str]) -> None:
-    """`kinds` has the types of what could not be pickled, such as locks, for which the job's own will do."""
+def _set_state(owner: Any, values: dict[str, Any], unsent: dict[str, Unsent], names: list[str]) -> None:
     own, called = dict(vars(owner)), getattr(owner, "__name__", owner)
     for registered in values.pop(REGISTERED, ()):
         type(owner).register(owner, registered)
-    for name, kind in kinds.items():
-        if type(own.get(name)).__name__ not in (kind, "Lacks"):
-            values[name] = _lacking(f"{called}.{name} is a {kind}, which cannot be pickled.")
-    if isinstance(owner, ModuleType):
-        for name in own.keys() - values.keys() - kinds.keys():
-            if not (name.startswith("__") or isinstance(own[name], ModuleType)):
+    for name, each in unsent.items():
+        if not _bring_up_to_date(own.get(name), each) and type(own.get(name)).__name__ != "Lacks":
+            values[name] = _lacking(f"{called}.{name} is a {each.kind}, which cannot be pickled.")
+    for name in own.keys() - names if isinstance(owner, ModuleType | type) else ():
+        is_machinery = name.startswith("__") or isinstance(own[name], ModuleType)
+        if isinstance(own[name], FunctionType) or not is_machinery:
+            with suppress(AttributeError, TypeError):
                 delattr(owner, name)
     for name, value in values.items():
         with suppress(AttributeError, TypeError):  # what cannot be set has not changed since it was made
             setattr(owner, name, value)
+
+
+def _bring_up_to_date(own: Any, theirs: Unsent) -> bool:
+    if type(own).__name__ != theirs.kind:
+        return False
+    if theirs.database:
+        own.commit()
+        own.deserialize(theirs.database)
+    for key, part in theirs.parts.items():
+        if not isinstance(part, Unsent):
+            (own if isinstance(own, dict) else vars(own))[key] = part
+        else:
+            _bring_up_to_date((own if isinstance(own, dict) else vars(own)).get(key), part)
+    return True
 
 
 @contextmanager

@@ -1,13 +1,17 @@
 """Gives each call the `inputs` as they are when it is made."""
 
+import hashlib
 import os
+import stat
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from pathlib import PurePath
 from typing import Any
 
 from tidepool.client.inputs import Inputs, listed, results_named
 from tidepool.client.session import Session
 from tidepool.files.stillness import own_output
+from tidepool.process_tree import read
 
 
 def from_here(inputs: Inputs) -> Inputs:
@@ -22,6 +26,18 @@ def from_here(inputs: Inputs) -> Inputs:
     return list(map(fixed, listed(inputs)))
 
 
+def links_for(inputs: Inputs) -> dict[str, str]:
+    """An input arrives without its folders, and a call may still name it with them."""
+    given = () if isinstance(inputs, Mapping) else listed(inputs)
+    texts = (os.fspath(each) for each in given if not results_named(each))
+    paths = (PurePath(each) for each in texts if os.path.basename(each) not in ("", "."))
+    return {
+        str(path): os.path.relpath(path.name, path.parent)
+        for path in paths
+        if len(path.parts) > 1 and not path.is_absolute() and ".." not in path.parts
+    }
+
+
 class CurrentInputs:
     def __init__(self, inputs: Inputs) -> None:
         self._inputs = inputs
@@ -33,12 +49,25 @@ class CurrentInputs:
             self.latest, self._sent = first.with_inputs(self._inputs), now
 
     def _look(self) -> Iterator[tuple[object, ...]]:
-        logs = set(own_output())  # which would change between any two calls
         given = self._inputs.values() if isinstance(self._inputs, Mapping) else self._inputs
-        for top in (os.fspath(each) for each in given if isinstance(each, str | os.PathLike)):
-            below = (os.path.join(folder, name) for folder, _, names in os.walk(top) for name in names)
-            for path in (top, *below):
-                with suppress(OSError):  # such as another job's results
-                    status = os.stat(path)
-                    if (status.st_dev, status.st_ino) not in logs:
-                        yield path, status.st_size, status.st_ctime_ns, status.st_ino
+        paths = [os.fspath(each) for each in given if isinstance(each, str | os.PathLike)]
+        seen, mapped = set(own_output()), _mapped_for_writing() if paths else set()  # a log always changes
+        for path in paths:
+            with suppress(OSError):  # such as another job's results
+                status = os.stat(path)
+                yield path, status.st_ino
+                if (status.st_dev, status.st_ino) in seen:
+                    continue
+                seen.add((status.st_dev, status.st_ino))
+                if stat.S_ISDIR(status.st_mode):
+                    paths += sorted(os.path.join(path, name) for name in os.listdir(path))
+                    continue
+                yield status.st_size, status.st_ctime_ns
+                if status.st_ino in mapped and stat.S_ISREG(status.st_mode):  # its times may not move
+                    with open(path, "rb") as file:
+                        yield (hashlib.file_digest(file, "sha256").digest(),)
+
+
+def _mapped_for_writing() -> set[int]:
+    mappings = (line.split() for line in read("/proc/self/maps").split("\n") if " rw-s " in line)
+    return {int(fields[4]) for fields in mappings}

@@ -17,6 +17,7 @@ from tidepool.client.executor.arrival import Source
 
 _IMPORTERS, _ALL_IMPORTED = {"import_module", "__import__"}, "*"
 _NEVER = ("__main__", "__mp_main__", "tidepool", "cloudpickle")
+_imported: dict[str, tuple[object, int]] = {}
 
 
 class OwnModules:
@@ -50,7 +51,7 @@ class OwnModules:
             elif name not in found and name in self:
                 file, folders = self._place(name)
                 package = name if folders else name.rpartition(".")[0]
-                text, imports = _read(file, os.stat(file).st_mtime_ns, package) if file else (b"", ())
+                text, imports = _read(file, _version(name, file), package) if file else (b"", ())
                 found[name] = Source(file, text, bool(folders))
                 waiting += (name.rpartition(".")[0], *imports)
                 waiting += [f"{name}.*"] * bool(file and folders)
@@ -96,6 +97,14 @@ def imports_of_file(file: str | None) -> tuple[str, ...]:
 def texts_in(code: CodeType) -> str:
     inner = (texts_in(each) if isinstance(each, CodeType) else each for each in code.co_consts)
     return " ".join(each for each in inner if isinstance(each, str))
+
+
+def _version(name: str, file: str) -> int:
+    """An edit changes nothing in a module that is imported, until it is reloaded."""
+    spec = getattr(sys.modules.get(name), "__dict__", {}).get("__spec__")
+    if spec is None or _imported.get(name, (None,))[0] is not spec:
+        _imported[name] = spec, os.stat(file).st_mtime_ns
+    return _imported[name][1]
 
 
 @functools.cache

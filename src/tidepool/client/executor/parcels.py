@@ -17,6 +17,7 @@ import re
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from enum import EnumMeta
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -102,7 +103,7 @@ class Packing:
             for owner in new.values():
                 states.dump((owner, *self._state_of(owner)))
 
-    def _state_of(self, owner: Any) -> tuple[dict[str, object], dict[str, str]]:
+    def _state_of(self, owner: Any) -> tuple[dict[str, object], dict[str, arrival.Unsent], list[str]]:
         values: dict[str, object] = {}
         kinds, is_class = {}, isinstance(owner, type)
         module = owner.__name__ if isinstance(owner, ModuleType) else ""
@@ -119,12 +120,33 @@ class Packing:
             try:
                 (trial := _Pickler(self.own, None, is_state=True)).dump(value)
             except Exception:
-                kinds[name] = type(value).__name__
+                kinds[name] = self._unsent(value, set())
                 continue
             values[name] = value
             if module and not isinstance(value, FunctionType) and trial.file.tell() < SMALL_BYTES:
                 self._small.setdefault(module, {})[name] = trial.file.getvalue()
-        return values, kinds
+        return values, kinds, list(vars(owner))
+
+    def _unsent(self, value: Any, seen: set[int]) -> arrival.Unsent:
+        kind, parts = type(value), dict[object, object]()
+        is_plain = kind.__module__ in ("types", "argparse", "__main__") or kind.__module__ in self.own
+        whole = value if isinstance(value, dict) else getattr(value, "__dict__", {}) if is_plain else {}
+        if id(value) not in seen and not isinstance(value, type):
+            seen.add(id(value))
+            for key, part in list(whole.items()):
+                if (trial := _Pickler(self.own, None, is_state=True))._can_send((key, part)):
+                    parts[key] = part
+                elif trial._can_send(key):
+                    parts[key] = self._unsent(part, seen)
+        return arrival.Unsent(kind.__name__, parts, _database_in(value))
+
+
+def _database_in(value: Any) -> bytes:
+    if (sqlite := sys.modules.get("sqlite3")) and isinstance(value, sqlite.Connection):
+        with suppress(sqlite.Error):  # it is empty, closed or another thread's
+            if not value.execute("select 1 from pragma_database_list where file != ''").fetchall():
+                return bytes(value.serialize())
+    return b""
 
 
 def _imported_by_the_script(own: OwnModules) -> list[str]:

@@ -3,6 +3,7 @@
 It must get as far as comparing versions in any Python 3, so it imports little and quotes its annotations.
 """
 
+import io
 import os
 import pickle
 import sys
@@ -22,6 +23,7 @@ OUTCOMES = ".tidepool-outcomes"  # a line that names the job's Python, and then 
 ARRIVAL, FOR_WORKERS = "_tidepool_arrival", "_tidepool_runner"  # modules in the archive
 _CALL = "TIDEPOOL_CALL"
 EXIT_SECONDS = 2.0  # for threads that a call has left running
+_callers_classes: "dict[int, tuple[str, type]]" = {}
 
 
 def python_version() -> str:
@@ -44,21 +46,38 @@ def unpacked(modules: "Any", function: bytes, arguments: bytes, number: int) -> 
 
 def outcome_of(unpack: "Callable[[], Callable[[], object]]") -> "tuple[bytes, str, float]":
     """The pickled result or exception, the traceback if it is an exception, and the seconds that it took."""
-    import cloudpickle
-
-    began = time.monotonic()
+    known = import_module("cloudpickle.cloudpickle")._DYNAMIC_CLASS_TRACKER_BY_ID
+    began, before = time.monotonic(), set(known)
     try:
         call = unpack()
+        _callers_classes.update({id(kind): (key, kind) for key, kind in known.items() if key not in before})
         began = time.monotonic()  # imports are paid once for a whole batch
-        return cloudpickle.dumps(call()), "", time.monotonic() - began
+        return _pickled(call()), "", time.monotonic() - began
     except BaseException as error:
         below = error.__traceback__.tb_next if error.__traceback__ else None
         text = "".join(traceback.format_exception(type(error), error, below))
         try:
-            pickled = cloudpickle.dumps(error)
+            pickled = _pickled(error)
         except Exception:
             pickled = b""
         return pickled, text, time.monotonic() - began
+
+
+def _pickled(outcome: object) -> bytes:
+    """A class of the caller's goes back bare, since she keeps her own methods."""
+    import cloudpickle
+
+    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+        def reducer_override(self, value: object) -> "Any":
+            reduced = super().reducer_override(value)
+            return reduced[:2] if id(value) in _callers_classes and isinstance(reduced, tuple) else reduced
+
+    try:
+        return bytes(cloudpickle.dumps(outcome))  # whole if it can be, as she may have dropped a local class
+    except Exception:
+        file = io.BytesIO()
+        Pickler(file).dump(outcome)
+        return file.getvalue()
 
 
 def _by_value_if_needed(_: object, value: object) -> object:

@@ -1,8 +1,10 @@
 """What a script sets in a library for the whole process. A job does not run the script, so these travel."""
 
+import os
 import pickle
 import sys
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 _OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
@@ -23,6 +25,33 @@ for stream, level, formatter in value["streams"] * (not it.root.handlers):
     it.root.addHandler(handler := it.StreamHandler(getattr(sys, stream)))
     handler.setLevel(level), handler.setFormatter(formatter)
 """
+_SET_ZONE = """
+import os, tempfile
+name, rules = value
+if "TZ" not in os.environ and (name or rules):
+    if rules and not os.path.isfile(f"/usr/share/zoneinfo/{name}"):
+        with tempfile.NamedTemporaryFile(delete=False) as file:
+            file.write(rules)
+        name = file.name
+    os.environ["TZ"] = name
+    it.tzset()
+"""
+_MAKE_LINKS = """
+from contextlib import suppress
+for path, target in value.items():
+    with suppress(OSError):  # another input has that name
+        it.makedirs(it.path.dirname(path), exist_ok=True)
+        it.symlink(target, path)
+"""
+
+
+def _zone() -> tuple[str, bytes]:
+    """Its name, and its rules for a job that lacks them."""
+    name = os.environ.get("TZ", "/etc/localtime").removeprefix(":")
+    file = Path("/usr/share/zoneinfo", name)
+    return (
+        (str(file.resolve()).partition("/zoneinfo/")[2], file.read_bytes()) if file.is_file() else (name, b"")
+    )
 
 
 def _of_logging(it: Any) -> object:
@@ -62,7 +91,13 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
         lambda it: [(*each[:2], each[2].__module__, each[2].__name__, *each[3:]) for each in it.filters],
         _SET_FILTERS,
     ),
+    ("time", lambda _: _zone(), _SET_ZONE),
     ("numpy", lambda it: it.geterr(), "it.seterr(**value)"),
+    (
+        "numpy",
+        lambda it: {k: v for k, v in it.get_printoptions().items() if isinstance(v, int | float | str)},
+        "it.set_printoptions(**value)",
+    ),
     (
         "numpy.random",
         lambda it: tuple(getattr(each, "tolist", lambda each=each: each)() for each in it.get_state()),
@@ -80,8 +115,8 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
 ]
 
 
-def library_settings() -> list[tuple[str, str, bytes]]:
-    return [
+def library_settings(links: dict[str, str]) -> list[tuple[str, str, bytes]]:
+    return [("os", _MAKE_LINKS, pickle.dumps(links))] + [
         (module, statement, pickle.dumps(read(sys.modules[module])))
         for module, read, statement in _SETTINGS
         if module in sys.modules

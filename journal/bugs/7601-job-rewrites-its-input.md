@@ -1,0 +1,13 @@
+# 7601: a job wrote over its input as it read the Snakefile, or imported a module, again
+
+State: fixed. Found by independent testing of connectors.
+
+**Seen.** A Snakefile records its random seed in a file. Each job recorded another, and used that.
+
+**Fix** (`client/sent_files.py`). While that code runs, a sent file is copied aside before Python empties, extends, replaces or removes it, and is put back afterwards. The job's own version stays if it differs only by naming the job's folder.
+
+**Left.** A program that such code starts is not seen. See [5606](5606-tool-ignores-unsent-settings.md).
+
+**Cost.** One walk of the job's folder.
+
+**Test.** `test_what_the_snakefile_sets_up_is_as_at_home`.

@@ -1,0 +1,11 @@
+# 7606: a call mixed two versions of an edited module
+
+State: fixed. Found by independent testing of connectors.
+
+**Seen.** It returned 20, where the old code gives 2 and the new -20.
+
+**Cause.** The job imported today's file, and then got the old functions.
+
+**Fix.** A class loses what the caller's lacks, and a module's text is that of its first sending until it is reloaded.
+
+**Test.** `test_a_call_gives_what_it_would_at_home`.
