@@ -9,6 +9,6 @@ Dask's path was the one that the shim opens for a moment to read a thread's CPU 
 
 **Its kind.** Of twelve paths in `/proc`, all six that name a second thread failed. So did a file of the engine's own process, which `ps` or `psutil` can open just before the freeze.
 
-**Fix.** Each declines the snapshot, as a working directory too. A job that keeps such a file open for life is never saved, and `status` names the file.
+**Fix.** In 0.5.0 each declined the snapshot, so a job that kept such a file open was never saved. A restore now makes those threads early, as for 5110. A file of an ended thread, or of the engine, still declines it.
 
 **Test.** `tests/snapshot/test_proc_files.py`.

@@ -1,4 +1,4 @@
-"""A file of /proc that a job has open comes back, or declines the snapshot. A restore makes threads last."""
+"""A file of /proc that a job has open comes back, or declines the snapshot."""
 
 import pytest
 
@@ -42,3 +42,9 @@ async def test_it_is_never_saved_and_then_restored_nowhere(start, program):
     job.go_on()
     result = await job.finish()
     assert result.outcome.is_success, result
+
+
+@pytest.mark.parametrize("path", ["{own}/task/{other}/stat", "{other}/stat"])
+async def test_that_of_a_living_thread_comes_back(moved, path):
+    then = "move(); print(int(os.pread(file, 99, 0).split()[0]) == other)"
+    assert await moved(OPENS % path + then) == "True\n"

@@ -67,16 +67,16 @@ static struct forker *new_forker(int id)
 	return forkers = it;
 }
 
-/* 0 for the first thread. See init/tasks.py. */
-static int forker_of(int child)
+/* Makes the threads that are listed for that child in init/tasks.py. Returns the last, 0 if none, or -1. */
+static int make_forkers_of(int child)
 {
 	FILE *table = current && current->nr_threads > 1 ? fdopen(openat(get_service_fd(IMG_FD_OFF), "forkers", O_RDONLY), "r") : NULL;
 	int each, id, found = 0;
 
-	while (table && fscanf(table, "%d %d", &each, &id) == 2)
+	while (table && found >= 0 && fscanf(table, "%d %d", &each, &id) == 2)
 		for (int at = 0; each == child && at < current->nr_threads; at++)
 			if (current->threads[at].ns[0].virt == id)
-				found = id;
+				found = forker_numbered(id) || new_forker(id) ? id : -1;
 	if (table)
 		fclose(table);
 	return found;
@@ -84,12 +84,12 @@ static int forker_of(int child)
 
 static int fork_from_its_thread(int (*start)(void *), void *argument, int flags, int exit_signal, pid_t child)
 {
-	int id = forker_of(child);
+	int id = make_forkers_of(child);
 	struct forker *it;
 
 	if (!id)
 		return clone3_with_pid_noasan(start, argument, flags, exit_signal, child);
-	if (!(it = forker_numbered(id) ?: new_forker(id)))
+	if (!(it = forker_numbered(id)))
 		return -1;
 	it->start = start, it->argument = argument, it->flags = flags, it->exit_signal = exit_signal, it->child = child;
 	pass_turn(it, 1), await_turn(it, 0);

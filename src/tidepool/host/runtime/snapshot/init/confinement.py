@@ -4,7 +4,7 @@ import os
 import resource
 
 from tidepool.host.runtime.init.supervision import hint_at_memory
-from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
+from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, ids_in, read, write
 from tidepool.host.runtime.snapshot.init.part import Part, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
@@ -24,16 +24,9 @@ class Confinement(Part):
         self._oom_score, self._nice = oom_score, nice
 
     def check(self, job: Job) -> None:
-        # A restore opens files before it makes threads, and has another engine.
-        absent = {str(id) for each in job.processes for id in each.threads if id != each.pid} | {
-            str(job.engine)
-        }
         for process in job.processes:
-            for path in (
-                os.readlink(f"/proc/{process.pid}/cwd"),
-                *(each.target for each in process.descriptors),
-            ):
-                if _is_private(path) or _is_of_a_passing_thread(path) or absent & _owners(path):
+            for path in process.open_paths:  # a restore has another engine
+                if _is_private(path) or _is_of_a_passing_thread(path) or str(job.engine) in ids_in(path):
                     raise passing(f"{process.name} has {path} open")
 
     def restore(self, job: Job, record: None) -> None:
@@ -90,12 +83,6 @@ def _check_files(process: Process, mounts: "set[str]", ours: "set[tuple[int, int
 def _is_private(path: str) -> bool:
     owner = path.split("/")[2] if path.startswith("/proc/") else ""
     return owner.isdigit() and int(owner) < REAPER_PID and path.rpartition("/")[2] not in (*_PUBLIC, owner)
-
-
-def _owners(path: str) -> "set[str]":
-    """The ids in /proc/ID and /proc/ID/task/ID."""
-    parts = path.split("/") if path.startswith("/proc/") else []
-    return set(parts[2:5] if parts[3:4] == ["task"] else parts[2:3])
 
 
 def _is_of_a_passing_thread(path: str) -> bool:

@@ -22,6 +22,12 @@ def fields(path: str) -> "dict[str, str]":
     }
 
 
+def ids_in(path: str) -> "set[str]":
+    """The ids in /proc/ID and /proc/ID/task/ID."""
+    parts = path.split("/") if path.startswith("/proc/") else []
+    return set(parts[2:5] if parts[3:4] == ["task"] else parts[2:3])
+
+
 class Descriptor:
     def __init__(self, pid: int, number: int) -> None:
         self.pid, self.number, self.path = pid, number, f"/proc/{pid}/fd/{number}"
@@ -54,6 +60,10 @@ class Process:
     @cached_property
     def descriptors(self) -> "list[Descriptor]":
         return [Descriptor(self.pid, int(name)) for name in os.listdir(f"/proc/{self.pid}/fd")]
+
+    @cached_property
+    def open_paths(self) -> "list[str]":
+        return [os.readlink(f"/proc/{self.pid}/cwd"), *(each.target for each in self.descriptors)]
 
     @cached_property
     def mappings(self) -> "list[Mapping]":

@@ -3,7 +3,7 @@
 import os
 
 from tidepool.host.runtime.init.seccomp import libc
-from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, read, write
+from tidepool.host.runtime.snapshot.init.job import Job, Process, fields, ids_in, read, write
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.layout import REAPER_PID
 
@@ -62,15 +62,20 @@ class Parents(Part):
 
 
 class Forkers(Part):
-    """Which later thread forked each child, for engine/edits/forkers.h."""
+    """Which later thread forked each child, for engine/edits/forkers.h.
+
+    That makes it before any file is opened, so one whose file in /proc is open is listed too, with child 0.
+    """
 
     def check(self, job: Job) -> None:
+        named = {id for each in job.processes for path in each.open_paths for id in ids_in(path)}
         lines = [
             f"{child} {thread}\n"
             for each in job.processes
             for thread in each.threads
             if thread != each.pid
             for child in read(f"/proc/{each.pid}/task/{thread}/children").split()
+            + ["0"] * (str(thread) in named)
         ]
         write(f"{job.image}/forkers", "".join(lines))
 
