@@ -39,12 +39,14 @@ Those two could be mended in the engine. These could not: the lead must be guess
 
 This part is fixed, and with it the job of 200 tasks: none timed out, through a pause of 5.3 s.
 
-**Fix.** The clock cannot be stopped, but any wait may end late. After a pause of 0.1 s or more, a timed wait gets the pause back, or all that it had left if that is less. One with more than that still left keeps its deadline. Sleeps are not prolonged, and processes with such waits are let go last.
-A futex's wait has its deadline in the program's memory, so it is made again under ptrace with a later one. After a restore that is done only for the monotonic clock.
+**Fix.** The clock cannot be stopped, but any wait may end late. After a pause of 0.1 s or more, a timed wait that had less left than the pause keeps all of it. One with over three pauses left keeps its deadline, and those between get a part. Processes that wait for something are let go last.
+A wait until a certain time has its deadline in the program's memory, so it is made again under ptrace with a later one. After a restore that is done only for the monotonic clock.
 
-**Rejected.** Adding every pause to every wait would let a long one grow without bound against the program's timers. Java and Go sleep on futexes.
+**Wrong turn.** At first sleeps were not prolonged. In `drills.unchanged`, CPython's `test_map_timeout` then failed: its timeout of 5 s no longer came before the end of a sleep of 6 s.
 
-**Cost.** Such a wait ends up to one pause late. While a futex's wait is prolonged, its thread wakes up to 10 ms late and cannot be traced by the job.
+**Rejected.** Adding every pause to every wait would let a long one grow without bound against the program's timers.
+
+**Cost.** Each pause near its end makes a wait or a sleep later by up to that pause, while timers keep their time. While one with a deadline is prolonged, its thread wakes up to 10 ms late and cannot be traced by the job.
 
 **Test.** `tests/snapshot/test_spared_waits.py`.
 

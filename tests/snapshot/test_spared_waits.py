@@ -73,3 +73,18 @@ time.sleep(0.1); move(); os.kill(child, signal.SIGUSR1); waiter.join(); print(os
     await hold(job, PAUSE)
     job.go_on()
     assert (await job.finish()).stdout == "False\n7\n"
+
+
+@pytest.mark.parametrize("sleep", ["time.sleep(4)", "ctypes.CDLL(None).usleep(4_000_000)"])
+async def test_a_timeout_still_comes_before_the_end_of_a_longer_sleep(start, sleep):
+    program = f"""import ctypes, threading
+done = threading.Event()
+threading.Thread(target=lambda: print(done.wait(2.5))).start()
+threading.Thread(target=lambda: ({sleep}, done.set())).start()
+time.sleep(0.1); move()
+"""
+    job = await start(python=program)
+    await job.at_move()
+    await hold(job, 2.5)
+    job.go_on()
+    assert (await job.finish()).stdout == "False\n"

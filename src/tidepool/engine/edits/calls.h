@@ -261,14 +261,16 @@ static bool may_be_in_vdso(const struct user_regs_struct *regs)
 	       (number == SYS_getrandom && regs->rax == regs->rsi);
 }
 
-/* Of a futex's wait until a certain time, as in host/runtime/snapshot/spared_waits.py, and otherwise -1. */
+/* Of a wait until a certain time, as in host/runtime/snapshot/spared_waits.py, and otherwise -1. */
 static long time_to_deadline(int thread, const struct user_regs_struct *regs)
 {
+	bool waits = (int)regs->orig_rax == SYS_futex && (regs->rsi & 0x7f) == WAIT_BITSET;
+	bool sleeps = (int)regs->orig_rax == SYS_clock_nanosleep && regs->rsi & TIMER_ABSTIME && regs->rdi <= CLOCK_MONOTONIC;
 	struct timespec deadline, now;
 
-	if ((int)regs->orig_rax != SYS_futex || (regs->rsi & 0x7f) != WAIT_BITSET || !regs->r10 ||
-	    read_proc(thread, "mem", &deadline, sizeof(deadline), regs->r10) != sizeof(deadline) ||
-	    clock_gettime(regs->rsi & BY_WALL_CLOCK ? CLOCK_REALTIME : CLOCK_MONOTONIC, &now) ||
+	if (!(waits || sleeps) ||
+	    read_proc(thread, "mem", &deadline, sizeof(deadline), sleeps ? regs->rdx : regs->r10) != sizeof(deadline) ||
+	    clock_gettime(sleeps ? regs->rdi : regs->rsi & BY_WALL_CLOCK ? CLOCK_REALTIME : CLOCK_MONOTONIC, &now) ||
 	    deadline.tv_sec < now.tv_sec || deadline.tv_sec > now.tv_sec + FAR_OFF_SECONDS)
 		return -1;
 	return max((deadline.tv_sec - now.tv_sec) * 1000000000 + deadline.tv_nsec - now.tv_nsec, 0L);
@@ -277,7 +279,7 @@ static long time_to_deadline(int thread, const struct user_regs_struct *regs)
 static void park_if_in_call(struct interrupted *it)
 {
 	struct user_regs_struct regs;
-	long then, sleeps;
+	long then, sleeps, left;
 	u16 instruction;
 
 	if (!it || it->record.thread || ptrace(PTRACE_GETREGS, it->thread, 0, &regs) || (int)regs.orig_rax < 0)
@@ -295,8 +297,8 @@ static void park_if_in_call(struct interrupted *it)
 		it->record.control_room = -1;
 	if (it->slept && last_run(it->thread, &then, &sleeps) && sleeps == it->sleeps + 1) /* so it is the same call */
 		it->record.nanoseconds_left = -1 - it->slept;
-	else if (instruction != INT_80)
-		it->record.nanoseconds_left = time_to_deadline(it->thread, &regs);
+	if (instruction != INT_80 && (left = time_to_deadline(it->thread, &regs)) >= 0)
+		it->record.nanoseconds_left = left;
 	park(it, regs, regs.rip - 2);
 }
 

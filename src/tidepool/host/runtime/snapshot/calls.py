@@ -49,6 +49,7 @@ class _Parked:
     registers: list[int]
     fifo_path: bytes | None = None
     time_left: float | None = None  # when it was parked
+    prolonged_until: float | None = None
 
 
 @dataclass
@@ -209,6 +210,7 @@ class Calls:
                 self._park(thread, transfer.registers, transfer.cut.control_room)
                 if isinstance(transfer, spared_waits.Prolonged):
                     self._parked[thread].time_left = max(transfer.until - time.monotonic(), 0.0)
+                    self._parked[thread].prolonged_until = transfer.until
 
     def _park(self, thread: int, registers: list[int], control_room: int | None) -> None:
         self._parked[thread] = _Parked(ptrace.signal_mask(thread), control_room, registers)
@@ -241,9 +243,8 @@ class Calls:
         return records
 
     def _time_left(self, wait: _Wait, registers: list[int]) -> float:
-        """A sleep waits for nobody, so it is never prolonged."""
         now = time.monotonic()
-        if not self._is_dumping or _is_sleep(registers):
+        if not self._is_dumping:
             return wait.deadline - now
         since = max(self._held_at, wait.noted_at)
         return spared_waits.spared(wait.deadline - since, now - since)
@@ -352,13 +353,11 @@ class Calls:
         ):
             registers = mending.calling(registers, registers[NUMBER])  # as if they had come just before it
         ptrace.set_registers(thread, registers)
-        if (
-            parked.time_left
-            and spared_waits.has_deadline(thread, registers)
-            and (longer := spared_waits.prolong(thread, registers, parked.time_left, not self._is_dumping))
-        ):
-            self._mender.transfers[thread] = longer
-            longer.go_on()
+        if (left := parked.time_left) and spared_waits.has_deadline(thread, registers):
+            until, is_restored = parked.prolonged_until, not self._is_dumping
+            if longer := spared_waits.prolong(thread, registers, left, until, is_restored):
+                self._mender.transfers[thread] = longer
+                longer.go_on()
         ptrace.set_signal_mask(thread, parked.mask)
         self._mender.let_go_of(thread, status, parked.control_room)
 

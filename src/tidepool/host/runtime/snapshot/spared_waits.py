@@ -1,6 +1,7 @@
 """Keeps a pause from using up a wait for another thread or process, which has stood still too.
 
 The clock cannot be stopped, but any wait may end late. So one that has too little time left gets some back.
+Sleeps do too, or a timeout would no longer come before the end of a longer sleep.
 """
 
 import struct
@@ -12,23 +13,29 @@ from tidepool.host.runtime.freezer.transfers import Step
 
 LEAST_PAUSE = 0.1  # seconds. A shorter one is no more than a busy machine's delay.
 _COMMAND, _WAIT_BITSET, _BY_WALL_CLOCK = 0x7F, 9, 256
+_CLOCK_NANOSLEEP, _TIMER_ABSTIME = 230, 1
+_DEADLINE = {"futex": 3, "sleep": 2}  # which argument it is
+_LEAST_GAIN = 0.001
 _TIMESPEC, _RED_ZONE = struct.Struct("2q"), 128
 
 
 def spared(left: float, pause: float) -> float:
-    """The time for a wait that had `left`. That is at least half, and it ends at most one pause late.
+    """The time for a wait that had `left`: at least two thirds of that, so that waits keep their order.
 
-    A wait with plenty left keeps its deadline, or a long one would grow by every pause.
+    One with plenty left keeps its deadline, or a long one would grow by every pause.
     """
-    return max(left - pause, min(left, pause) if pause >= LEAST_PAUSE else 0.0)
+    return max(left - pause, min(left, (left + pause) / 2) if pause >= LEAST_PAUSE else 0.0)
 
 
 def has_deadline(thread: int, registers: list[int]) -> bool:
-    """Whether it was interrupted in a futex's wait until a certain time."""
+    """Whether it was interrupted in a sleep, or a futex's wait, until a certain time."""
     call = mending.ended_call(thread, registers)
-    if call.name != "futex" or mending.is_narrow(registers) or call.arguments[1] & _COMMAND != _WAIT_BITSET:
+    if mending.is_narrow(registers) or registers[mending.RESULT] > mending.RESTART_IF_ASKED:
         return False
-    return bool(call.arguments[3]) and registers[mending.RESULT] <= mending.RESTART_IF_ASKED
+    if call.name == "futex":
+        return call.arguments[1] & _COMMAND == _WAIT_BITSET and bool(call.arguments[3])
+    is_sleep = call.name == "sleep" and mending.number_of(registers) == _CLOCK_NANOSLEEP
+    return is_sleep and call.arguments[0] <= time.CLOCK_MONOTONIC and bool(call.arguments[1] & _TIMER_ABSTIME)
 
 
 class Prolonged(mending.Transfer):
@@ -40,7 +47,7 @@ class Prolonged(mending.Transfer):
         place = self.cut.stack - _RED_ZONE - _TIMESPEC.size
         deadline = _now(thread, call) + int(seconds * 1e9)
         calls.put_memory(thread, place, _TIMESPEC.pack(*divmod(deadline, 10**9)))
-        self._again = Step("", (*call.arguments[:3], place))
+        self._again = Step("", (*call.arguments[: _DEADLINE[call.name]], place))
 
     def go_on(self) -> bool:
         self._make(self._again)
@@ -56,22 +63,31 @@ class Prolonged(mending.Transfer):
         return False
 
 
-def prolong(thread: int, registers: list[int], left: float, is_restored: bool) -> Prolonged | None:
-    """None if its own deadline will do. The wall clock jumps at a restore, as after a machine's sleep."""
+def prolong(
+    thread: int, registers: list[int], left: float, until: float | None, is_restored: bool
+) -> Prolonged | None:
+    """None if its own deadline will do. It has `until` if it had been prolonged already.
+
+    The wall clock jumps at a restore, as after a machine's sleep.
+    """
     call = mending.ended_call(thread, registers)
-    if is_restored and call.arguments[1] & _BY_WALL_CLOCK:
+    if is_restored and _is_by_wall_clock(call):
         return None
     try:
-        whole, nano = calls.words(thread, call.arguments[3], 2)
-        pause = left - (whole * 10**9 + nano - _now(thread, call)) / 1e9
-        is_needed = (seconds := spared(left, pause)) > max(left - pause, 0.0)
-        return Prolonged(thread, registers, seconds) if is_needed else None
+        whole, nano = calls.words(thread, call.arguments[_DEADLINE[call.name]], 2)
+        own = (whole * 10**9 + nano - _now(thread, call)) / 1e9
+        seconds = spared(left, left - (own if until is None else until - time.monotonic()))
+        return Prolonged(thread, registers, seconds) if seconds > max(own, 0.0) + _LEAST_GAIN else None
     except mending.GONE:
         return None
 
 
+def _is_by_wall_clock(call: calls.Call) -> bool:
+    return bool(call.arguments[1] & _BY_WALL_CLOCK if call.name == "futex" else not call.arguments[0])
+
+
 def _now(thread: int, call: calls.Call) -> int:
-    if call.arguments[1] & _BY_WALL_CLOCK:
+    if _is_by_wall_clock(call):
         return time.time_ns()
     return _offset(thread) - _offset("self") + time.monotonic_ns()
 
