@@ -1,6 +1,6 @@
 # 2107: a script with Windows line ends got no warning
 
-State: fixed.
+State: partly fixed.
 
 **Cause.** Only the command's first two words were looked at, so `bash -e run.sh` and `sh -c "exec ./run.sh"` passed.
 

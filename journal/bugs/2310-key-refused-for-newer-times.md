@@ -1,6 +1,6 @@
 # 2310: a key was refused for inputs with the same contents and newer times
 
-State: fixed.
+State: partly fixed.
 
 **Cause.** A repeat had to have the same spec, and a bundle's digest covers its files' times.
 

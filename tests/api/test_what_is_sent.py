@@ -94,6 +94,16 @@ def test_an_input_whose_writer_rests_with_it_closed_is_refused(ada, tmp_path):
             ada.submit(SPEC, inputs=[tmp_path / "log"])
 
 
+@pytest.mark.xfail(strict=True, raises=TidepoolError, reason="2310: 0.4.0 sent no digest without times")
+def test_a_key_of_an_older_client_is_repeated_with_newer_times(ada, tmp_path, monkeypatch):
+    inputs = [write(tmp_path / "in", {"a": b""}) / "a"]
+    with monkeypatch.context() as older:
+        older.setattr(contents, "of", lambda *_: None)
+        first = ada.submit(SPEC, inputs=inputs, key="k")
+    os.utime(inputs[0], (5, 5))
+    assert ada.submit(SPEC, inputs=inputs, key="k") == first
+
+
 def test_inputs_do_not_push_out_those_of_the_spec(ada, tmp_path):
     spec = JobSpec(("true",), inputs=ada.upload([write(tmp_path / "first", {"a": b""})]))
     with pytest.raises(TidepoolError, match="in one way"):

@@ -495,3 +495,9 @@ def test_a_command_may_make_a_scratch_folder_that_home_has_too(snakemake, tmp_pa
         Path(scratch, "x").touch()
         rule = f'rule a:\n output: "o"\n shell: "mkdir -p {scratch}; echo >{scratch}/x; cp {scratch}/x o"'
         ends(snakemake(write(tmp_path, {"Snakefile": rule.encode()})))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7612: a job's folder is /work")
+def test_an_absolute_path_in_an_output_is_that_of_home(snakemake, tmp_path):
+    ends(snakemake(write(tmp_path, {"Snakefile": b'rule a:\n output: "o"\n shell: "realpath o >o"'})))
+    assert (tmp_path / "o").read_text() == f"{tmp_path}/o\n"
