@@ -6,4 +6,4 @@ State: fixed. Found by independent testing of the package.
 
 **Fix.** It begins there too.
 
-**Test.** `tests/host/test_purge.py`.
+**Test.** `tests/deploy/test_purge.py`.
