@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** After 10 s with no controller, an upload goes at least as fast as one that was never answered ([1032](1032-unpaced-uploads-pass-a-labs-budget.md)).
 
-**Cost.** One that already had a high rate keeps it, so the lab can pass its budget until that upload ends.
+**Cost.** One that had a higher rate falls to that too, since its grant has lapsed.
 
 **Test.** `test_an_upload_that_was_making_way_goes_on_once_no_controller_is_left` in `tests/host/test_upload_rates.py`.

@@ -28,3 +28,11 @@ For a missing program, that is a host whose last start of the array has lasted 5
 A new controller must learn this afresh.
 
 Independent testing of that fix found that one row's mistyped command then waited hours for a sibling's host. So a failed start waits only if at least two of the array's jobs have failed so, and more than are running.
+
+**Half of the labs.** A host is not benched for one array's failed starts if it has run other work in the last hour and failed nothing else.
+With the program on two hosts of four, a second array ended after 480 s, and not 692, in the simulation. The first made more starts in vain: the pool had 276 in all, against 153.
+
+## Attempt
+
+Two wider rules were built. Never benching for one array's failed starts passed the expected failure, but a host that starts nothing at all was then never found out, and two tests of that failed. With only one array, the two hosts give the same reports.
+Keeping the array off such hosts saved starts (94), but its waiting jobs kept their slots from others, which then took 704 s.

@@ -23,3 +23,9 @@ The simulation now demands that move wherever a large enough host is idle, and a
 
 **The job's unused `disk`.** Once a snapshot has found no room, the next may use the part of the job's `disk` that its files leave, so nothing is redone. The simulation now demands that save, and no longer excuses or accepts a move.
 What is left is a snapshot that exceeds even that. See `tests/site/test_site_last_chances.py`.
+
+## Attempt
+
+The limit of an hour was taken out, in the fault simulation. A job of two hours was offered a larger host after 110 minutes. It was moved, began again, and ended after 13,810 s. With the limit it ends after 7,210 s.
+The pool does not know how near its end a job is, so that would turn a possible loss of any size into a certain one. It was not kept.
+What would work is a capture that streams to a peer with no copy on the runner. The rehearsal needs the whole snapshot there, and it was not built.

@@ -1,6 +1,6 @@
 # 311: after a power cut no job is admitted until most desktops return
 
-State: no bug. It is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: open. No safe fix exists, as below, and it is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** the independent record of clients' requests, and the journal.
 
@@ -31,5 +31,17 @@ and putting the newest disk back takes away the only disks that have it. Only a 
 
 **A second reading** tried the merge of ledgers, which did not exist then: admit at once under skipped ids, and merge if the disks prove old. It fails twice. A merge needs both ledgers, and a return to a snapshot or to the newest disk removes the one that took the job.
 And an old ledger would meanwhile admit a revoked user's jobs, and run a second job under a key that had been used. The argument stands.
+
+## Attempt
+
+The fixed set of witnesses was built too: any two of three named hosts confirm the ledger. The broker's core was given 100 random sets of returning hosts, of 12.
+
+| Hosts that return | Confirmed by the majority | By two of the three |
+|--:|--:|--:|
+| 3 | 0 | 13 |
+| 6 | 0 | 59 |
+| 8 | 100 | 72 |
+
+It moves the wait to other power cuts, among them many in which most hosts are back. No rule can accept both a set and the rest, so none accepts more than half of all sets. It was not kept.
 
 **Test.** `tests/server/test_what_no_pool_can_know.py` has the wait, and both ways to end it.

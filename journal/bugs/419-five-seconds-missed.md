@@ -24,3 +24,15 @@ In the fault simulation, every message was then made late at random, on six seed
 
 **A cheaper save would not be enough.** In that test's pool, every message to or from a host was made instant, which is the most that a cheaper save could gain. Over 12 deaths of the leader each, saves resumed after 3.5 to 6.4 s, and 4 missed the five seconds.
 Unchanged, it was 3.6 to 9.6 s, and 10 missed. The rest is noticing the death, the election and the controllers' return. Only a save that came over 0.7 s after the death was counted.
+
+## Attempt
+
+The leader's lease, the controllers' patience and their beats were shortened together, in that test's pool. Each row is 12 deaths of the leader.
+
+| Lease and patience, s | Saves resumed after, s | Over 5 s |
+|--:|--:|--:|
+| 2, as now | 4.7 to 8.5 | 11 |
+| 1 | 2.8 to 7.9 | 10 |
+| 0.6 | 3.1 to 10.5 | 8 |
+
+None keeps the promise, and the shortest has the worst case. So it was not kept.

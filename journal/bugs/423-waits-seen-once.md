@@ -28,3 +28,5 @@ It was not kept: by reading, the host is then held to the uplink's rate even whe
 
 **Fix.** Results have a second booking, of the uplink alone, which holds saves back and does not limit the host. It drops by bands as it outlasts its bytes, so results that are over quota do not keep the link.
 The other broker's way in is not booked. The old expected failure had all its brokers on one campus, where no result crosses an uplink; its successor in `tests/site/test_site_links.py` has one on another.
+
+The expected failure for the way in is in `tests/site/test_site_open_bugs.py`.

@@ -13,7 +13,7 @@ State: partly fixed. Found by independent review of 0.5.0. Each entry was read, 
 | MPICH over TCP | **Weaker.** It is back as an expected failure: [6700](6700-mpich-finds-no-tcp-device.md). |
 | `test_measured_use`'s 60 s | **Fixed.** One slow look no longer puts off the next. `test_looks_at_the_disk.py` holds it to 2 s, on a clock of its own. |
 | Rot on every holder | **Tightened.** One holder must be named from the first flips. The other's page may be replaced unread, which harms nothing. |
-| A lost neighbour's four seeds | **Weaker.** The old limit is back as an expected failure: [6701](6701-no-draft-during-a-slow-save.md). |
+| A lost neighbour's four seeds | **Put back,** for each seed, by the fix of [6701](6701-no-draft-during-a-slow-save.md). |
 | Drafts on a full link | **Weaker,** and cannot be put back before 6701 is fixed. Chance decides, so no strict expected failure fits. |
 | A brief fill (225) | **Weaker.** The old test used a tmpfs, and still fails there: [6704](6704-brief-fill-of-a-tmpfs.md). |
 | Open MPI's rank that did not finalize | **Weaker,** until 2931 is fixed. That bug has a strict expected failure, where this test met it by chance. |

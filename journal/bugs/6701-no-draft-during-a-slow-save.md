@@ -1,11 +1,20 @@
-# 6701: a job has no new draft while its save is on its way
+# 6701: on thin links, a job's drafts left too much at risk
 
-State: open. Found by putting back a test's limit ([4702](4702-loosened-tests.md)).
+State: fixed. Found by putting back a test's limit ([4702](4702-loosened-tests.md)).
 
-On simulated links of 2 MB/s, the work that no draft or save covered after a neighbour's loss was 0.38, 0.05, 0.24 and 0.04 of the time between saves, for seeds 1 to 4. The limit had been 0.25, for seed 1.
+On simulated links of 2 MB/s, the work that no draft or save covered after a neighbour's loss was up to 0.38 of the time between saves. The limit is 0.25.
 
-**Cause,** as the test gives it. A job has one capture under way at a time, so a slow save holds its drafts back. That is also why the live tests of drafts cannot fill their link. `status` counts all of that work as at risk.
+**A wrong guess.** We blamed the rule that a job has one capture under way, so that a slow save holds its drafts back. A trace showed drafts that took up to 7 minutes each.
 
-**Not tried.** A draft beside a save, which needs two captures in flight.
+**Cause.** The planner priced drafts to another lab by that link's load without them. So in a lull it moved them off the neighbour and onto the full link. The job's interval rose from 895 to 4,388 s before it moved them back.
 
-**Test.** `test_nor_does_a_slow_save_leave_more_at_risk`, an expected failure.
+**Fix.** The price includes the load that the drafts would add.
+
+| 12 seeds | Mean | Worst |
+|---|--:|--:|
+| Before | 0.16 | 0.38 |
+| After | 0.11 | 0.24 |
+
+**Test.** `test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner` holds each of four seeds to the old limit.
+
+**Cost.** None seen. The simulations of a large pool were not repeated. A save that has set out still holds back the next draft (rule 10).

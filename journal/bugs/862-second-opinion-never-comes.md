@@ -11,3 +11,4 @@ State: fixed.
 **Cost.** A broken lab's word is believed once every other lab has been in use for that long.
 
 **Test.** `tests/site/test_site_evidence.py`: `test_no_second_opinion_is_awaited_for_ever_from_a_lab_that_is_in_use`.
+The expected failure for that is in `tests/site/test_site_open_bugs.py`.

@@ -43,15 +43,9 @@ def work_at_risk_after_a_lost_neighbour(seed):
     return fmean(ages) / job.pace.interval
 
 
-def test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner():
-    """No draft is made while a save is on its way, so one half hour says little."""
-    shares = [work_at_risk_after_a_lost_neighbour(seed) for seed in range(1, 5)]
-    assert fmean(shares) < 1 / 4 and max(shares) < 1 / 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6701: no draft is made during a save")
-def test_nor_does_a_slow_save_leave_more_at_risk():
-    assert work_at_risk_after_a_lost_neighbour(1) < 1 / 4
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_on_thin_links_a_lost_neighbour_is_soon_replaced_from_the_runner(seed):
+    assert work_at_risk_after_a_lost_neighbour(seed) < 1 / 4
 
 
 def test_drafts_go_to_a_holder_with_no_job_when_only_disks_bind():

@@ -9,6 +9,7 @@ from tests.chaos.test_checks_are_fair import resumed
 from tests.site.test_site_networks import pool_of
 from tests.site.test_site_replicas import plans
 from tidepool.model.fleet import CampusPlan
+from tidepool.model.views import SubmitRequest, UserRequest
 from tidepool.site.job import Job
 
 LARGE = replace(LONG, size=96 * MIB)
@@ -101,3 +102,28 @@ def test_a_restore_may_start_on_a_host_that_is_being_cleared_for_a_new_job():
     host.cleared_for = "9"
     north(pool)._reconciler.queue.earmarks.keep(restore, 0.0, 0.0)
     assert restore.run.clearing[host] + state.tuning.stay_seconds < state.clock.now
+
+
+def test_copies_of_a_job_that_has_no_second_lab_leave_its_holder_mostly_alone():
+    pool = pool_of(grid("north", 2, 1), THIN_HOSTS)
+    job = pool.submit(replace(LARGE, delta_size=96 * MIB))
+    pool.run(60)
+    busy = 0
+    for _ in range(200):
+        pool.run(1)
+        busy += bool(pool.runner(job).agent.peers.sessions)
+    assert 0 < busy < 70
+
+
+def test_shares_hold_where_disk_runs_out_first():
+    pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 4}", 4) for n in range(18)))
+    pool.call(lambda core: core.accounts.set_user(UserRequest("bob", shares=5)))
+    for user, disk in (("ada", 1400 * MIB), ("bob", 1500 * MIB)):
+        request = SubmitRequest(Program(60, safe_every=0).spec(disk=disk, array=500, checkpoint="files"))
+        pool.call(lambda core, user=user, request=request: core.admission.submit(user, request))
+    pool.run(600)
+    running = []
+    for _ in range(30):
+        pool.run(20)
+        running += [each.user for each in pool.oracle.records.values() if each.runner]
+    assert running.count("bob") > 3 * running.count("ada")

@@ -4,8 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, PLATFORM, Desktop, grid
+from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
+from tidepool.model.fleet import CampusPlan
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.views import Member, Role
 
 
 def open_bug(reason):
@@ -60,3 +65,30 @@ def test_a_job_whose_cpu_class_has_vanished_still_ends():
     (runner := pool.runner(job)).power_off()
     pool.call(lambda core: core.members.revoke(runner.node))
     pool.finish(job)
+
+
+@open_bug("bug 862: a second lab's word is awaited for ten minutes")
+def test_a_broken_lab_fails_no_job_while_the_others_are_long_in_use(endings):
+    pool = Pool(grid("north", 2, 1))
+    endings["north-a1"] = Outcome(Cause.EXITED, 1)
+    pool.machines["north-b1"].lend(False)
+    pool.run(5)
+    job = pool.submit(Program(), retries=0)
+    pool.run(1200)
+    pool.machines["north-b1"].lend(True)
+    pool.finish(job)
+
+
+@open_bug("bug 423: results are booked only on their own campus's uplink")
+def test_results_are_booked_on_the_far_brokers_way_in():
+    pool = Pool((*grid("north", 3, 1), *grid("south", 3, 1)), brokers=3)
+    pool.leader.members.add(Member("broker4", Role.BROKER, "south", address="broker3"))
+    pool.call(lambda core: core.members.apply_plans((CampusPlan("north", uplink=20 * MIB),)))
+    job = pool.submit(Program(2, safe_every=0, results_seconds=200), campuses=("north",))
+    pool.until_state(job, "finishing")
+    pool.run(10)
+    north, south = (
+        pool.controllers[f"{each}-site"].core._campuses[each].state.fleet.uplink
+        for each in ("north", "south")
+    )
+    assert south.inward.granted >= north.outward.granted / 2

@@ -37,6 +37,23 @@ def test_an_array_that_works_in_half_of_the_labs_benches_no_host(endings):
     assert not pool.run_until(lambda: benched(pool), 90)
 
 
+@pytest.mark.parametrize("shape", [(4, 1), (6, 1), (8, 3)])
+def test_nor_one_that_has_lately_run_other_work(endings, shape):
+    pool = Pool(grid("north", *shape))
+    pool.submit(Program(steps=10), array=len(pool.machines))
+    pool.run(30)
+    endings.update(dict.fromkeys(list(pool.machines)[: len(pool.machines) // 2], Outcome(Cause.EXITED, 127)))
+    array = pool.submit(SHORT, array=60)
+    jobs = pool.oracle.records
+    pool.until(
+        lambda: (
+            benched(pool) or sum(e.state in FINAL_STATES for e in jobs.values()) == 60 + len(pool.machines)
+        ),
+        900,
+    )
+    assert not benched(pool) and {jobs[f"{array}.{n}"].state for n in range(60)} == {"succeeded"}
+
+
 @pytest.mark.parametrize("shape", [(4, 2), (6, 1), (4, 1)])
 @pytest.mark.parametrize("program", [SHORT, Program(steps=300)], ids=["short", "long"])
 def test_an_array_whose_program_one_host_has_waits_for_it(endings, shape, program):

@@ -147,10 +147,12 @@ class FairQueue(Generic[Kind]):
             if not lines:
                 del self._lines[user]
 
-    def turns(self, fits: Callable[[Kind], bool]) -> Iterator[tuple[Kind, int]]:
+    def turns(
+        self, fits: Callable[[Kind], bool], defers: Callable[[UserName, Kind], bool] = lambda *_: False
+    ) -> Iterator[tuple[Kind, int]]:
         """Yields whose turn it is. The caller counts the slot before it asks for the next.
 
-        A kind that has not fitted is taken not to fit for the rest of this round.
+        A kind that has not fitted is taken not to fit for the rest of this round. `defers` is for one user.
         """
         members = {
             party: sorted(each.rank() for each in users)
@@ -162,7 +164,7 @@ class FairQueue(Generic[Kind]):
         while parties:
             _, party = heapq.heappop(parties)
             user = heapq.heappop(members[party])[-1]
-            if turn := self._oldest_that_fits(user, fits, misfits):
+            if turn := self._oldest_that_fits(user, fits, defers, misfits):
                 self.note_served(user)
                 yield turn
                 heapq.heappush(members[party], self._standing(user).rank())
@@ -176,12 +178,18 @@ class FairQueue(Generic[Kind]):
         return parties
 
     def _oldest_that_fits(
-        self, user: UserName, fits: Callable[[Kind], bool], misfits: set[Kind]
+        self,
+        user: UserName,
+        fits: Callable[[Kind], bool],
+        defers: Callable[[UserName, Kind], bool],
+        misfits: set[Kind],
     ) -> tuple[Kind, int] | None:
         lines = self._lines.get(user, {})
         fronts = [(kind, line.first()) for kind, line in lines.items()]
         for kind, place in sorted(fronts, key=lambda front: front[1]):
             if kind not in misfits and fits(kind):
+                if defers(user, kind):
+                    continue
                 return kind, place
             misfits.add(kind)
             self.passed_over[user, kind] = None

@@ -41,12 +41,12 @@ class Link:
     def pressure(self) -> float:
         return self.weight / self.budget
 
-    def pressure_at(self, fill: float) -> float:
+    def pressure_at(self, fill: float, more_weight: float = 0.0) -> float:
         """If saves and whole copies are to take that share of it. A queue shows that they take more."""
         planned = fill * self.budget
         left = max(planned - (self.copies.weight if self.copies else 0.0), planned / 2)
         return (
-            self.weight
+            (self.weight + more_weight)
             / left
             * min(max(1.0, sqrt(self.backlog_seconds / USUAL_BACKLOG_SECONDS)), MOST_SLOWING)
         )

@@ -64,6 +64,7 @@ class Candidate:
 class Capture:
     proposal: Proposal
     at: float  # its safe point, on our clock. A quicker report may show that it was earlier.
+    rests_until: float = -inf  # no newer one takes its place sooner, once it has gone to its only holder
 
 
 @dataclass(slots=True)

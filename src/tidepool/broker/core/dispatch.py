@@ -174,12 +174,28 @@ class Dispatcher:
     def _turns(self, places: "_Places") -> Iterator[tuple[Place, int]]:
         weighed: set[Claimant] = set()
         served: list[Claimant] = []
-        for demand, in_line in self._queue.turns(lambda each: self._best_place(each, places) is not None):
+        turns = self._queue.turns(
+            lambda each: self._best_place(each, places) is not None, partial(self._defers, places)
+        )
+        for demand, in_line in turns:
             number = split_place(in_line)[0]
             if self._queue.passed_over and self._reserve_ahead_of(number, demand, weighed, served):
                 places.search_afresh()
             if place := self._best_place(demand, places, number):
                 yield place, in_line
+
+    def _defers(self, places: "_Places", user: UserName, demand: Demand) -> bool:
+        """Jobs that wait on a campus for disk go in the order of their coming, so none joins out of turn."""
+        if not (places.short_of_disk and self._queue.slots(user)):
+            return False
+        place = self._best_place(demand, places)
+        if place is None or places.find(place.campus, demand):
+            return False
+        offer = self._directory.lines[place.host].offer
+        return any(
+            other != user and (place.campus, kind) in places.short_of_disk and offer and kind.met_by(offer)
+            for other, kind in self._queue.passed_over
+        )
 
     def _reserve_ahead_of(
         self, number: int, rival: Demand, weighed: set[Claimant], served: list[Claimant]

@@ -28,6 +28,8 @@ from tidepool.site.services.detector import Verdict
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
+FUTILE_REST = 4  # times as long as a capture took to reach its only holder
+
 
 class Saving:
     def __init__(self, state: CampusState, pacer: Pacer, copies: Copies) -> None:
@@ -230,8 +232,12 @@ class Saving:
         assert save.wanted_since is not None
         if state.detector.is_in_grace():
             return
+        has_arrived = any(host.has_copy(job.id, capture.proposal.checkpoint) for host in save.holders)
+        if has_arrived and capture.rests_until == -inf:  # or such copies would fill a link and a disk
+            now = state.clock.now
+            capture.rests_until = now + min(FUTILE_REST * (now - capture.at), tuning.stay_seconds)
         is_stale = not (capture.proposal.end or self._copies.is_sending(job)) and state.clock.reached(
-            max(self._stale_at(job, capture), save.wanted_since + tuning.recheck_seconds)
+            max(self._stale_at(job, capture), save.wanted_since + tuning.recheck_seconds, capture.rests_until)
         )
         is_in_the_way = self._copies.needs_repair(job, runner) and self._copies.has_outgrown_saved(job)
         if is_stale or is_in_the_way:

@@ -131,6 +131,7 @@ class Health:
         self._jobs: dict[JobId, _JobHealth] = {}  # it outlasts a job's return to the queue
         self._hosts: dict[Host, _HostHealth] = {}
         self._arrays: dict[JobId, _ArrayHealth] = {}  # a lone job counts as one too
+        self._served: dict[Host, dict[JobId, float]] = {}  # when each ran its last two submissions
         self._labs: dict[Lab, _LabHealth] = {}
         self._quarantined: dict[Host, _Quarantine] = {}
         self._changed: dict[Host, None] = {}
@@ -259,6 +260,10 @@ class Health:
     # Instances
 
     def started(self, job: Job, host: Host) -> None:
+        served = self._served.setdefault(host, {})
+        served[submission_of(job.id)] = self._clock.now
+        if len(served) > 2:
+            del served[min(served, key=served.__getitem__)]
         if submission_of(job.id) != job.id:
             self._array_of(job).starts.setdefault(host, self._clock.now + self._tuning.proof_seconds)
 
@@ -291,6 +296,7 @@ class Health:
             if kind is not Kind.SET_UP:
                 self._array_of(job).bad.add(host)
             if kind is Kind.START:
+                self._served.get(host, {}).pop(submission_of(job.id), None)
                 self._array_of(job).starts.pop(host, None)
                 self._array_of(job).unstarted.add(job.id)
 
@@ -601,6 +607,8 @@ class Health:
             failure.is_hosts_fault = True
             if failure.kind is Kind.EXIT and known.convictions < PERSISTENT - 1:
                 continue  # some programs fail by chance
+            if failure.kind is Kind.START and self._lacks_only_its_program(job, host):
+                continue
             if failure.kind is not Kind.SET_UP:
                 self._quarantine(
                     host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).", is_for_failures=True
@@ -609,6 +617,13 @@ class Health:
         if known_job := self._jobs.get(job.id):
             known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
             known_job.recent_exits = known_job.reprieved_epoch = 0
+
+    def _lacks_only_its_program(self, job: Job, host: Host) -> bool:
+        """The host has lately run other work, and has failed nothing but this job's array."""
+        array, lately = submission_of(job.id), self._clock.now - self._tuning.longest_quarantine_seconds
+        is_alone = all(submission_of(each) == array for each in self._hosts[host].accused)
+        has_served = any(each != array and at > lately for each, at in self._served.get(host, {}).items())
+        return array != job.id and is_alone and has_served
 
     def _convict_lab(self, host: Host, failed_at: float) -> None:
         lab = host.lab

@@ -230,7 +230,7 @@ class Pacer:
         best, peer = Plan(inf, 0.0), None
         for host in job.save.holders:
             if host.takes_more and not host.is_limited and job.is_followed_by(host, saved):
-                pressure = self._pressure(self._state.reach.path(runner, host))
+                pressure = self._pressure_with_drafts(job, runner, host)
                 plan = planner.drafts_to_holder(self._taking(host), pressure, tuning.far_exposure)
                 loss = plan.loss + tuning.new_peer_loss / 2 * (host is not pace.drafts_to)
                 if loss < best.loss and has_memory_for_drafts(self._state, job, host):
@@ -238,7 +238,7 @@ class Pacer:
         # A holder's copy spares little memory if most of the state changes.
         if writes_are_dear(self._state) and (peer is None or 2 * pace.delta.size > job.size):
             for host in far_neighbours(self._state, job, runner):
-                pressure = self._pressure(self._state.reach.path(runner, host))
+                pressure = self._pressure_with_drafts(job, runner, host)
                 plan = planner.drafts_to_neighbour(self._taking(host), tuning.far_exposure, pressure)
                 if (
                     plan.interval > (job.spec.checkpoint_every or inf)
@@ -260,6 +260,13 @@ class Pacer:
 
     def _pressure(self, links: list[Link]) -> float:
         return max((link.pressure_at(self._state.tuning.link_fill) for link in links), default=0.0)
+
+    def _pressure_with_drafts(self, job: Job, runner: Host, peer: Host) -> float:
+        """Drafts that stay in the runner's lab weigh on no lab's link yet, and would if they left it."""
+        pace, way = job.pace, self._state.reach.path(runner, peer)
+        are_near = pace.draft_interval > 0 and not (pace.drafts_to or pace.is_neighbour_far)
+        more = max(0.0, weight_of(pace.step.size) - pace.weight) if are_near else 0.0
+        return max((link.pressure_at(self._state.tuning.link_fill, more) for link in way), default=0.0)
 
     def _disk_pressure(self, job: Job) -> float:
         disks = (self._state.fleet.writes.saves, *(host.disk for host in job.save.holders))

@@ -1,0 +1,15 @@
+# 7409: shares counted for nothing where disk ran out first
+
+State: fixed.
+
+**Found by** the [journal of fair shares](../fair-share.md), and then measured in the fault simulation: with shares of 1 and 5, two users had three hosts each.
+
+**Cause.** One job of each size waits on a campus for disk, and those go in the order of their coming.
+
+**Fix.** A user who has a slot gets no such place while one who is ahead of her has missed a turn for want of disk there. On those six hosts the ratio is now 2.6, and on 18 over 3.
+
+**Test.** `test_shares_hold_where_disk_runs_out_first` in `tests/site/test_site_crowds.py`.
+
+**Cost.** While the other user's job cannot be placed at all, hers take only room that is free without clearing.
+
+**Left.** On a pool with no churn, jobs of eight cores had 56% of their share after 30 hours. A reserved host counts as its user's while it empties, as the manual says, and no healthy job is stopped to hasten that.
