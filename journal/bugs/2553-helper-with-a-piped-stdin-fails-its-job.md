@@ -31,8 +31,12 @@ A pipe's access time is too coarse, and a restore loses it. So 0.5.0 failed the 
 **Fix.** Leftovers are killed and named after 10 minutes in which none has computed, copied much, got on in its input, or written while it could end. The command's code then decides. A known monitor cannot end, nor can a script that sleeps in a loop with no way out.
 While the command runs, the host also notes for which process each pipe was the stdin first. Unread input that was meant for another fails no job.
 
-**Left.** A compiled monitor that logs, or a loop with a `break`, still looks like a slow worker. The pipes of a guest, or of a process that lived between two looks, are not known.
+**Left.** A compiled monitor that logs, or a loop with a `break`, still looks like a slow worker. The pipes of a process that lived between two looks are not known.
 
 **Tests.** The last three of `tests/runtime/test_leftovers.py`.
 
 Independent testing found that a working subshell could pass for the monitor in the same script. A process now counts as one only once it is seen in a sleep that occurs nowhere but in such a loop.
+
+## Attempt
+
+Believing more loops to be endless killed real workers ([7303](7303-a-worker-passes-for-a-monitor.md)), so that rule is now narrower. A helper that logs, and that the rule does not cover, still fails its job.

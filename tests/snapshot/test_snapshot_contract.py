@@ -294,3 +294,13 @@ async def test_a_stage_may_not_build_on_a_half_done_scratch_file(start, folder):
     stage = f"sh -c 'echo >>{folder}/data; [ -e $0 ] || {{ touch $0; exit 85; }}'"
     job = await start(f"code=0; for each in a b; do {stage} $each || code=$?; done; exit $code")
     assert (await job.finish()).outcome.exit_code == 1
+
+
+async def test_a_restore_remembers_that_a_helper_only_inherited_its_input(start, monkeypatch):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
+    monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
+    setup = b"import subprocess, time; subprocess.Popen('sleep 500; :', shell=True); time.sleep(3)"
+    job = await start("seq 100 | python3 s.py; : >up; sleep 3", inputs={"s.py": setup})
+    await job.until((job.work / "up").exists)
+    assert (await job.finish(0.2, 2)).outcome.is_success
+    assert job.saves, job.declines

@@ -84,3 +84,23 @@ async def test_a_guest_that_outruns_the_looks_is_not_held_for_deleted_files(prep
     monkeypatch.setattr(own_files, "read", lambda *where: read(*where).replace(*seldom))
     launch = await prepare("for n in $(seq 10); do head -c 10M /dev/zero >part; rm part; done")
     assert (await finish(dataclasses.replace(launch, limits=Resources(disk=1000 * MIB)))).is_success
+
+
+async def test_a_guest_waits_while_its_output_cannot_leave(prepare):
+    launch = await prepare("echo; sleep 1; dd if=/dev/zero bs=1M count=400 status=none", disk=10 * MIB)
+    spool, is_free = launch.scratch / "tmp/stdout", asyncio.Event()
+    ending = asyncio.create_task(finish(dataclasses.replace(launch, may_print=is_free.is_set)))
+    sizes = [0]
+    while not ending.done() and (sizes[-1] < MIB or sizes[-6:].count(sizes[-1]) < 6):
+        await asyncio.sleep(0.5)
+        sizes.append(spool.stat().st_size if spool.exists() else 0)
+    ending.cancel()
+    await asyncio.wait([ending])
+    assert MIB < max(sizes) < 150 * MIB
+
+
+async def test_a_guests_helper_that_only_inherited_its_input_fails_no_job(prepare, monkeypatch):
+    read, brief = own_files.read, (b"30.0\nFILTER_SECONDS = 600.0", b"6.0\nFILTER_SECONDS = 0.0")
+    monkeypatch.setattr(own_files, "read", lambda *where: read(*where).replace(*brief))
+    setup = "import subprocess, time; subprocess.Popen('sleep 500; :', shell=True); time.sleep(4)"
+    assert (await finish(await prepare(("sh", "-c", 'seq 100 | python3 -c "$0"', setup)))).is_success

@@ -106,17 +106,25 @@ class Inputs:
 
     def __init__(self) -> None:
         self._readers: dict[str, int] = {}
+        self.by_holder: dict[int, int] = {}  # the same, as a restore keeps pids and renames pipes
 
     def look(self, pids: list[int]) -> None:
         """Parents come first. It blocks."""
-        stdins = {_stdin(pid): pid for pid in reversed(pids)}
-        self._readers = {
-            pipe: self._readers.get(pipe, pid) for pipe, pid in stdins.items() if "pipe:" in pipe
-        }
+        pipes = {_own_pid(pid): pipe for pid in reversed(pids) if "pipe:" in (pipe := _stdin(pid))}
+        restored = {} if self._readers else self.by_holder
+        readers = {pipe: self._readers.get(pipe, restored.get(pid, pid)) for pid, pipe in pipes.items()}
+        self._readers, self.by_holder = readers, {pid: readers[pipe] for pid, pipe in pipes.items()}
 
     def is_inherited(self, pid: int, left: list[int]) -> bool:
         """Then the input was meant for another, which has ended without wanting the rest."""
-        return self._readers.get(_stdin(pid), pid) not in left
+        own = _own_pid(pid)
+        first = self._readers.get(_stdin(pid), own) if self._readers else self.by_holder.get(own, own)
+        return first not in map(_own_pid, left)
+
+
+def _own_pid(pid: int) -> int:
+    """As the job sees it."""
+    return int(process_tree.read_fields(f"/proc/{pid}/status").get("NSpid", "0").split()[-1])
 
 
 def _stdin(pid: int) -> str:

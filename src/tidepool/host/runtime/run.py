@@ -50,7 +50,7 @@ class Run(ABC):
         self._holds = 0  # rises whenever the host has had its hands on the job's processes
         self._code: int | None = None  # the command's, while it lingers
         self.leftovers = Leftovers()
-        self._inputs = Inputs()
+        self.inputs = Inputs()
         self._signals = SignalWatch()
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
@@ -135,7 +135,10 @@ class Run(ABC):
     async def _note_inputs(self) -> None:
         gap = 0.25
         while not await asyncio.sleep(gap := min(1.5 * gap, LONGEST_GAP_SECONDS), self.is_lingering):
-            await asyncio.to_thread(lambda: self._inputs.look(self.pids()[1:]))
+            await asyncio.to_thread(self.look_at_inputs)
+
+    def look_at_inputs(self) -> None:
+        self.inputs.look(self.pids()[1:])
 
     async def _keep_giving_way(self) -> None:
         if self._gives_way_by_sessions():
@@ -199,7 +202,7 @@ class Run(ABC):
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
             lambda: self._holds,
-            self._inputs,
+            self.inputs,
             partial(listing_of, list(map(str, self._written_places()))),
         )
         thread.shutdown(wait=False)

@@ -51,6 +51,10 @@ class SnapshotRun(Run):
             self._reports.send(b"unparked")
         self._signal_init(REQUEST)
 
+    def look_at_inputs(self) -> None:
+        if self._started.is_set():  # a restore may have made only some of its processes
+            super().look_at_inputs()
+
     def _is_past_saving(self) -> bool:
         """A retry must not start from a command that has already failed."""
         return self._code is not None and not self._is_success(self._code)

@@ -20,7 +20,7 @@ from tidepool import process_tree
 from tidepool.host.runtime.init import seccomp
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
-from tidepool.host.runtime.leftovers import Leftovers, has_changed, listing_of
+from tidepool.host.runtime.leftovers import Inputs, Leftovers, has_changed, listing_of
 from tidepool.host.runtime.log_tails import Tails
 from tidepool.host.runtime.vm import guest_links
 from tidepool.host.runtime.vm.guest_drive import JOB_USER, Drive
@@ -35,7 +35,7 @@ from tidepool.model.job_paths import (
 
 CONTROL = Path("/run/tidepool")
 LOOK_SECONDS = 0.5
-TELL_SECONDS = 5.0
+TELL_SECONDS, LONGEST_INPUTS_GAP_SECONDS = 5.0, 60.0
 STARVED_KIB = 8192
 STARVED_LOOKS = 10
 RESERVE_BYTES = 4 << 20
@@ -136,7 +136,7 @@ class Job:
         self._command, self._stdout, self._stderr = order["command"], stdout, stderr
         self._success_codes = order.get("success_codes") or [0]
         self._environment = order["environment"]
-        self._exits = Exits()
+        self._exits, self._inputs = Exits(), Inputs()
         self._tails = Tails(Path(WORK), order["results"])
         self._logs: set[str] = set()
         self._exits.tell_log = self._logs.add
@@ -166,7 +166,7 @@ class Job:
             )
         except OSError as error:
             return ["cannot_start", f"cannot run {self._command[0]!r}: {error.strerror}"]
-        command.returncode = self.processes.wait(lambda ended: command.pid in ended)[command.pid]
+        command.returncode = self._wait_for(command.pid)
         leftovers = self._let_leftovers_finish(self._exits.meant(command.returncode))
         self._killed_note = leftovers.note or self._killed_note
         self.processes.kill()
@@ -175,6 +175,19 @@ class Job:
         if self._killed_note:
             self._report(["left_behind", self._killed_note])
         return self._judge(self._exits.meant(command.returncode), leftovers)
+
+    def _wait_for(self, command: int) -> int:
+        began = look_at = time.monotonic()
+
+        def has_ended(ended: dict[int, int]) -> bool:
+            nonlocal look_at
+            if not ended and (now := time.monotonic()) >= look_at:
+                look_at = now + min((now - began) / 2, LONGEST_INPUTS_GAP_SECONDS)
+                with suppress(OSError, MemoryError):
+                    self._inputs.look(self.processes.pids()[1:])
+            return command in ended
+
+        return self.processes.wait(has_ended)[command]
 
     def _let_leftovers_finish(self, code: int) -> Leftovers:
         on_work: Callable[[], object] = int if code == RESTART_CODE else self._tell_of_work
@@ -190,6 +203,7 @@ class Job:
             stopped,
             has_failed,
             self._has_output_since,
+            inputs=self._inputs,
             listing=partial(listing_of, list(map(os.path.realpath, (WORK, *SCRATCH)))),
         )
         waiter = threading.Thread(

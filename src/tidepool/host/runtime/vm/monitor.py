@@ -37,7 +37,7 @@ REST_SECONDS = 1.0  # after a safe point, in case it was let pass and one is sti
 RECOVERY_SECONDS = 60.0  # for a guest that has run out of memory, to free some
 ANSWER_SECONDS = 300.0  # for QEMU, as `Patience` counts them
 FULL_SHARE = 0.9  # of a drive, if its guest tells nothing
-READ_BYTES = 1 << 20
+READ_BYTES, PIPE_BYTES, MOST_AHEAD_BYTES = 1 << 20, 1 << 16, 8 << 20
 PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 MIB = 1 << 20
 LOG = Path("/tmp/qemu.log")
@@ -62,13 +62,22 @@ class Stream:
     def __init__(self, path: str, onward: int) -> None:
         self._file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
         self._onward = onward
+        os.set_blocking(onward, False)
         self._passed = self._freed = 0
 
-    def pass_on(self) -> None:
-        """Only what is there now, so that a flood cannot put off a safe point."""
-        end = os.fstat(self._file).st_size
+    def pass_on(self, running: "Qemu | None" = None) -> None:
+        """Only what is there now, so that a flood cannot put off a safe point. A guest far ahead waits."""
+        end, stopped = os.fstat(self._file).st_size, None
         while self._passed < end:
-            self._passed += os.write(self._onward, os.pread(self._file, READ_BYTES, self._passed))
+            try:
+                self._passed += os.write(self._onward, os.pread(self._file, PIPE_BYTES, self._passed))
+            except BlockingIOError:
+                if running and not stopped and os.fstat(self._file).st_size - self._passed > MOST_AHEAD_BYTES:
+                    running.require("running")
+                    (stopped := running).ask("stop")
+                select.select([], [self._onward], [], LOOK_SECONDS)
+        if stopped:
+            stopped.ask("cont")
 
     def free_passed(self) -> None:
         """It may wait for the disk, so it is left out of a pause."""
@@ -331,7 +340,7 @@ def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: "int | None") -> "End
     rested_at, starved_looks = 0.0, 0
     while qemu.process.poll() is None:
         for stream in streams:
-            stream.pass_on()
+            stream.pass_on(qemu)
             stream.free_passed()
         news = guests_news()
         if disk_limit is not None and (ending := check_disk(disk_limit, news)):
