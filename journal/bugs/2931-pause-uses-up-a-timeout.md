@@ -43,6 +43,7 @@ This part is fixed, and with it the job of 200 tasks: none timed out, through a 
 A wait until a certain time has its deadline in the program's memory, so it is made again under ptrace with a later one. After a restore that is done only for the monotonic clock.
 
 **Wrong turn.** At first sleeps were not prolonged. In `drills.unchanged`, CPython's `test_map_timeout` then failed: its timeout of 5 s no longer came before the end of a sleep of 6 s.
+Independent testing of the fix found two gaps: a restore started its deadlines before it let the processes go, and locks that pass on priority and `futex_waitv` were left out.
 
 **Rejected.** Adding every pause to every wait would let a long one grow without bound against the program's timers.
 

@@ -54,8 +54,8 @@ async def test_no_wait_times_out_in_a_pause(start, pauses):
 async def test_only_a_wait_by_the_wall_clock_times_out_in_a_slow_restore(start, monkeypatch):
     job = await start(python=WAITERS)
     await job.at_move()
-    saved, unpark = await job.save(), Calls.unpark
-    monkeypatch.setattr(Calls, "unpark", lambda calls: time.sleep(PAUSE) or unpark(calls))
+    saved, release = await job.save(), Calls._release
+    monkeypatch.setattr(Calls, "_release", lambda *each: time.sleep(PAUSE / 2) or release(*each))  # of two
     await job.restore(saved)
     job.go_on()
     assert (await job.finish()).stdout == "wall\n"
@@ -75,16 +75,37 @@ time.sleep(0.1); move(); os.kill(child, signal.SIGUSR1); waiter.join(); print(os
     assert (await job.finish()).stdout == "False\n7\n"
 
 
-@pytest.mark.parametrize("sleep", ["time.sleep(4)", "ctypes.CDLL(None).usleep(4_000_000)"])
+@pytest.mark.parametrize("sleep", ["time.sleep(7)", "ctypes.CDLL(None).usleep(7_000_000)"])
 async def test_a_timeout_still_comes_before_the_end_of_a_longer_sleep(start, sleep):
     program = f"""import ctypes, threading
 done = threading.Event()
-threading.Thread(target=lambda: print(done.wait(2.5))).start()
+threading.Thread(target=lambda: print(done.wait(4))).start()
 threading.Thread(target=lambda: ({sleep}, done.set())).start()
 time.sleep(0.1); move()
 """
     job = await start(python=program)
     await job.at_move()
-    await hold(job, 2.5)
+    await hold(job, 4)
     job.go_on()
     assert (await job.finish()).stdout == "False\n"
+
+
+OTHER_WAITERS = """import ctypes, threading
+call, (lock, word) = ctypes.CDLL(None, use_errno=True).syscall, map(ctypes.c_int, (os.getpid(), 0))
+def later(clock): return (ctypes.c_long * 2)(*divmod(time.clock_gettime_ns(clock) + 3 * 10**9, 10**9))
+words = (ctypes.c_long * 3)(0, ctypes.addressof(word), 2)
+calls = [(202, ctypes.byref(lock), 6, 0, later(0)), (449, words, 1, 0, later(1), 1)]
+def wait(*its): os.write(1, b"timed out" * (call(*its) < 0 and ctypes.get_errno() == 110))
+for each in calls: threading.Thread(target=wait, args=each).start()
+time.sleep(0.1); move()
+word.value = 1; call(202, ctypes.byref(word), 1, 1); call(202, ctypes.byref(lock), 7)
+"""
+
+
+async def test_nor_does_a_lock_that_passes_on_priority_or_a_wait_for_several_futexes(start):
+    job = await start(python=OTHER_WAITERS)
+    await job.at_move()
+    await hold(job, PAUSE)
+    job.go_on()
+    result = await job.finish()
+    assert (result.outcome.exit_code, result.stdout, result.stderr) == (0, "", "")

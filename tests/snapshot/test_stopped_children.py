@@ -25,8 +25,9 @@ async def test_a_stop_that_was_heard_of_is_not_told_again(moved, number):
 
 
 async def test_a_stop_that_was_not_heard_of_is_still_told(moved):
-    program = "a, b = stopped(), stopped(); news(b); move(); print(news(a), news(b), end(a), end(b))"
-    assert await moved(STOPPED + program) == "19 0 7 7\n"
+    program = "a, b = stopped(), stopped(); news(b); move(); move()\n"
+    program += "print(signal.sigpending(), news(a), news(b), end(a), end(b))"
+    assert await moved(STOPPED + program) == "set() 19 0 7 7\n"
 
 
 async def test_a_stopped_parent_is_not_told_again_and_stays_stopped(moved):

@@ -1,5 +1,6 @@
 """What the shim changes on the way out it undoes on the way in, so that no program can tell."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import tidepool.engine
+from tidepool.host.runtime.snapshot import layout
 
 LIBC = "import ctypes, signal, struct, threading; libc = ctypes.CDLL(None)\n"
 SPENT = LIBC + "while time.process_time() < 1.5: pass\nmove()\nbegan = time.process_time()\n"
@@ -281,3 +283,25 @@ int main(void) {
 
 async def test_a_handler_that_jumps_out_of_the_shim_leaves_no_alarm_blocked(moved, tmp_path):
     assert await moved("move(); os.system('./p')", inputs=built(tmp_path, "gcc", JUMPING)) == "0\n"
+
+
+async def test_a_limit_on_addresses_passes_a_rehearsal(start):
+    job = await start(python="import resource; resource.setrlimit(9, (2**32, 2**33)); move()")
+    await job.at_move()
+    await job.rehearse()
+
+
+async def test_no_limit_is_raised_where_an_older_shim_would_show_that(start):
+    program = """import resource; resource.setrlimit(9, (2**32, 2**32)); move()
+print(resource.getrlimit(9)[0] == 2**32, str(2**32) in open("/proc/self/limits").read())"""
+    job = await start(python=program)
+    await job.at_move()
+    saved = await job.save()
+    records = json.loads((path := saved.directory / layout.IMAGE / layout.RECORDS).read_text())
+    records["parts"]["identity"]["restores"] = 1
+    del records["parts"]["identity"]["allowance"]
+    path.write_text(json.dumps(records))
+    await job.restore(saved)
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).stdout == "True True\n"

@@ -19,7 +19,12 @@
 #define MOST_SEIZURES 60 /* of a thread that refuses, over 0.1 s */
 #define CPU_FIELD     39 /* of a thread's stat */
 #define CLOCK_SLEW    2000 /* the monotonic clock may be slowed by one part in this */
-#define WAIT_BITSET   9
+#define WAIT_FOR_FUTEXES 449
+#define LOCK_PI	      6
+#define WITH_A_DEADLINE (1 << LOCK_PI | 1 << 9 | 1 << 11 | 1 << 13)
+#define SIZE_FIELD    23
+#define EXIT_SIGNAL_FIELD 38
+#define SAME_MEMORY   1
 #define BY_WALL_CLOCK 256
 #define FAR_OFF_SECONDS 86400
 #define RESTART_FROM_BLOCK -516
@@ -41,7 +46,7 @@ static struct interrupted {
 	unsigned long message;	/* to which control_room belongs */
 	unsigned long pause_at; /* a syscall instruction */
 	long slept, sleeps; /* just before it was interrupted: for how long, and how often it had */
-	bool was_heard;
+	bool was_stopped;
 	bool is_early; /* interrupted before CRIU came to it, and not yet seen stopped */
 	bool is_unlisted; /* by CRIU, which must not find a thread gone once it has listed it */
 } *interrupted;
@@ -130,27 +135,62 @@ static bool may_be_timed(int number, unsigned long arguments[2])
 	return number == SYS_futex ? !(arguments[1] & 0x7f) : number >= 0 && number != SYS_wait4 && number != SYS_pause;
 }
 
-/* In that state, and its parent has waited for the stop, which clears the code that Linux shows from 5.17. See stops.h. */
-static bool is_heard(int thread, char state)
+static char *stat_field(int thread, char text[2048], int number)
 {
-	char text[2048] = {}, *at;
-	struct utsname system;
+	char *at;
 
-	read_proc(thread, "stat", text, sizeof(text) - 1, 0);
-	return (at = strrchr(text, ')')) && at[2] == state && !strcmp(strrchr(at, ' '), " 0\n") && !uname(&system) &&
-	       strverscmp(system.release, "5.17") >= 0;
+	text[max(read_proc(thread, "stat", text, 2047, 0), 0L)] = 0;
+	for (at = strrchr(text, ')'); at && number > 2; number--)
+		at = strchr(at + 1, ' ');
+	return at ? at + 1 : "";
 }
 
-/* The second look is for a stop that was not yet complete at the first. */
-static int note_heard_stop(int pid)
+/* A parent's wait for a stop clears the code that Linux shows from 5.17. See stops.h. */
+static int note_stop(int pid)
 {
-	char name[32];
+	struct utsname system;
+	char text[2048];
+	bool is_heard;
 
-	sprintf(name, "heard-stop-%d", pid);
-	if (!interrupted_thread(pid)->was_heard || !is_heard(pid, 't') || !mknodat(get_service_fd(IMG_FD_OFF), name, 0600, 0))
+	if (!interrupted_thread(pid)->was_stopped)
+		return 0;
+	is_heard = *stat_field(pid, text, 52) == '0' && !uname(&system) && strverscmp(system.release, "5.17") >= 0;
+	sprintf(text, is_heard ? "heard-stop-%d" : "signalled-stop-%d", pid);
+	if (!mknodat(get_service_fd(IMG_FD_OFF), text, 0600, 0))
 		return 0;
 	pr_perror("The image cannot be written");
 	return -1;
+}
+
+/* As a leak check starts, to trace the program: it has the same memory, or none by now, and sends no signal at its end. */
+static bool has_helper(int thread)
+{
+	bool is_found = false;
+	char text[2048];
+	FILE *children;
+	int child;
+
+	sprintf(text, "/proc/%d/task/%d/children", thread, thread);
+	if (!(children = fopen(text, "r")))
+		return false;
+	while (!is_found && fscanf(children, "%d", &child) == 1)
+		is_found = *stat_field(child, text, EXIT_SIGNAL_FIELD) == '0' &&
+			   (!syscall(SYS_kcmp, thread, child, SAME_MEMORY, 0, 0) || *stat_field(child, text, SIZE_FIELD) == '0');
+	fclose(children);
+	return is_found;
+}
+
+static bool any_thread_has_helper(int pid)
+{
+	struct pid *all = NULL;
+	int count = 0;
+
+	for (parse_threads(pid, &all, &count); count && !has_helper(all[count - 1].real);)
+		count--;
+	xfree(all);
+	if (count)
+		pr_err("Process %d has a helper that may trace it, as in a check for leaks\n", pid);
+	return count;
 }
 
 /* Notes what the interruption will destroy, and takes room in the file while a full disk can still do no harm. */
@@ -165,7 +205,7 @@ static int note_call(int thread)
 		if (!(it = xmalloc(sizeof(*it))))
 			return -1;
 		*it = (struct interrupted){ interrupted, { 0, 0, -1, -1 }, thread, length };
-		it->was_heard = !syscall(SYS_tgkill, thread, thread, 0) && is_heard(thread, 'T');
+		it->was_stopped = !syscall(SYS_tgkill, thread, thread, 0) && *stat_field(thread, (char[2048]){}, 3) == 'T';
 		barrier(); /* a handler reads the list */
 		interrupted = it, length += sizeof(it->record);
 	}
@@ -231,6 +271,8 @@ static int before_interrupt(int thread)
 {
 	struct interrupted *it;
 
+	if (!syscall(SYS_tgkill, thread, thread, 0) && any_thread_has_helper(thread))
+		return -1;
 	if (!interrupted_thread(thread) && !syscall(SYS_tgkill, thread, thread, 0))
 		for (int still = 0, nap = 10, looks = 0; still < 2 && !alarm_timeouted(); looks++)
 			if (!(still = interrupt_threads(thread, looks < MOST_SEIZURES) ? 0 : still + 1))
@@ -264,13 +306,18 @@ static bool may_be_in_vdso(const struct user_regs_struct *regs)
 /* Of a wait until a certain time, as in host/runtime/snapshot/spared_waits.py, and otherwise -1. */
 static long time_to_deadline(int thread, const struct user_regs_struct *regs)
 {
-	bool waits = (int)regs->orig_rax == SYS_futex && (regs->rsi & 0x7f) == WAIT_BITSET;
-	bool sleeps = (int)regs->orig_rax == SYS_clock_nanosleep && regs->rsi & TIMER_ABSTIME && regs->rdi <= CLOCK_MONOTONIC;
+	int number = regs->orig_rax, command = regs->rsi & 0x7f;
 	struct timespec deadline, now;
+	unsigned clock = -1;
 
-	if (!(waits || sleeps) ||
-	    read_proc(thread, "mem", &deadline, sizeof(deadline), sleeps ? regs->rdx : regs->r10) != sizeof(deadline) ||
-	    clock_gettime(sleeps ? regs->rdi : regs->rsi & BY_WALL_CLOCK ? CLOCK_REALTIME : CLOCK_MONOTONIC, &now) ||
+	if (number == SYS_futex && command < 32 && WITH_A_DEADLINE >> command & 1)
+		clock = !(regs->rsi & BY_WALL_CLOCK || command == LOCK_PI);
+	else if (number == SYS_clock_nanosleep && regs->rsi & TIMER_ABSTIME)
+		clock = regs->rdi;
+	else if (number == WAIT_FOR_FUTEXES)
+		clock = regs->r8;
+	if (clock > CLOCK_MONOTONIC || clock_gettime(clock, &now) ||
+	    read_proc(thread, "mem", &deadline, sizeof(deadline), number == SYS_clock_nanosleep ? regs->rdx : regs->r10) != sizeof(deadline) ||
 	    deadline.tv_sec < now.tv_sec || deadline.tv_sec > now.tv_sec + FAR_OFF_SECONDS)
 		return -1;
 	return max((deadline.tv_sec - now.tv_sec) * 1000000000 + deadline.tv_nsec - now.tv_nsec, 0L);
@@ -338,6 +385,8 @@ static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *
 	}
 	if (it)
 		it->is_early = it->is_unlisted = false;
+	if (got > 0 && WIFSTOPPED(*status) && has_helper(thread))
+		kill(-1, SIGKILL), abort(); /* it has just begun, and may have been refused, so the instance is lost */
 	if (got > 0 && WIFSTOPPED(*status) && *status >> 16 == PTRACE_EVENT_STOP)
 		park_if_in_call(it);
 	return got;
@@ -389,7 +438,7 @@ static int finish_parking(struct pstree_item *process)
 		pr_err("Process %d has ended or begun another program\n", process->pid->real);
 		return -1;
 	}
-	if (note_heard_stop(process->pid->real))
+	if (note_stop(process->pid->real))
 		return -1;
 	for (int i = 0; i < process->nr_threads; i++)
 		pause_at = pause_at ?: interrupted_thread(process->threads[i].real)->pause_at;

@@ -1,4 +1,4 @@
-/* A process whose parent had heard of its stop is let go first, and the parent is made to wait for that again. */
+/* A stopped process is let go first, and its parent is made to take whatever news of that it had had before. */
 #include <sys/user.h>
 
 #define SHIM		0x552000000000L /* see shim/shim.h */
@@ -91,23 +91,31 @@ static void take_sigchld(int pid)
 		ptrace(PTRACE_POKEDATA, pid, room + 8 * i, kept[i]);
 }
 
+static bool is_noted(const char *kind, int pid)
+{
+	char name[48];
+
+	sprintf(name, "%s-stop-%d", kind, pid);
+	return !faccessat(get_service_fd(IMG_FD_OFF), name, F_OK, 0);
+}
+
 static void take_back_stops(struct pstree_item *parent)
 {
 	struct pstree_item *child;
 	int pid = parent->pid->real;
-	char name[32];
 
 	list_for_each_entry(child, &parent->children, sibling) {
-		bool was_pending;
+		bool was_pending, is_heard;
 
 		take_back_stops(child);
-		sprintf(name, "heard-stop-%d", child->pid->real);
-		if (child->pid->state != TASK_STOPPED || !task_alive(parent) || faccessat(get_service_fd(IMG_FD_OFF), name, F_OK, 0))
+		if (child->pid->state != TASK_STOPPED || !task_alive(parent) ||
+		    !((is_heard = is_noted("heard", child->pid->real)) || is_noted("signalled", child->pid->real)))
 			continue;
 		was_pending = has_signal(pid, "ShdPnd:", SIGCHLD) || has_signal(pid, "SigPnd:", SIGCHLD);
 		if (!let_stop(child))
 			continue;
-		call_in(pid, SYS_waitid, P_PID, child->pid->real, 0, WSTOPPED | WNOHANG);
+		if (is_heard)
+			call_in(pid, SYS_waitid, P_PID, child->pid->real, 0, WSTOPPED | WNOHANG);
 		if (!was_pending)
 			take_sigchld(pid);
 	}

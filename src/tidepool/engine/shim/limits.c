@@ -9,7 +9,7 @@ static uint64_t shifted(uint64_t limit, int64_t by) { return (limit | (limit + b
 
 long limit_call(const struct call *call) {
     const int is_both = call->number == __NR_prlimit64, sets = call->number == __NR_setrlimit;
-    const int64_t allowance = (long)TABLE - CODE + TABLE->size + PAGE;
+    const int64_t allowance = TABLE->allowance;
     uint64_t *new = (void *)(is_both ? call->c : sets * call->b), *old = (void *)(is_both ? call->d : !sets * call->b), wanted[2];
     if (new && !can_read(new, sizeof wanted)) return -EFAULT;
     if (new) wanted[0] = shifted(new[0], allowance), wanted[1] = shifted(new[1], allowance);

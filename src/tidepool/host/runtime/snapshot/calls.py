@@ -243,11 +243,10 @@ class Calls:
         return records
 
     def _time_left(self, wait: _Wait, registers: list[int]) -> float:
-        now = time.monotonic()
-        if not self._is_dumping:
-            return wait.deadline - now
+        if not self._is_dumping:  # none of a restore's time counts
+            return wait.deadline - wait.noted_at
         since = max(self._held_at, wait.noted_at)
-        return spared_waits.spared(wait.deadline - since, now - since)
+        return spared_waits.spared(wait.deadline - since, time.monotonic() - since)
 
     def _new_path(self, thread: int) -> bytes | None:
         return fifo_search.path_of(thread, self._moved[thread].fifo) if thread in self._moved else None

@@ -12,9 +12,9 @@ from tidepool.host.runtime.freezer import calls, mending, ptrace
 from tidepool.host.runtime.freezer.transfers import Step
 
 LEAST_PAUSE = 0.1  # seconds. A shorter one is no more than a busy machine's delay.
-_COMMAND, _WAIT_BITSET, _BY_WALL_CLOCK = 0x7F, 9, 256
-_CLOCK_NANOSLEEP, _TIMER_ABSTIME = 230, 1
-_DEADLINE = {"futex": 3, "sleep": 2}  # which argument it is
+_COMMAND, _BY_WALL_CLOCK, _LOCK_PI = 0x7F, 256, 6
+_WITH_A_DEADLINE = (_LOCK_PI, 9, 11, 13)  # and WAIT_BITSET, WAIT_REQUEUE_PI and LOCK_PI2
+_FUTEX, _FUTEX_WAITV, _CLOCK_NANOSLEEP, _TIMER_ABSTIME = 202, 449, 230, 1
 _LEAST_GAIN = 0.001
 _TIMESPEC, _RED_ZONE = struct.Struct("2q"), 128
 
@@ -28,14 +28,21 @@ def spared(left: float, pause: float) -> float:
 
 
 def has_deadline(thread: int, registers: list[int]) -> bool:
-    """Whether it was interrupted in a sleep, or a futex's wait, until a certain time."""
-    call = mending.ended_call(thread, registers)
+    """Whether it was interrupted in a wait until a certain time."""
     if mending.is_narrow(registers) or registers[mending.RESULT] > mending.RESTART_IF_ASKED:
         return False
-    if call.name == "futex":
-        return call.arguments[1] & _COMMAND == _WAIT_BITSET and bool(call.arguments[3])
-    is_sleep = call.name == "sleep" and mending.number_of(registers) == _CLOCK_NANOSLEEP
-    return is_sleep and call.arguments[0] <= time.CLOCK_MONOTONIC and bool(call.arguments[1] & _TIMER_ABSTIME)
+    call, (place, clock) = mending.ended_call(thread, registers), _deadline(thread, registers)
+    return bool(call.name and place and call.arguments[place]) and clock <= time.CLOCK_MONOTONIC
+
+
+def _deadline(thread: int, registers: list[int]) -> tuple[int, int]:
+    """Which argument it is, or 0, and its clock. engine/edits/calls.h says the same."""
+    number, arguments = mending.number_of(registers), mending.ended_call(thread, registers).arguments
+    if number == _FUTEX and (command := arguments[1] & _COMMAND) in _WITH_A_DEADLINE:
+        return 3, not (arguments[1] & _BY_WALL_CLOCK or command == _LOCK_PI)
+    if number == _CLOCK_NANOSLEEP and arguments[1] & _TIMER_ABSTIME:
+        return 2, arguments[0] % 2**32
+    return (3, arguments[4] % 2**32) if number == _FUTEX_WAITV else (0, 0)
 
 
 class Prolonged(mending.Transfer):
@@ -45,9 +52,10 @@ class Prolonged(mending.Transfer):
         super().__init__(thread, registers, call := mending.ended_call(thread, registers), None)
         self.until = time.monotonic() + seconds
         place = self.cut.stack - _RED_ZONE - _TIMESPEC.size
-        deadline = _now(thread, call) + int(seconds * 1e9)
+        argument, clock = _deadline(thread, registers)
+        deadline = _now(thread, clock) + int(seconds * 1e9)
         calls.put_memory(thread, place, _TIMESPEC.pack(*divmod(deadline, 10**9)))
-        self._again = Step("", (*call.arguments[: _DEADLINE[call.name]], place))
+        self._again = Step("", (*call.arguments[:argument], place))
 
     def go_on(self) -> bool:
         self._make(self._again)
@@ -70,24 +78,20 @@ def prolong(
 
     The wall clock jumps at a restore, as after a machine's sleep.
     """
-    call = mending.ended_call(thread, registers)
-    if is_restored and _is_by_wall_clock(call):
+    call, (argument, clock) = mending.ended_call(thread, registers), _deadline(thread, registers)
+    if is_restored and clock == time.CLOCK_REALTIME:
         return None
     try:
-        whole, nano = calls.words(thread, call.arguments[_DEADLINE[call.name]], 2)
-        own = (whole * 10**9 + nano - _now(thread, call)) / 1e9
+        whole, nano = calls.words(thread, call.arguments[argument], 2)
+        own = (whole * 10**9 + nano - _now(thread, clock)) / 1e9
         seconds = spared(left, left - (own if until is None else until - time.monotonic()))
         return Prolonged(thread, registers, seconds) if seconds > max(own, 0.0) + _LEAST_GAIN else None
     except mending.GONE:
         return None
 
 
-def _is_by_wall_clock(call: calls.Call) -> bool:
-    return bool(call.arguments[1] & _BY_WALL_CLOCK if call.name == "futex" else not call.arguments[0])
-
-
-def _now(thread: int, call: calls.Call) -> int:
-    if _is_by_wall_clock(call):
+def _now(thread: int, clock: int) -> int:
+    if clock == time.CLOCK_REALTIME:
         return time.time_ns()
     return _offset(thread) - _offset("self") + time.monotonic_ns()
 

@@ -41,6 +41,7 @@ class Identity(Part):
         self._restores, self._table, self._size = 0, -1, PAGE
         self.places = Places(lambda content, at: os.pwrite(self._table, content, self._size + at))
         self.raw_shift: int | None = 0  # None if a process may have a shim that cannot add it
+        self._hides_allowance = True  # unless a process may have an earlier release's shim
         self._known = InUse()
         self._shim: Shim | None = None
         self._records: Records | None = None
@@ -91,7 +92,7 @@ class Identity(Part):
         self._record = {
             "restores": self._restores,
             "table_size": self._size,
-            "allowance": self._allowance(),
+            "allowance": self._allowance() if self._hides_allowance else None,
             "ticks": self.shim.ticks(),
             "raw_lead": None if self.raw_shift is None else _raw_lead() + self.raw_shift,
             "tasks": tasks.measure(self.shim, [each.pid for each in job.everyone]),
@@ -118,9 +119,10 @@ class Identity(Part):
         self._restores, self._size = int(record["restores"]) + 1, max(needed, int(record["table_size"]))
         if self._size > _LARGEST_TABLE or self._size & (self._size - 1) or self._restores < 1:
             raise Decline("its table of identities is malformed")
+        self._hides_allowance = record.get("allowance") is not None or not record["restores"]
         self._map_empty_table()
         with open(f"{image}/more-addresses", "wb") as file:
-            file.write((self._allowance() - int(record.get("allowance", 0))).to_bytes(8, "little"))
+            file.write((self._allowance() - int(record.get("allowance") or 0)).to_bytes(8, "little"))
 
     def restore(self, job: Job, record: "Any") -> None:
         """It comes last, since the other parts change files."""
@@ -157,7 +159,7 @@ class Identity(Part):
 
     def _allowance(self) -> int:
         """By which each limit on addresses is raised. See engine/shim/limits.c."""
-        return CODE_SIZE + self._size + PAGE if self._restores else 0
+        return CODE_SIZE + self._size + PAGE if self._restores and self._hides_allowance else 0
 
     def _finish_walk(self) -> None:
         walked, self._walked = self._walked, None
@@ -167,7 +169,7 @@ class Identity(Part):
         self._saver = saver
 
     def _map_empty_table(self) -> None:
-        table.make_empty(self._table, self._size, self.raw_shift or 0)
+        table.make_empty(self._table, self._size, self.raw_shift or 0, self._allowance())
         self.shim.map_table(b"/proc/self/fd/%d" % self._table)
 
     def _open_records(self, image: str, flags: int) -> Records:

@@ -50,10 +50,10 @@ def _slot_count(entries: int) -> int:
     return 1 << (entries * 3 // 2 + 1).bit_length()
 
 
-def make_empty(file: int, size: int, raw: int) -> None:
+def make_empty(file: int, size: int, raw: int, allowance: int) -> None:
     """With that, the shim shows everything as it is, but adds `raw` to CLOCK_MONOTONIC_RAW."""
     os.ftruncate(file, size + PAGE)
-    os.pwrite(file, TABLE.pack(0, size, *[0] * 6, TABLE.size, 1, raw), 0)
+    os.pwrite(file, TABLE.pack(0, size, *[0] * 6, TABLE.size, 1, raw, allowance), 0)
 
 
 class Table:
@@ -96,9 +96,9 @@ class Table:
                 table[starts[-1] : starts[-1] + len(part)] = part
                 starts.append(starts[-1] + len(part) + -len(part) % 8)
             rows = (starts[1], len(mounts) // MOUNT.size, starts[2], len(tasks) // TASK.size)
-            raw = TABLE.unpack_from(table)[-1]
+            shifts = TABLE.unpack_from(table)[-2:]
             TABLE.pack_into(
-                table, 0, restores, size, ticks, *rows, starts[3], starts[4], _slot_count(count), raw
+                table, 0, restores, size, ticks, *rows, starts[3], starts[4], _slot_count(count), *shifts
             )
             self._shim.fill_indexes(table, count)
 

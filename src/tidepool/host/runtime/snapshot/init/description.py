@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 # Stored snapshots name the kinds, so one whose meaning changes needs a new name.
 _UNREHEARSED = {"pipe", "watches", "eventfd-count"}  # see engine/edits/rehearsals.toml
 _OF_THE_HOST = {"limit", "mapping", "time"}  # which follow its hard limits, its vDSO and its file system
+_RAISED = "limit", "address space"  # see engine/shim/limits.c
 _FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_ASYNC | os.O_CLOEXEC | os.O_PATH
 _ALWAYS = 0x18  # epoll's hang-ups and errors, which a spent entry gets back if its file cannot be made ready
 _TCGETS, _TIOCGWINSZ, _GET_PIPE_SIZE = 0x5401, 0x5413, 1032
@@ -62,7 +63,7 @@ class Description(Part):
                     f"{kind} {subject} of {names.get(pid, pid)} would change"
                     f" from {old.get(subject, 'nothing')} to {new.get(subject, 'nothing')}"
                     for subject in (old if kind == "path" else old | new)
-                    if old.get(subject) != new.get(subject)
+                    if old.get(subject) != new.get(subject) and (kind, subject) != _RAISED
                 ]
         if found:
             raise Decline("; ".join(found[:2])[:600])
