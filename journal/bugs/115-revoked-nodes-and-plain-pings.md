@@ -28,4 +28,8 @@ Independent testing of 0.5.0 showed that a revoked host still got leave to uploa
 **`/peers` cannot be closed to a revoked broker.** Its folder has the authority's key, with which it can certify itself under any current broker's name. A check of the name would stop only an honest one, which may have a ledger to hand over.
 The manual says to create a new pool if a broker's folder is stolen.
 
+## Attempt
+
+Refusing `/peers` to every name outside the roster was built and run. A broker that had been given up and revoked then never learnt of it. It went on leading its own ledger and set nothing aside, so its jobs could not be brought back (`test_newest_disk.py`).
+
 The expected failure for what is left is in `tests/server/test_open_access_faults.py`.

@@ -45,4 +45,8 @@ A pool of two under load took 34 kills, pauses and wipes of either broker, each 
 
 A lone broker still has one copy of each file. The expected failure is in `tests/vault/test_vault_damage.py`.
 
-**Built, run and dropped:** a twin of each large blob on the same disk. It mended the flipped bit, but doubles the vault, broke the sharing of parts, and is lost with its disk. A second broker does both jobs, and rot is reported.
+## Attempt
+
+Built, run and dropped: a twin of each large blob on the same disk. It mended the flipped bit, but doubles the vault, broke the sharing of parts, and is lost with its disk. A second broker does both jobs, and rot is reported.
+
+Refusing writes while the second of two is away would end that case, but a second broker would then only make the pool stop more often. `tidepool brokers` warns meanwhile.

@@ -14,4 +14,8 @@ A client's stamp now has a MAC that covers the count too, so only a true witness
 
 **Cost.** During an upgrade, a leader of 0.5.0 takes such a stamp for none.
 
+## Attempt
+
+Ignoring the count that comes with a stamp of 0.5.0 was built and run. The pool then let a revoked user back in, though an administrator's client had told it of the revocation, which is worse than one stop.
+
 **Left.** A stamp that an earlier release gave out covers no count, and must still be heard. Its holder can stop the pool once for each restore, until the token is revoked. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

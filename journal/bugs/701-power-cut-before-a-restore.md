@@ -18,5 +18,8 @@ dropped at once. So after a cut it named a save that was gone.
 **Test.** `tests/host/test_noted_saves.py`.
 
 **With `--salvage`,** the old ledger now gives the last commit ([4503](4503-salvage-omits-output.md)). Without one, a copy that was committed unnoted looks like one that was only proposed.
+
+## Attempt
+
 Holding a job for any later copy was built and run. It passed the expected failure, but `drills.procedures restore-unsalvaged` then stopped with three sound jobs held.
 A job that runs on while the brokers are down leaves just such a copy, and its owner could only release it. The expected failure is in `tests/broker_core/test_core_open_faults.py`.

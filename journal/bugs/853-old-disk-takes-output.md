@@ -22,6 +22,8 @@ State: fixed, but for the limit below.
 
 **The limit, run on the core.** It holds: the old disk commits the save. To every node, that disk is one that lost power before the writes which none of them saw, as in [315](315-unnoticed-rollbacks-and-two-pools.md). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
 
-**Built, run and dropped:** believing a disk only if a controller has kept running, or on an administrator's word. No pool then came back from a power cut by itself, and five tests of that failed. The old disk still committed the save, since saves do not wait for belief.
+## Attempt
+
+Built, run and dropped: believing a disk only if a controller has kept running, or on an administrator's word. No pool then came back from a power cut by itself, and five tests of that failed. The old disk still committed the save, since saves do not wait for belief.
 
 The loss is not silent. The newest disk halts, and after `broker recover` it has its own jobs and that save, with the output named as a gap (`tests/broker_core/test_core_two_histories.py`).

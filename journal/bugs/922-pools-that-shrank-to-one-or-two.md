@@ -23,4 +23,8 @@ The vault follows ([1092](1092-saves-wait-for-a-broker-given-up.md)). The second
 
 **Tests.** `tests/server/test_pools_that_shrank.py`. Removing only the member's log was tried as a fault: etcd then starts from its database alone, and reports nothing.
 
+## Attempt
+
+The second was made to give up a paused first, as it would if it went on by itself. It then denied a job that the first had acknowledged while the second was away. Nothing on its disk shows that it has been left behind.
+
 The expected failure for what is left is in `tests/server/test_pools_that_shrank.py`.

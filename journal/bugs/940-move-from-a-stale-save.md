@@ -1,6 +1,6 @@
 # 940: a move set out from a stale save, and threw away an outage's work
 
-State: fixed, but for a broker without a majority, which has an expected failure in the second file below.
+State: fixed.
 
 **Found by** independent testing of the fixes of 744 and 412. With the broker down for 100 s, a move into memory lost 97 s of a healthy job's work, and a drain 94 s.
 

@@ -18,4 +18,8 @@ A controller that missed the move is idle until a host calls it, which is when t
 **Tests.** `tests/server/test_finding_a_moved_broker.py`.
 One joins with a token from before the move, by a name that now leads to the new broker.
 
+## Attempt
+
+The old broker was left running after its revocation, and a host then joined through it with the old token. The manual now offers that. Once that machine is off, such a token names nothing of the pool's, so no change to the pool can reach its holder.
+
 The expected failure for what is left is in `tests/server/test_finding_a_moved_broker.py`.

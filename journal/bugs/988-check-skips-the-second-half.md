@@ -1,6 +1,6 @@
 # 988: `check` never restored from the second half of a job
 
-State: fixed, but for brief stages, which have an expected failure.
+State: fixed.
 
 **Found by** independent testing of every promise. A job whose last third keeps a sum only in memory passed.
 
@@ -13,8 +13,8 @@ and a first safe point can come before any work. If the time runs out in that ru
 
 **Also mended.** Under load, a job that ended early on finding its pid file got "cannot tell". Its saves and its lost work were counted as running.
 
-**Not covered.** A stage that is briefer than about a tenth of the job may get no restore.
+**Briefer stages** could still get no restore. So a job of files gets a last run, in which it is lost at every safe point, or every other if it prints nothing. That takes up to 30 s plus five times the job's run, and the verdict says if it was cut short.
 
 **Cost.** A check of a sound job takes about 3.5 times the job's run, where it took 2.2, and ten more starts.
 
-**Test.** The last of `tests/cli/test_check.py`.
+**Test.** The two about stages in `tests/cli/test_check.py`.

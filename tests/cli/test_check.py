@@ -227,9 +227,7 @@ def test_a_short_job_of_whose_stages_one_cannot_resume_does_not_pass(check, stag
     assert (exit_code, words in said) == (1, True), said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="988: no restore falls in so brief a stage")
-def test_nor_does_one_whose_unsound_stage_is_brief(check, memory_path):
-    start = f"{LOAD}; [ $n != 27 ] || exit 3"
-    for _ in range(6):  # so that luck does not pass it
-        assert check(counting("echo $n", start, until=100), WITHIN)[0] == 1
-        (memory_path / "scratch").rmdir()
+def test_nor_does_one_whose_unsound_stage_is_brief(check):
+    start = f"{LOAD}; [ $n != 9 ] || exit 3"
+    exit_code, said = check(counting("echo $n; [ $n -lt 14 ] || sleep 1", start, until=18))
+    assert (exit_code, "fails after a restore" in said) == (1, True), said

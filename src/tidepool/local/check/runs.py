@@ -150,7 +150,7 @@ class Runner:
         return await self._finish()
 
     async def disturbed_throughout(
-        self, store: CopyStore, gap: float, longest: float, deadline: float, elsewhere: Path | None
+        self, store: CopyStore, gap: float, longest: float, deadline: float, elsewhere: Path | None, most: int
     ) -> Run:
         """Loses it after each `gap` of work, up to its end, so that a later stage is restored too.
 
@@ -158,7 +158,7 @@ class Runner:
         """
         run, places = self._run, cycle((elsewhere or self._directory, self._directory))
         await self._lay_inputs()
-        while len(run.restores) < MOST_RESTORES and time.monotonic() < deadline:
+        while len(run.restores) < most and time.monotonic() < deadline:
             saves = len(run.saves)
             async with self._tracking(store) as tracker, self._instance() as sandbox:
                 await self._save_progress(
@@ -186,7 +186,8 @@ class Runner:
         printed = saves[-1].positions.stdout if saves else 0
         await self._save(sandbox, tracker, store, deadline)
         has_worked = saves and saves[-1].positions.stdout > printed and time.monotonic() > began + gap
-        if not has_worked or len(self._run.restores) >= MOST_RESTORES // 3:  # then saves had taken the time
+        saves_took_the_time = gap and len(self._run.restores) >= MOST_RESTORES // 3
+        if not has_worked or saves_took_the_time:
             await self._let_run(sandbox, min(time.monotonic() + gap, deadline))
             await self._save(sandbox, tracker, store, deadline)
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable, Iterator
@@ -29,7 +30,7 @@ from tidepool.host.runtime.vm.runtime import VmRuntime
 from tidepool.host.tasks import in_thread
 from tidepool.local.check import verdict
 from tidepool.local.check.comparison import Comparison, compare
-from tidepool.local.check.runs import JOB, Run, Runner, Subject
+from tidepool.local.check.runs import JOB, MOST_RESTORES, Run, Runner, Subject
 from tidepool.local.check.verdict import Answer, Verdict
 from tidepool.model.costs import describe_cost
 from tidepool.model.errors import Code, TidepoolError
@@ -144,18 +145,30 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     ):  # a guest is saved whole at any stage
         return verdict.with_unseen_stages(found, plain, subject.spec)
 
-    runner, gap = Runner(subject, folder / "throughout"), plain.seconds / STAGES
-    with _in_memory(subject.spec) as elsewhere:
-        later = await disturb(runner.disturbed_throughout(store, gap, longest, until, elsewhere))
-    say("Once more", f"with {counted(len(later.restores), 'restore')} along its way, {_describe(later)}")
-    with _in_memory(subject.spec) as elsewhere:
-        fault = verdict.failure_of(later, "after a restore from a later stage") or await _judge_difference(
-            subject, plain, await in_thread(compare, plain, later), partial(repeat, elsewhere), say
-        )
-    if fault:
+    async def once_more(name: str, gap: float, most: int, end: float) -> Run | Verdict:
+        runner = Runner(subject, folder / name)
+        with _in_memory(subject.spec) as elsewhere:
+            run = await disturb(runner.disturbed_throughout(store, gap, longest, end, elsewhere, most))
+        say("Once more", f"with {counted(len(run.restores), 'restore')} along its way, {_describe(run)}")
+        with _in_memory(subject.spec) as elsewhere:
+            fault = verdict.failure_of(run, "after a restore from a later stage") or await _judge_difference(
+                subject, plain, await in_thread(compare, plain, run), partial(repeat, elsewhere), say
+            )
+        if not fault:
+            return run
         may_list = elsewhere and not subject.spec.snapshots
-        return verdict.with_causes(verdict.with_listings(fault) if may_list else fault, later, subject.spec)
-    return verdict.with_later_stages(found, later, is_late=time.monotonic() >= until)
+        return verdict.with_causes(verdict.with_listings(fault) if may_list else fault, run, subject.spec)
+
+    if isinstance(
+        later := await once_more("throughout", plain.seconds / STAGES, MOST_RESTORES, until), Verdict
+    ):
+        return later
+    found = verdict.with_later_stages(found, later, is_late=time.monotonic() >= until)
+    if found.answer is not Answer.RESUMES or not later.outcome or subject.spec.snapshots:
+        return found
+    # A job that saves itself may do so wrongly at a single safe point.
+    everywhere = await once_more("everywhere", 0.0, sys.maxsize, min(until, time.monotonic() + longest))
+    return everywhere if isinstance(everywhere, Verdict) else verdict.with_brief_stages(found, everywhere)
 
 
 @contextmanager

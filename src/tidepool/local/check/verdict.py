@@ -154,6 +154,11 @@ def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
     return Verdict(Answer.UNKNOWN, [f"{stuck} It may be stuck."])
 
 
+def with_brief_stages(passed: Verdict, everywhere: Run) -> Verdict:
+    untried = "There was no time to restore it from every safe point, so a brief stage may be untried."
+    return passed if everywhere.outcome else passed._replace(lines=[*passed.lines, untried])
+
+
 def _are_among(paths: Sequence[bytes], results: Sequence[str]) -> bool:
     names = [each for path in map(os.fsdecode, paths) for each in (PurePath(path), *PurePath(path).parents)]
     return not results or any(
