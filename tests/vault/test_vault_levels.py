@@ -247,3 +247,14 @@ async def test_no_broker_may_go_while_it_has_the_only_sound_copy(two, revokes):
     ):
         assert time.monotonic() < since + 60
     assert stays.replicas.disk.get(Namespace.of_job("ada", job), receipt.after.digest)
+
+
+async def test_files_are_verified_though_the_leader_is_slower_than_each_caller(two, monkeypatch):
+    vault, since = two.running["b2"], time.monotonic()
+    monkeypatch.setattr(vault, "ask", lambda _: asyncio.sleep(0.3))
+    async with asyncio.timeout(60):
+        while True:
+            asking = asyncio.create_task(vault.has_yet_to_read("root", time.monotonic() - since))
+            await asyncio.sleep(0.05)
+            if not (asking.cancel() or asking.result()):
+                break

@@ -23,20 +23,20 @@ class Levels:
         self._catch_up = catch_up
         self._askers = Batcher(self._answer_all)  # anyone may ask, and a crowd must cost the others little
         self._leaving_since = 0.0
-        self._read_through = ReadThrough(replicas)
+        self.read_through = ReadThrough(replicas)
 
     async def close(self) -> None:
         await self._askers.close()
-        await self._read_through.close()
+        await self.read_through.close()
 
     async def lagging(self, age: float) -> list[str]:
         """Those that may lack something that this broker had `age` seconds ago. It may be one itself."""
         return await self._askers.submit(time.monotonic() - age)
 
-    async def has_read_all(self, age: float) -> bool:
-        """Whether this broker has verified all its files in the last `age` seconds. If not, it begins to."""
+    async def reads_all(self, moment: float) -> bool:
+        """Whether this broker has verified all its files since then. If not, it begins to."""
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._read_through.since(time.monotonic() - age), ANSWER_SECONDS / 4)
+            await asyncio.wait_for(self.read_through.since(moment), ANSWER_SECONDS / 4)
             return True
         return False
 
@@ -63,7 +63,7 @@ class Levels:
                         await asyncio.wait(its)
                     if peer is None:
                         if but:
-                            await self._read_through.since(as_of)
+                            await self.read_through.since(as_of)
                         return not self._replicas.disk.damaged
                     return await self._catch_up.is_still_level(peer, as_of)
             return False

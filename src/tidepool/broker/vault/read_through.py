@@ -24,9 +24,12 @@ class ReadThrough:
             self._reading.cancel()
             await asyncio.gather(self._reading, return_exceptions=True)
 
+    def covers(self, moment: float) -> bool:
+        return moment <= self._counts_until
+
     async def since(self, moment: float) -> None:
         """Returns once all damage from before then is known. The reading goes on if this is cancelled."""
-        while self._counts_until < moment:
+        while not self.covers(moment):
             if self._reading is None or self._reading.done():
                 self._reading = asyncio.create_task(self._read())
             await asyncio.shield(self._reading)

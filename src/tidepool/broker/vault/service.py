@@ -119,12 +119,18 @@ class Vault:
         return [*self._unknown(brokers), *await self._levels.lagging(age)], [warning] if lost else []
 
     async def has_yet_to_read(self, token: str, age: float) -> bool:
-        """As `Levels.has_read_all`. That is costly, so only an administrator may ask for it."""
-        try:
-            await self.ask(Authenticate(token, needs_admin=True))
-        except TidepoolError as error:
-            return error.code not in (Code.FORBIDDEN, Code.UNAUTHENTICATED)
-        return not await self._levels.has_read_all(age)
+        """Whether it has yet to verify all its files, as of `age` seconds ago. Only for administrators."""
+
+        async def read() -> bool:
+            try:
+                await self.ask(Authenticate(token, needs_admin=True))
+                return not await self._levels.reads_all(moment)
+            except TidepoolError as error:
+                return error.code not in (Code.FORBIDDEN, Code.UNAUTHENTICATED)
+
+        moment = time.monotonic() - age
+        # If a slow leader outlasts the caller's patience, the next call finds the reading done.
+        return not self._levels.read_through.covers(moment) and await asyncio.shield(read())
 
     async def hand_over(self, leaver: str, brokers: list[str]) -> list[str]:
         """As `Levels.hand_over`. Of `brokers`, one that this vault has not heard of lags too."""
