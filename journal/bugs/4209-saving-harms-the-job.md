@@ -20,9 +20,9 @@ Linux does not show which FIFO a thread is opening. But the scheduler says when 
 
 **Cost.** While such a wait lasts, each snapshot walks the job's folders up to four more times.
 
-**A deleted FIFO.** The times are the same if the awaited FIFO is deleted and an older one is moved, and the thread then got that one. So a FIFO that has changed during the wait must also seem to be awaited, or the snapshot is declined. No descriptor may have it, no thread may wait for it under another name, and it must already have a pipe.
+**A deleted FIFO.** The times are the same if the awaited FIFO is deleted and an older one is moved, and the thread then got that one. So a FIFO that has changed during the wait must also seem to be awaited, or the snapshot is declined. No descriptor may have it, no thread may wait for it under another name if it has moved, and it must already have a pipe.
 
-Only time shows the last. An `open` for neither reading nor writing fails without effect, about 1 µs later if Linux first had to make the pipe. On a scale from a pipe in use (0) to an unused one (1), an awaited FIFO measured at most 0.23 and another at least 0.95, in 12,000 trials on ext4 and tmpfs at a load of 87. Comparing low percentiles, and not the medians of pairs, had declined 2 of 24 sound cases.
+Only time shows the last. An `open` for neither reading nor writing fails without effect, about 1 µs later if Linux first had to make the pipe. On a scale from a pipe in use (0) to an unused one (1), an awaited FIFO measured at most 0.23 and another at least 0.95, in 12,000 trials on ext4 and tmpfs at a load of 87. Comparing low percentiles, and not the medians of pairs, had declined 2 of 24 sound cases. Independent testing of the fix found that two names had also declined a FIFO that never moved.
 
 **Still open.** A new FIFO that takes the name within 20 ms of the wait's start passes for the first.
 

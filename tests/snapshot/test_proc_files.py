@@ -48,3 +48,14 @@ async def test_it_is_never_saved_and_then_restored_nowhere(start, program):
 async def test_that_of_a_living_thread_comes_back(moved, path):
     then = "move(); print(int(os.pread(file, 99, 0).split()[0]) == other)"
     assert await moved(OPENS % path + then) == "True\n"
+
+
+@pytest.mark.xfail(strict=True, raises=Declined, reason="4114: only its own process can lend the number")
+async def test_fdinfo_of_what_another_process_has_closed_is_saved(start):
+    program = """import subprocess
+child = subprocess.Popen(["bash", "-c", "exec 50</; echo; read; exec 50<&-; echo; read"], stdin=-1, stdout=-1)
+child.stdout.readline(); file = open(f"/proc/{child.pid}/fdinfo/50")
+os.write(child.stdin.fileno(), b"\\n"); child.stdout.readline(); move()"""
+    job = await start(python=program)
+    assert await job.at_move()
+    await job.rehearse()

@@ -152,6 +152,13 @@ async def test_an_open_still_waits_for_its_own_fifo(start, change, waiter, partn
     assert await through_moves(await start(AT_FIFO % waiter + script)) == "1\n2\n3\n"
 
 
+async def test_two_may_wait_at_one_fifo_under_two_names(start):
+    waiters = "sleep 0.1; ln d/a c; sleep 0.1; echo 1 >c & sleep 0.3; echo 1 >d/a"
+    assert (
+        await through_moves(await start(AT_FIFO % waiters + "move; exec 3<>c; wait; head -2 <&3")) == "1\n1\n"
+    )
+
+
 async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
     script = "rm d/a other; mkfifo d/a; move; timeout 0.5 cat d/a; kill $!; wait $!; echo $?"
     assert await through_moves(await start(AT_FIFO % "seq 3 >d/a" + script)) == "143\n"

@@ -68,7 +68,7 @@ class Reopening(mending.Transfer):
 def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
     """Those waiters whose paths lead elsewhere. Raises `Unknown`."""
     found = {}
-    names: dict[File, str] = {}
+    names: dict[File, set[str]] = {}
     for thread in threads:
         count, call = sleeps(thread), process_tree.read(f"/proc/{thread}/syscall").split()
         if len(call) < 3 or int(call[0]) not in OPENS:
@@ -82,9 +82,8 @@ def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
             fifo = fifo_search.awaited(thread, os.fsencode(os.path.basename(path)), at_path)
             if len(fifo_search.path_of(thread, None if fifo == at_path else fifo)) > LONGEST_NEW_PATH:
                 raise Unknown
-            is_doubtful = fifo and fifo.changed != fifo.modified
-            if fifo and is_doubtful and names.setdefault(fifo, path) != path:  # it may be only the other's
-                raise Unknown
+            if fifo:
+                names.setdefault(fifo, set()).add(os.path.normpath(path))
             if not at_path or fifo != at_path:
                 found[thread] = Moved(fifo, count)
         except Unknown:
@@ -92,6 +91,8 @@ def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
                 raise
         except OSError:
             continue  # it has ended, or is undumpable
+    if any(each.fifo and len(names[each.fifo]) > 1 for each in found.values()):  # it may be only one's
+        raise Unknown
     return found
 
 
