@@ -468,7 +468,8 @@ def test_a_set_arrives_as_a_plain_set(executor):
 
 
 STATEFUL = b"""
-import json, sqlite3, types
+import io, json, logging, sqlite3, types
+logging.getLogger("own").addHandler(logging.StreamHandler(logged := io.StringIO()))
 settings = types.SimpleNamespace(heat=1, log=None)
 (db := sqlite3.connect(":memory:")).execute("create table hits(gene)")
 json.dump([], open("best.json", "w"))
@@ -503,6 +504,11 @@ BESIDE_THE_SCRIPT = pytest.param(
     id="absolute path",
     marks=pytest.mark.xfail(strict=True, reason="7610: a job's inputs are not at the caller's paths"),
 )
+HELD_BY_A_LIBRARY = pytest.param(
+    'same(lambda: own.logging.getLogger("own").warning("said") or own.logged.getvalue())',
+    id="held by a library",
+    marks=pytest.mark.xfail(strict=True, reason="7614: the library keeps what the import made"),
+)
 COMPARING = """import functools, glob, mmap, os, threading, time, own, tidepool.client
 from pathlib import Path
 pool = tidepool.client.Executor(inputs=["best.json", "data", "deep/raw"])
@@ -510,7 +516,9 @@ def same(call): assert (got := pool.submit(call).result()) == call(), got
 """
 
 
-@pytest.mark.parametrize("case", [*(pytest.param(v, id=k) for k, v in AS_AT_HOME.items()), BESIDE_THE_SCRIPT])
+@pytest.mark.parametrize(
+    "case", [*(pytest.param(v, id=k) for k, v in AS_AT_HOME.items()), BESIDE_THE_SCRIPT, HELD_BY_A_LIBRARY]
+)
 def test_a_call_gives_what_it_would_at_home(python, tmp_path, case):
     write(tmp_path, {"own.py": STATEFUL, "shared/w": b"1", "data/m": b"1", "deep/raw/a": b""})
     (tmp_path / "data/model").symlink_to("../shared")
