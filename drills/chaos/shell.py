@@ -32,7 +32,10 @@ class Shell(ABC):
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
         left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
         disk.sync()
-        copies = [(job, events.Copy(checkpoint, state.size, 0)) for (job, checkpoint), state in left]
+        copies, sizes = [], dict[str, int]()
+        for (job, checkpoint), state in left:
+            copies.append((job, events.Copy(checkpoint, state.size, added(state.size, sizes.get(job, 0)))))
+            sizes[job] = state.size
         desktop = machine.desktop
         self.core = HostCore(desktop.name, world.new_id("run"), desktop.offer, self.process.now, copies)
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
 from drills.history.testimony import Attempt, Hold
-from drills.record import Json, Submit
+from drills.record import Json, Probe, Submit
 from drills.scenario import ON_VAULTS, Action
 from tidepool.host.core.instance import MOVING_INTO_MEMORY
 from tidepool.model.reasons import GAVE_ITS_SLOT
@@ -46,13 +46,17 @@ def stalls(run: Evidence) -> Iterator[Stall]:
         since = outage.ends if is_total else outage.begins
         felt = max(since, outage.begins + _TAKES_EFFECT_SECONDS)
         acks = [at for at in first_acks if at > felt]
+        # The drill's own client has many old connections, which the witness's submissions lack.
+        probes = [
+            each.at for each in run.every(Probe) if abs(each.fault_at - outage.begins) < _TAKES_EFFECT_SECONDS
+        ]
         saves = _next_saves(run, outage, felt, () if is_total else outage.nodes)
         others = [each for each in run.outages if each not in faults and each.cause != _CHURN]
         yield Stall(
             outage,
             is_total,
             not any(each.overlaps(since - _AFTERMATH_SECONDS, since + STALL_SECONDS) for each in others),
-            min(acks, default=math.inf) - since,
+            max([min(acks, default=math.inf), *probes]) - since,
             [at - since for at in saves],
         )
 

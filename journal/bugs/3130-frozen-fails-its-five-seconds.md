@@ -1,6 +1,6 @@
-# 3130: `promises-frozen` still fails its five seconds
+# 3130: `promises-frozen` failed its five seconds
 
-State: open. It has no test but that drill.
+State: fixed, in the drill. The product was not at fault.
 
 **Found by** repeating seed 708456 after the fix of [2991](2991-old-connections-are-refused-after-a-failover.md). P1 to P4 held in each run below. Each had six cores.
 
@@ -19,6 +19,12 @@ It opens a connection for every request that waits at a paused broker. In the se
 In the second run, the two slow jobs that we looked at had just started, and went 24 and 27 s without a first save. They probably had no CPU, but that was not measured.
 
 **A process of their own** was then built for the timed submissions. In one run, on four cores of an overloaded machine, they took 2.9 s after both pauses of the leader. P1 to P4 held, and the drill still failed, by one save of 5.5 s ([419](419-five-seconds-missed.md)).
-The change is not kept yet, as it has had no run beside the unchanged drill.
 
-**To do.** Keep that change once it is seen that it still fails without 2991's fix. A cap on open requests would be simpler, but would have hidden 2991.
+**Fix.** That process is kept (`drills/history/submitter.py`). Alone it made the check weaker: with 2991's fix turned off the drill passed, as that process has few old connections. So the drill's own submission at each fault is now held to the five seconds too.
+
+| One run each, at a load of 100 to 180 on 32 cores | The checker's submissions | The drill's own | Slowest save |
+|---|--:|--:|--:|
+| Unchanged product | 2.9, 2.7 s | 2.9, 3.3 s | 3.4 s |
+| With 2991's fix turned off | 2.4, 2.8 s | **5.8, 7.1 s** | 3.9 s |
+
+The second record fails the final check. The first was judged before the drill's own submissions counted.
