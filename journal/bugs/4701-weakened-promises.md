@@ -33,7 +33,7 @@ These are bugs again, each with its own file: 201, 202, 204, 209, 213, 222, 224,
 | Promise | Fix | Cost or limit | Test |
 |---|---|---|---|
 | A parent hears of a stop once. | `/proc/PID/stat` shows whether a stop has been waited for. A restore lets the child stop first, and has the parent take its SIGCHLD, and wait for it if it had before. | Linux shows that from 5.17. | `tests/snapshot/test_stopped_children.py` |
-| Extended attributes work. | Process 1 records the user's and the access lists, and sets them again. | A second walk in every pause: 0.17 s of CPU for 50,000 files. Only a host whose file system takes them can restore such a job. | `tests/snapshot/test_extended_attributes.py` |
+| Extended attributes work. | Process 1 records the user's and the access lists, and sets them again. It does so at an exit with 85 too, where independent testing of the fix found them lost. | A second walk in every pause: 0.17 s of CPU for 50,000 files. Only a host whose file system takes them can restore such a job. | `tests/snapshot/test_extended_attributes.py` |
 | `PR_SET_PTRACER` works, as MPI needs under Yama. | It is allowed. Linux does not show its setting, so every restored process lets the whole job trace it. | | The job `yama` of `drills.platforms`, on Linux 6.1. CI's kernel has no Yama. |
 
 ## Attempt: any attribute, and `io_uring`

@@ -146,7 +146,10 @@ class Job:
 
     def _copy(self, launch):
         (to := next(self.folders)).mkdir()
-        subprocess.run(["cp", "-a", launch.directory, launch.stdout, launch.stderr, to], check=True)
+        subprocess.run(
+            ["cp", "-a", "--no-preserve=xattr", launch.directory, launch.stdout, launch.stderr, to],
+            check=True,
+        )
         return replace(
             launch, directory=to / "state", scratch=to / "scratch", stdout=to / "stdout", stderr=to / "stderr"
         )

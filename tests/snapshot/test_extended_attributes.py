@@ -61,3 +61,17 @@ async def test_more_than_every_host_could_take_are_declined(start):
 async def test_a_list_that_the_hosts_folder_hands_down_is_left_behind(moved, tmp_path):
     os.setxattr(tmp_path, "system.posix_acl_default", access_list(4242))
     assert await moved("os.mkdir('a'); move(); print(os.listdir())") == "['a']\n"
+
+
+async def test_they_outlast_a_loss_after_an_exit_with_85(start):
+    program = """if not os.listdir():
+    os.mkdir("a"), os.setxattr("a", "user.tag", b"1"), exit(85)
+print(os.listxattr("a")), os.removexattr("a", "user.tag"), move(), print(os.listxattr("a"))"""
+    job = await start(python=program)
+    assert (await job.sandbox.next_event()).exited
+    saved = await job.save()
+    await job.restore(saved)
+    assert await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).stdout == "['user.tag']\n[]\n"

@@ -53,7 +53,7 @@ def make_folders(directory: Path) -> list[str]:
 
 def saved_host_name(directory: Path) -> str:
     """Empty if the state has no processes."""
-    if not os.listdir(directory / layout.IMAGE):
+    if set(os.listdir(directory / layout.IMAGE)) <= {layout.LEFT_ATTRIBUTES}:
         return ""
     try:
         with folders.open_under(directory, f"{layout.IMAGE}/{layout.HOST_NAME}") as file:

@@ -280,7 +280,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             self._run = self._channels = None
             await asyncio.to_thread(channels.close)
         if outcome.cause is Cause.EXITED:
-            await asyncio.to_thread(plan.clear_image, self._launch.directory)
+            await asyncio.to_thread(plan.clear_image, self._launch.directory, layout.LEFT_ATTRIBUTES)
         if not self._rehearses:
             await self._check_after_run(channels)
         elif outcome != REHEARSED:

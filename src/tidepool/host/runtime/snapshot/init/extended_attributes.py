@@ -1,17 +1,22 @@
 """Keeps the extended attributes that a job can give its files: its own, and access control lists."""
 
 import errno
+import json
 import os
 
 from tidepool.host.runtime.snapshot.identity import walking
-from tidepool.host.runtime.snapshot.init.job import Job
+from tidepool.host.runtime.snapshot.init.job import Job, read, write
 from tidepool.host.runtime.snapshot.init.part import Part, lasting
+from tidepool.host.runtime.snapshot.layout import LEFT_ATTRIBUTES
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from collections.abc import Iterator
 
+    Record = dict[str, dict[str, str]]
+
 MOST_BYTES, _ENTRY_BYTES = 3500, 24  # of one file. The next host's ext4 has one block, for its labels too.
+_LONGEST_PATH = 4096  # a snapshot with a deeper folder is declined
 _LISTS = "system.posix_acl_"
 _NAMED, _UNKNOWN_ID = (2, 8), b"\xff" * 4  # the tags of a list's entries for a user and a group
 
@@ -21,18 +26,42 @@ class ExtendedAttributes(Part):
 
     name = "extended_attributes"
 
-    def save(self, job: Job) -> "dict[str, dict[str, str]]":
-        found = {os.fsdecode(path): _read(way, path) for path, way in _files() if _names(way, False)}
+    def save(self, job: Job) -> "Record":
+        found = _of_files()
         for each in (each for process in job.processes for each in process.descriptors):
-            if each.target.endswith(" (deleted)") and not each.target.startswith("/proc/"):
-                found[each.path] = _read(os.fsencode(each.path), os.fsencode(each.target))
-        return {path: its for path, its in found.items() if its}
+            is_deleted = each.target.endswith(" (deleted)") and not each.target.startswith("/proc/")
+            if is_deleted and (its := _read(os.fsencode(each.path))):
+                found[each.path] = its
+        for path, its in found.items():
+            if sum(_ENTRY_BYTES + len(os.fsencode(name)) + len(its[name]) // 2 for name in its) > MOST_BYTES:
+                raise lasting(f"{path!r} has over {MOST_BYTES:,} bytes of extended attributes")
+        return found
 
-    def restore(self, job: Job, record: "dict[str, dict[str, str]] | None") -> None:
-        for path, its in (record or {}).items():
-            for name, value in its.items():
-                if _is_the_jobs(name, content := bytes.fromhex(value)):
-                    os.setxattr(path, name, content)
+    def restore(self, job: Job, record: "Record | None") -> None:
+        _put_back(record or {})
+
+
+def leave(image: str) -> None:
+    """At an exit with 85, for `take_up` at the next start, which may be on another host."""
+    if found := _of_files():
+        write(f"{image}/{LEFT_ATTRIBUTES}", json.dumps(found))
+
+
+def take_up(image: str) -> None:
+    if os.path.exists(path := f"{image}/{LEFT_ATTRIBUTES}"):
+        _put_back(json.loads(read(path)))
+        os.unlink(path)
+
+
+def _of_files() -> "Record":
+    return {os.fsdecode(path): its for path, way in _files() if _names(way, False) and (its := _read(way))}
+
+
+def _put_back(record: "Record") -> None:
+    for path, its in record.items():
+        for name, value in its.items():
+            if _is_the_jobs(name, content := bytes.fromhex(value)):
+                os.setxattr(path, name, content)
 
 
 def _files() -> "Iterator[tuple[bytes, bytes]]":
@@ -47,8 +76,11 @@ def _files() -> "Iterator[tuple[bytes, bytes]]":
                     name = os.fsencode(entry.name)
                     if (inner := path + b"/" + name) in mounts:
                         continue
-                    yield inner, inner if len(inner) < 4000 else b"/proc/self/fd/%d/%s" % (folder, name)
-                    if entry.is_dir(follow_symlinks=False):
+                    yield (
+                        inner,
+                        inner if len(inner) < _LONGEST_PATH else b"/proc/self/fd/%d/%s" % (folder, name),
+                    )
+                    if entry.is_dir(follow_symlinks=False) and len(inner) < _LONGEST_PATH:
                         paths.append(inner)
         finally:
             os.close(folder)
@@ -65,12 +97,9 @@ def _names(way: bytes, follows: bool) -> "list[str]":
         return []
 
 
-def _read(way: bytes, path: bytes) -> "dict[str, str]":
+def _read(way: bytes) -> "dict[str, str]":
     values = {name: os.getxattr(way, name) for name in _names(way, True)}
-    own = {name: value for name, value in values.items() if _is_the_jobs(name, value)}
-    if sum(_ENTRY_BYTES + len(os.fsencode(name)) + len(value) for name, value in own.items()) > MOST_BYTES:
-        raise lasting(f"{os.fsdecode(path)!r} has over {MOST_BYTES:,} bytes of extended attributes")
-    return {name: value.hex() for name, value in own.items()}
+    return {name: value.hex() for name, value in values.items() if _is_the_jobs(name, value)}
 
 
 def _is_the_jobs(name: str, value: bytes) -> bool:

@@ -11,10 +11,17 @@ import sys
 from tidepool.host.runtime.init import seccomp, sleeper
 from tidepool.host.runtime.init import supervision as init
 from tidepool.host.runtime.init.allocations import Allocations
-from tidepool.host.runtime.init.exits import Exits
+from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
 from tidepool.host.runtime.snapshot.identity import traps
 from tidepool.host.runtime.snapshot.identity.part import Identity
-from tidepool.host.runtime.snapshot.init import confinement, criu, old_reaper, privileges, refusals
+from tidepool.host.runtime.snapshot.init import (
+    confinement,
+    criu,
+    extended_attributes,
+    old_reaper,
+    privileges,
+    refusals,
+)
 from tidepool.host.runtime.snapshot.init.disk_reads import DiskReads
 from tidepool.host.runtime.snapshot.init.job import Job, write
 from tidepool.host.runtime.snapshot.init.part import Decline
@@ -118,6 +125,7 @@ def main(
         allocations = Allocations(disk, init.end)
         watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK]
         if first_pid:
+            extended_attributes.take_up(snapshots.image)
             exits.call_offs.first_pid = first_pid
             seccomp.listen(watchers, exits)
             allocations.make_one()
@@ -135,9 +143,14 @@ def main(
         _give_up(f"{failure} {_describe(error)}")
     init.report("started")
     exits.command, reads = str(snapshots.command), DiskReads()
-    init.end(
-        init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads), REAPER_PID)
-    )
+    end = init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads), REAPER_PID)
+    if end == f"ended {RESTART_CODE}":
+        seccomp.libc.kill(-1, init.signal.SIGKILL)
+        try:
+            extended_attributes.leave(snapshots.image)
+        except OSError as error:
+            end = f"cannot_watch {error}"
+    init.end(end)
 
 
 def _give_up(report: str) -> None:
