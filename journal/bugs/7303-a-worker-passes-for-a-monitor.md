@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** More monitors fail their jobs after an hour.
 
-**Test.** The last of `tests/runtime/test_leftovers.py`.
+**Test.** `test_a_loop_whose_way_out_is_elsewhere_is_no_monitor`.

@@ -19,7 +19,8 @@ def size_when_mounted(options):
 
 
 @pytest.mark.parametrize(
-    ("options", "size"), [("size=8m", 8 << 20), ("size=8m,noexec", 0), ("size=8m,ro", 0)]
+    ("options", "size"),
+    [("size=8m", 8 << 20), ("size=8m,noexec", 0), ("size=8m,ro", 0), ("size=8m,noatime", 0)],
 )
 def test_shared_memory_is_used_only_if_a_job_could_write_and_run_programs_there(options, size):
     assert size_when_mounted(options) == size

@@ -1,5 +1,6 @@
 """What outlives a job's command goes on while it works, and is killed and named once it has idled."""
 
+import subprocess
 import time
 
 import pytest
@@ -235,3 +236,9 @@ async def test_a_loop_whose_way_out_is_elsewhere_is_no_monitor(start, monkeypatc
     sources = source.format(15, "left.pop(); left or sys.exit()"), source.format(999, "left.pop()")
     job = await start(["sh", "-c", script, *sources])
     assert ((await job.finish()).is_success, job.stdout) == (True, "42\n")
+
+
+def test_a_monitors_child_that_ends_during_a_look_is_no_worker():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as monitor, subprocess.Popen(["true"]) as ended:
+        ended.wait()
+        assert not leftovers._may_finish([monitor.pid, ended.pid], {monitor.pid})

@@ -74,7 +74,8 @@ class MemoryFolder:
 
 def size() -> int:
     """0 if it cannot hold a job's directory. Some machines mount it `noexec`, as /work would then be."""
-    if not os.access(ROOT, os.W_OK) or os.statvfs(ROOT).f_flag & os.ST_NOEXEC:
+    unfit = os.ST_NOEXEC | os.ST_NOATIME | os.ST_NODIRATIME  # with those two, a cleaner would leave no stamp
+    if not os.access(ROOT, os.W_OK) or os.statvfs(ROOT).f_flag & unfit:
         return 0
     return shutil.disk_usage(ROOT).total
 

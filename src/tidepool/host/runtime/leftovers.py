@@ -240,7 +240,7 @@ def _everything_in(paths: Iterable[str]) -> Iterator[tuple[str, os.stat_result]]
 
 def _runs_programs(pid: int) -> bool:
     """By the page faults of the children that it has collected."""
-    return process_tree.read(f"/proc/{pid}/stat").rpartition(")")[2].split()[8:9] != ["0"]
+    return process_tree.read(f"/proc/{pid}/stat").rpartition(")")[2].split()[8:9] not in (["0"], [])
 
 
 def _bytes_read(thread: str) -> int:
