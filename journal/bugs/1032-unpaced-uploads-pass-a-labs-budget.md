@@ -9,7 +9,7 @@ State: fixed, with 420.
 **Fix.** The order that prepares an instance names its slot's part of the lab's budget, and it goes no faster than that.
 
 **After that.** The worst 10 s fell from 287% of the budget to 142 and 171%, against 102% with no outage. By reading, the rest is [420](420-links-pass-their-budgets.md): eight blobs of 4 MiB that have waited together go up whole together.
-So it is after a broker's outage too, at 145%. They now go in pieces; those runs were not repeated.
+So it is after a broker's outage too, at 145%. They now go in pieces. In one real run since, eight jobs printed 2.4 MB/s in such a lab, through outages of the controller and the broker. The worst 10 s were 90% of the budget.
 
 **Cost.** In a controller's outage, a job that prints much in a large, thin lab waits longer at its safe points, even if it is alone there.
 

@@ -14,7 +14,7 @@ State: partly fixed. Found by independent review of 0.5.0. Each entry was read, 
 | `test_measured_use`'s 60 s | **Fixed.** One slow look no longer puts off the next. `test_looks_at_the_disk.py` holds it to 2 s, on a clock of its own. |
 | Rot on every holder | **Tightened.** One holder must be named from the first flips. The other's page may be replaced unread, which harms nothing. |
 | A lost neighbour's four seeds | **Put back,** for each seed, by the fix of [6701](6701-no-draft-during-a-slow-save.md). |
-| Drafts on a full link | **Weaker,** and cannot be put back before 6701 is fixed. Chance decides, so no strict expected failure fits. |
+| Drafts on a full link | **Weaker.** The old live tests were run again with 6701 fixed. The first passed 5 times of 5, and the second once: at this machine's speed nearly every capture is saved, so no draft follows a draft. On a link of 32 Mbit drafts came every second and were made again, but the second failed 4 times of 4, by reading because 4 s of work is quicker to redo than to send. Both now have a twin on a really full link in `tests/site/test_site_drafts.py`, in the simulation. |
 | A brief fill (225) | **Weaker.** The old test used a tmpfs, and still fails there: [6704](6704-brief-fill-of-a-tmpfs.md). |
 | Open MPI's rank that did not finalize | **Weaker,** until 2931 is fixed. That bug has a strict expected failure, where this test met it by chance. |
 | `recvmsg` under freezes | **Sound.** The guarantees send such a job back. Only the freezer's own kill passes, and the other cases gained a check of their exit status. |

@@ -389,6 +389,13 @@ def test_an_outlived_copy_is_a_base_that_counts_as_free_and_gives_way():
     assert host.tell(transfer(FIRST, job="8", size=4 * GIB)) == "ReceiveCopy DropCopy"
 
 
+def test_a_base_also_gives_way_to_a_copy_that_needs_more_than_its_order_said():
+    host = holder(disk=4 * GIB)
+    host.news(saved=saved(THIRD))
+    assert host.tell(transfer(FIRST, job="8", size=1000)) == "ReceiveCopy"
+    assert "DropCopy" in host.tell(events.TransferEnded("8", "t", TransferFault.FULL))
+
+
 def test_a_base_goes_once_the_saved_checkpoint_is_here():
     host = holder()
     host.news(saved=saved(THIRD))

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import force_setattr, replace
 
-from drills.chaos.layout import MIB, grid
+from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
 
@@ -80,6 +80,27 @@ def test_a_lost_runners_draft_is_saved_in_two_other_labs_and_resumed_from(pool, 
     pool.until(lambda: len(pool.starts(job)) == 2)
     assert pool.starts(job)[1].origin == draft
     pool.finish(job)
+
+
+@pytest.mark.parametrize("loses_its_peer", [False, True])
+def test_so_it_is_on_a_link_that_four_jobs_really_fill(loses_its_peer):
+    near = (Desktop(f"near{n}", "north", "north-a", labels=("near",)) for n in range(6))
+    pool = Pool((*near, *grid("north", 3, 1)[1:]), THIN)
+    job, *_ = [pool.saved_job(HEAVY, labels=("near",), checkpoint_every=1.0) for _ in range(4)]
+
+    def await_draft():
+        pool.until(lambda: (view := pool.status(job)).at_risk_seconds - (view.draft_age_seconds or 1e9) > 6)
+        return record(pool, job).draft
+
+    draft = await_draft()
+    if loses_its_peer:
+        known = pool.controllers["north-site"].core._campuses["north"].state.jobs[job]
+        pool.machines[(known.pace.drafts_to or known.save.neighbour).name].kill()
+        pool.until(lambda: record(pool, job).next_number > draft.number + 2)
+        draft = await_draft()
+    pool.runner(job).kill()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin == draft
 
 
 def test_a_large_draft_is_rescued_to_a_host_that_can_run_it_if_its_holders_are_busy():

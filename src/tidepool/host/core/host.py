@@ -451,6 +451,11 @@ class HostCore:
             self._effects.append(TransferFailed(ended.job, ended.id, ended.fault, ended.needs))
             if ended.fault is TransferFault.BAD_SOURCE and order.source.name == self.name:
                 share.copies.verify(now)
+            if ended.fault is TransferFault.FULL and order.target.name == self.name and not order.in_memory:
+                # It takes more on the disk than on the wire, which is all that bases made way for.
+                others = (each for each in self._shares.values() if each is not share)
+                if largest := max(others, key=lambda each: each.disk.evictable, default=None):
+                    self._drop_base(largest)
 
     def _keep(self, share: Share, copy: Copy, now: float) -> None:
         share.copies.add(copy, now)
@@ -514,11 +519,15 @@ class HostCore:
 
     def _evict(self) -> None:
         for share in list(self._shares.values()):
-            if share.copies.base and share.disk.evictable and self._capacity.must_evict:
-                share.copies.drop(share.copies.base)
-                self._capacity.count(share)
-                if share.is_empty:
-                    del self._shares[share.job]
+            if share.disk.evictable and self._capacity.must_evict:
+                self._drop_base(share)
+
+    def _drop_base(self, share: Share) -> None:
+        if share.copies.base and share.disk.evictable:
+            share.copies.drop(share.copies.base)
+            self._capacity.count(share)
+            if share.is_empty:
+                del self._shares[share.job]
 
     def _is_news(self, room: Room) -> bool:
         told = self._vitals
