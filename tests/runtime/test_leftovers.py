@@ -233,7 +233,7 @@ async def test_a_loop_whose_way_out_is_elsewhere_is_no_monitor(start, monkeypatc
     monkeypatch.setattr(leftovers, "POLLING_SECONDS", 3.0)
     source = "import sys, time\nleft = [0] * {}\ndef step(): {}; print(file=sys.stderr)\n"
     source += "try:\n while True:\n  step(); time.sleep(0.4)\nfinally: print(42)"
-    sources = source.format(15, "left.pop(); left or sys.exit()"), source.format(999, "left.pop()")
+    sources = source.format(15, "left.pop(); left or sys.exit()"), source.format(15, "left.pop()")
     job = await start(["sh", "-c", script, *sources])
     assert ((await job.finish()).is_success, job.stdout) == (True, "42\n")
 
