@@ -60,3 +60,8 @@ async def test_a_jobs_own_settings_win(start):
 async def test_its_list_of_network_cards_has_only_the_loopback(start):
     job = await start("ls /sys/class/net")
     assert (await job.finish(), job.stdout) == (SUCCESS, "lo\n")
+
+
+async def test_the_loopback_is_described_as_anywhere(start):
+    job = await start("cd /sys/class/net/lo; echo $(cat address mtu operstate statistics/rx_bytes)")
+    assert (await job.finish(), job.stdout) == (SUCCESS, "00:00:00:00:00:00 65536 unknown 0\n")

@@ -53,7 +53,6 @@ SETTINGS = (
 )
 _KEPT_IN_VAR = tuple(f"/var/lib/{name}" for name in ("texmf", "ghc", "ghostscript", "gems", "aspell"))
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
-_LOOPBACK = "/sys/devices/virtual/net/lo"  # UCX, under MPI, seeks its devices in /sys
 _PYTHONS = {f"python3.{minor}{kind}" for minor in range(6, 20) for kind in ("", "t" * (minor >= 13))}
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
 # share of the CPU the agent has not lowered.
@@ -190,7 +189,7 @@ class Command(ExitStack):
             _PYTHONS - {ours := _python_name(launch)}
         ):  # each seeks a user's packages under its name
             options += ["--symlink", ours, f"{OWN_FILES}/lib/{other}"]
-        options += ["--dir", _LOOPBACK, "--symlink", _LOOPBACK, "/sys/class/net/lo"]
+        options += ["--symlink", machine.LOOPBACK, "/sys/class/net/lo"]
         options += [
             "--remount-ro",
             "/dev",

@@ -20,6 +20,20 @@ from tidepool.model.spec import Resources
 log = logging.getLogger(__name__)
 
 CPUS = "/sys/devices/system/cpu"
+LOOPBACK = "/sys/devices/virtual/net/lo"  # UCX, under MPI, seeks its devices in /sys
+_OF_THE_LOOPBACK = {
+    **dict.fromkeys(("address", "broadcast"), "00:00:00:00:00:00"),
+    **dict.fromkeys(("carrier", "ifindex", "iflink"), "1"),
+    **{
+        f"statistics/{way}x_{what}": "0" for way in "rt" for what in ("bytes", "packets", "errors", "dropped")
+    },
+    "addr_len": "6",
+    "flags": "0x9",
+    "mtu": "65536",
+    "operstate": "unknown",
+    "type": "772",
+    "uevent": "INTERFACE=lo\nIFINDEX=1",
+}
 HEAP_PERCENT = 70  # of the job's memory; a runtime needs the rest for its code, stacks and buffers
 _COUNTS_OF_CORES = (
     *("TIDEPOOL_CORES", "OMP_NUM_THREADS", "GOMAXPROCS", "PYTHON_CPU_COUNT", "NUMBA_NUM_THREADS"),
@@ -63,6 +77,7 @@ def files(limits: Resources) -> dict[str, str]:
         f"{CPUS}/online": f"0-{limits.cores - 1}\n",
         f"{CPUS}/present": f"0-{limits.cores - 1}\n",
         f"{CPUS}/possible": possible,
+        **{f"{LOOPBACK}/{name}": f"{text}\n" for name, text in _OF_THE_LOOPBACK.items()},
         "/sys/fs/cgroup/cpu.max": f"{limits.cores * 100_000} 100000\n",
         "/sys/fs/cgroup/memory.max": f"{limits.memory}\n",
     }
