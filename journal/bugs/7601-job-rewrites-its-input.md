@@ -4,7 +4,7 @@ State: fixed. Found by independent testing of connectors.
 
 **Seen.** A Snakefile records its random seed in a file. Each job recorded another, and used that.
 
-**Fix** (`client/sent_files.py`). While that code runs, a sent file is copied aside before Python empties, extends, replaces or removes it, and is put back afterwards. The job's own version stays if it differs only by naming the job's folder.
+**Fix** (`client/sent_files.py`). While that code runs, a sent file is copied aside before Python empties, extends, replaces or removes it, and is put back afterwards. Its paths are moved if the job's version names the job's folder, and one that is still open stays the job's.
 
 **Left.** A program that such code starts is not seen. See [5606](5606-tool-ignores-unsent-settings.md).
 

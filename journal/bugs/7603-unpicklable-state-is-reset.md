@@ -1,12 +1,14 @@
 # 7603: a module's variable that held an open file was as on import
 
-State: fixed. Found by independent testing of connectors.
+State: partly fixed. Found by independent testing of connectors.
 
 **Seen.** A temperature of 300 was 1 in the call, as the same settings held a log. An SQLite table in memory was empty.
 
 **Fix** (`arrival.Unsent`). The job's own value gets each part that can travel, and its connection gets the database.
 
 **Weighed.** Failing on any part that cannot travel would break a connection that is opened lazily, so such a part stays the job's own.
+
+**Left.** A holder with slots is as on import, and a deleted key is back. So are the flags of an object with methods whose connection the job has yet to open, and all beyond 20 parts that cannot travel.
 
 **Cost.** The database is sent with each function.
 

@@ -22,6 +22,7 @@ SMALL_BYTES = 256 << 10
 _WORD = re.compile(r"""[^\s'"`;|&<>()=,]+""")
 _QUOTED = re.compile(r"""'([^']+)'|"([^"]+)\"""")
 _COMMENT = re.compile(r"""(?m)('[^'\n]*'|"[^"\n]*")|(?:^|\s)#.*""")
+_SCRATCH = ("/tmp/", "/var/tmp/", "/dev/shm/")
 _NEVER_LISTED = (".snakemake", "__pycache__", ".git")
 
 
@@ -51,7 +52,7 @@ class JobFiles:
         words = _words_in(text for each in members for text in texts_of(each)) | self._settings
         project = (f"{job.dag.workflow.workdir_init}/", f"{job.dag.workflow.basedir}/")
         words = {os.path.relpath(each) if each.startswith(project) else each for each in words}
-        self._outside = sorted(each for each in words if not _is_near(each) and _has_content(each))
+        self._outside = _outside(words)
         named = _named_by(words)
         scripts = absolute(
             os.path.join(str(each.rule.basedir), each.rule.script) for each in members if each.rule.script
@@ -131,6 +132,14 @@ def _words_in(texts: Iterable[str]) -> set[str]:
 
 def _is_near(word: str) -> bool:
     return word[0] != "/" or word.startswith(f"{os.getcwd()}/")
+
+
+def _outside(words: set[str]) -> list[str]:
+    """A rule that makes folders may make its scratch one, where a job can."""
+    far = {os.path.dirname(w.partition("*")[0]) if "*" in w else w for w in words if not _is_near(w)}
+    if {"mkdir", "makedirs"} & words:
+        far = {each for each in far if not (each.startswith(_SCRATCH) and os.path.isdir(each))}
+    return sorted(filter(_has_content, far))
 
 
 def _has_content(path: str) -> bool:

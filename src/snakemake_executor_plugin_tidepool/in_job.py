@@ -125,7 +125,9 @@ class _Submitter:
             values = [None if at in told["threaded"] else each for at, each in enumerate(values)]
         _fill(job.params, list(map(self._loaded, chain(job.params, repeat(None)), values)), places)
         for name, text in told["shell"].items():
-            setattr(shell, name, self._settled(getattr(shell, name), text))
+            text = self._settled(getattr(shell, name), text)
+            if all(map(os.path.exists, re.findall(f"{_PATH_BEGINS}/{_IN_A_PATH}+", text or ""))):
+                setattr(shell, name, text)
         if command := self._settled(job.rule.shellcmd, told["command"]):
             scope = scope | {"shell": partial(shell, command)}  # which looks at its caller's frame
             job.rule.shellcmd = command
@@ -133,9 +135,7 @@ class _Submitter:
         for path in self._outside:
             ours = self._settled(None, path)
             is_used = path in self._settings or ours in f"{job.shellcmd} {list(job.params)}"
-            is_made = re.search(
-                rf"""(?:(?<!>)>\s*["']?|mkdir\s[^;&|\n]*){re.escape(ours)}""", job.shellcmd or ""
-            )
+            is_made = re.search(rf"""(?<!>)>\s*["']?{re.escape(ours)}""", job.shellcmd or "")
             if is_used and not is_made and not os.path.exists(ours):
                 raise WorkflowError(
                     f"The rule {job.rule.name} names {path}, which its job does not have. "
@@ -148,6 +148,8 @@ class _Submitter:
                 mine = own.get(key) if isinstance(own, dict) else getattr(own, key, None)
                 if (loaded := self._loaded(mine, part)) is not mine:
                     _set_part(own, key, loaded)
+                if isinstance(own, dict) and key in own:  # for the submitter's order
+                    own[key] = own.pop(key)
             return own
         theirs = self._settled(own, _Unpickler(pickled, self._scope, self._sets).load())
         with suppress(Exception):  # our own stays where it can, since others may hold it too

@@ -137,10 +137,12 @@ def settings_of(job: Any) -> Iterator[str]:
     """The texts in `config` whose keys the job's code or script gives."""
     scope, script = job.rule.run_func.__globals__, Path(str(job.rule.basedir), job.rule.script or "")
     if job.is_run:
-        words = set(_words_in(job.rule.run_func.__code__, scope))
+        words = set(_words_in(code := job.rule.run_func.__code__, scope, only_texts=True))
+        words |= {"config"}.intersection(_words_in(code, scope))
     else:
-        lines = script.read_text(errors="replace").splitlines() if os.path.isfile(script) else []
-        words = set(re.findall(r"[\w-]+", " ".join(f"config {each}" for each in lines if "config" in each)))
+        text = script.read_text(errors="replace") if os.path.isfile(script) else ""
+        names = "|".join(["config", *re.findall(r"(\w+)\s*(?:=|<-)\s*snakemake.config\s*\n", text)])
+        words = set(re.findall(r"[\w-]+", " ".join(["config", *re.findall(rf"\b(?:{names})(.*)", text)])))
     found: list[object] = [{"config": scope.get("config")}]
     for value in found:
         if isinstance(value, dict):
@@ -157,13 +159,14 @@ def _texts_in(value: object) -> Iterator[str]:
             yield from _texts_in(each)
 
 
-def _words_in(body: CodeType, scope: dict[str, Any]) -> Iterator[str]:
+def _words_in(body: CodeType, scope: dict[str, Any], only_texts: bool = False) -> Iterator[str]:
     """The names and texts in it, and in the functions of that scope which it names."""
     codes = [body]
     for code in codes:
         for each in (*code.co_names, *code.co_consts):
             if isinstance(each, str):
-                yield each
+                if not only_texts or each in code.co_consts:
+                    yield each
                 if isinstance(named := scope.get(each), FunctionType) and named.__globals__ is scope:
                     each = named.__code__
             if isinstance(each, CodeType) and each not in codes:

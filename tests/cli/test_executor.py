@@ -471,8 +471,15 @@ STATEFUL = b"""
 import io, json, logging, sqlite3, types
 logging.getLogger("own").addHandler(logging.StreamHandler(logged := io.StringIO()))
 settings = types.SimpleNamespace(heat=1, log=None)
-(db := sqlite3.connect(":memory:")).execute("create table hits(gene)")
+def connect(): return sqlite3.connect("file:a?mode=memory&cache=shared", uri=True)
+(db := connect()).execute("create table hits(gene)")
 json.dump([], open("best.json", "w"))
+class Store:
+    is_open = False
+    def get(self):
+        if not self.is_open: self.db, self.is_open = connect(), True
+        return self.db.total_changes
+store = Store()
 class Base:
     def rate(self): return 1
 class Model(Base):
@@ -487,7 +494,9 @@ same(lambda: own.db.execute("select * from hits").fetchall())""",
     "linked folder": 'Path("shared/w").write_text("2"); same(Path("data/model/w").read_text)',
     "mapped file": """mapped = mmap.mmap(os.open("data/m", os.O_RDWR), 0)
 for mapped[0] in b"23": same(Path("data/m").read_text)""",
-    "nested input": 'same(lambda: glob.glob("deep/raw/*"))',
+    "nested input": 'same(lambda: len(glob.glob("**/a", recursive=True)))',
+    "lazy holder": "own.store.get(); same(lambda: own.store.get())",
+    "shared database": 'same(lambda: own.connect().execute("select * from hits").fetchall())',
     "edited module": """Path("own.py").write_text(Path("own.py").read_text() + "    def rate(self): return 9")
 same(lambda: own.Model().rate())""",
     "returned class": """class Fit:
@@ -509,6 +518,17 @@ HELD_BY_A_LIBRARY = pytest.param(
     id="held by a library",
     marks=pytest.mark.xfail(strict=True, reason="7614: the library keeps what the import made"),
 )
+AS_ON_IMPORT = pytest.param(
+    'own.settings.log = open("log", "w"); del own.settings.heat; same(lambda: hasattr(own.settings, "heat"))',
+    id="deleted beside a log",
+    marks=pytest.mark.xfail(strict=True, reason="7603: the job's own holder only gains parts"),
+)
+EDITED_EARLY = pytest.param(
+    'Path("own.py").write_text(Path("own.py").read_text().replace("(Base)", ""))\n'
+    'same(lambda: hasattr(own.Model, "rate"))',
+    id="edited bases",
+    marks=pytest.mark.xfail(strict=True, reason="7606: the imported text is gone"),
+)
 COMPARING = """import functools, glob, mmap, os, threading, time, own, tidepool.client
 from pathlib import Path
 pool = tidepool.client.Executor(inputs=["best.json", "data", "deep/raw"])
@@ -517,7 +537,14 @@ def same(call): assert (got := pool.submit(call).result()) == call(), got
 
 
 @pytest.mark.parametrize(
-    "case", [*(pytest.param(v, id=k) for k, v in AS_AT_HOME.items()), BESIDE_THE_SCRIPT, HELD_BY_A_LIBRARY]
+    "case",
+    [
+        *(pytest.param(v, id=k) for k, v in AS_AT_HOME.items()),
+        BESIDE_THE_SCRIPT,
+        HELD_BY_A_LIBRARY,
+        AS_ON_IMPORT,
+        EDITED_EARLY,
+    ],
 )
 def test_a_call_gives_what_it_would_at_home(python, tmp_path, case):
     write(tmp_path, {"own.py": STATEFUL, "shared/w": b"1", "data/m": b"1", "deep/raw/a": b""})

@@ -460,6 +460,12 @@ SET_UP_AND_USE = {
         'open("in", "w").write(os.getcwd())\nonsuccess: os.remove("in")',
         'open("in").read() == os.getcwd()',
     ),
+    "written place and value": (
+        'open("in", "w").write(K + os.getcwd())\nonsuccess: os.remove("in")',
+        'open("in").read() == "7" + os.getcwd()',
+    ),
+    "order of keys": ('G = defaultdict(lambda: 0, dict.fromkeys("ab" if K == "7" else "ba", 1))', "list(G)"),
+    "namesake of a key": ('config.update(k=1, path="/var/lib/dpkg")', 'os.path.sep * config["k"]'),
     "holder of code": ('G = defaultdict(lambda: []); G["a"].append(os.getenv("K"))', 'G["a"]'),
     "class": ('class S:\n    k = os.getenv("K")', "S.k"),
     "prefix": ('shell.prefix(f"B={K}; ")', 'shell("echo $B", read=True)'),

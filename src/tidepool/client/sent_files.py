@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 NAME_IN_A_JOB = "_tidepool_sent_files"
-_TEXT_BYTES = 1 << 20
+_TEXT_BYTES = 32 << 20
 # Among an event's arguments: each path, and its folder's descriptor if it has one.
 _PLACES = {"open": [(0, 0)], "os.remove": [(0, 1)], "os.rename": [(0, 2), (1, 3)]}
 
@@ -51,12 +51,15 @@ class SentFiles:
                 shutil.copy2(path, self._copies[path])
 
     def _put_back(self, path: str, copy: str, home: str) -> None:
-        """But not if all that differs is that it names the job's folder."""
+        """With its paths moved, if the job's own version names the job's folder. An open one stays."""
+        if any(os.path.realpath(each) == path for each in Path("/proc/self/fd").iterdir()):
+            os.remove(copy)
+            return
         if os.path.isfile(path) and max(map(os.path.getsize, (path, copy))) <= _TEXT_BYTES:
             ours, root = Path(path).read_bytes(), os.fsencode(self._root)
-            if root in ours and Path(copy).read_bytes().replace(os.fsencode(home), root) == ours:
-                os.remove(copy)
-                return
+            if root in ours:
+                moved = Path(copy).read_bytes().replace(os.fsencode(home), root)
+                Path(copy).write_bytes(ours if b"\0" in ours or home == "/" else moved)
         os.makedirs(os.path.dirname(path), exist_ok=True)
-        Path(path).unlink(missing_ok=True)  # it may still be open, with more to flush
+        Path(path).unlink(missing_ok=True)
         shutil.move(copy, path)

@@ -23,7 +23,8 @@ def resting_writers(changed_at: Mapping[str, float], processes: Iterable[str]) -
             booted_at = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
             began_at = booted_at + int(_status(int(process))[19]) / os.sysconf("SC_CLK_TCK")
             later = {path for path, at in changed_at.items() if at >= began_at - 0.02}  # both go by ticks
-            if later and (named := _named_by(process, later)):
+            is_our_fork = later and read(f"/proc/{process}/cmdline") == read("/proc/self/cmdline")
+            if later and not is_our_fork and (named := _named_by(process, later)):
                 yield from ((path, process) for path in named if _is_at_work(int(process)))
 
 

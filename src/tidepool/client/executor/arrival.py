@@ -22,6 +22,7 @@ from typing import Any, NamedTuple
 
 _NAME_AT_HOME = "tidepool.client.executor.arrival"
 REGISTERED = "_abc_impl"  # in the state of an abstract class, its virtual subclasses
+_SQLITE_HEADER_BYTES = 100
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _USES = """call getitem setitem iter len bool contains eq lt gt le ge str format int float index fspath enter
 add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck"""
@@ -320,14 +321,33 @@ def _bring_up_to_date(own: Any, theirs: Unsent) -> bool:
     if type(own).__name__ != theirs.kind:
         return False
     if theirs.database:
-        own.commit()
-        own.deserialize(theirs.database)
+        _fill_database(own, theirs.database)
+    whole = own if isinstance(own, dict) else getattr(own, "__dict__", {})
+    unsent = {key: part for key, part in theirs.parts.items() if isinstance(part, Unsent)}
+    is_unopened = False in [_bring_up_to_date(whole.get(key), part) for key, part in unsent.items()]
+    has_methods = any(isinstance(v, FunctionType) and k[:2] != "__" for k, v in vars(type(own)).items())
     for key, part in theirs.parts.items():
-        if not isinstance(part, Unsent):
-            (own if isinstance(own, dict) else vars(own))[key] = part
-        else:
-            _bring_up_to_date((own if isinstance(own, dict) else vars(own)).get(key), part)
+        may_say_opened = is_unopened and has_methods and isinstance(part, bool)
+        is_a_place_at_home = _is_here(whole.get(key)) and _is_here(part) is False
+        if not (key in unsent or may_say_opened or is_a_place_at_home):
+            whole[key] = part
     return True
+
+
+def _is_here(value: object) -> bool | None:
+    """None unless it is an absolute path."""
+    return os.path.exists(value) if isinstance(value, str | PurePath) and os.path.isabs(value) else None
+
+
+def _fill_database(own: Any, content: bytes) -> None:
+    """Its own `deserialize` would crash a cursor that has rows left."""
+    sqlite = import_module("sqlite3")
+    with suppress(sqlite.Error):  # it is empty
+        if own.serialize()[_SQLITE_HEADER_BYTES:] == content[_SQLITE_HEADER_BYTES:]:
+            return
+    own.commit()
+    (source := sqlite.connect(":memory:")).deserialize(content)
+    source.backup(own)
 
 
 @contextmanager

@@ -13,11 +13,10 @@ from tidepool.client.client import Client
 from tidepool.client.config import ClientConfig
 from tidepool.client.executor.batching import Call
 from tidepool.client.executor.dispatcher import Dispatcher
-from tidepool.client.executor.inputs import CurrentInputs, from_here, links_for
+from tidepool.client.executor.inputs import CurrentInputs, from_here
 from tidepool.client.executor.own_modules import OwnModules
 from tidepool.client.executor.parcels import Packing
 from tidepool.client.executor.settings import library_settings
-from tidepool.client.inputs import as_inputs
 from tidepool.client.session import Session
 
 Arguments = ParamSpec("Arguments")
@@ -50,8 +49,7 @@ class Executor(futures.Executor):
         self._software = Path(spec["software"]).resolve() if spec.get("software") else None
         self._client = config if isinstance(config, Client) else Client(config)
         self._owns_client = self._client is not config
-        inputs = as_inputs(spec.get("inputs") or ())
-        spec["inputs"], self._links = from_here(inputs), links_for(inputs)
+        spec["inputs"] = from_here(spec.get("inputs") or ())
         self._inputs, self._adding = CurrentInputs(spec["inputs"]), threading.Lock()
         self._session = Session(self._client, "an Executor", spec)
         self._dispatcher = Dispatcher(self._session, python, max_workers or sys.maxsize)
@@ -65,7 +63,7 @@ class Executor(futures.Executor):
     ) -> futures.Future[Result]:
         """The call gets the function and its arguments as they are now."""
         self._dispatcher.require_open()
-        function = fn if isinstance(fn, _Function) else _Function(fn, self._software, self._links)
+        function = fn if isinstance(fn, _Function) else _Function(fn, self._software)
         try:
             arguments = Packing(function.packing.own, (args, kwargs), function.packing)
             call = Call(function.kind, function.name, function.packing.packed, arguments.packed)
@@ -81,7 +79,7 @@ class Executor(futures.Executor):
 
     def map(self, fn: Callable[..., Result], *iterables: Iterable[Any], **options: Any) -> Iterator[Result]:
         """`chunksize` does nothing, since calls are batched by how long they take."""
-        return super().map(_Function(fn, self._software, self._links), *iterables, **options)
+        return super().map(_Function(fn, self._software), *iterables, **options)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         self._dispatcher.close(cancel=cancel_futures)
@@ -118,8 +116,8 @@ class Executor(futures.Executor):
 class _Function:
     """Pickled once, however many calls `map` makes of it."""
 
-    def __init__(self, function: Callable[..., Any], software: Path | None, links: dict[str, str]) -> None:
-        self._function, self._software, self._links = function, software, links
+    def __init__(self, function: Callable[..., Any], software: Path | None) -> None:
+        self._function, self._software = function, software
         self.has_inputs = False
         inner = function.func if isinstance(function, partial) else function
         self.name: str = getattr(inner, "__name__", type(inner).__name__)
@@ -130,7 +128,7 @@ class _Function:
 
     @cached_property
     def packing(self) -> Packing:
-        return Packing(OwnModules(self._software), (self._function, library_settings(self._links)))
+        return Packing(OwnModules(self._software), (self._function, library_settings()))
 
 
 def _finish_before_exit() -> None:

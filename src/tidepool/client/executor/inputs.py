@@ -1,12 +1,12 @@
 """Gives each call the `inputs` as they are when it is made."""
 
-import hashlib
 import os
 import stat
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from pathlib import PurePath
 from typing import Any
+
+from blake3 import blake3
 
 from tidepool.client.inputs import Inputs, listed, results_named
 from tidepool.client.session import Session
@@ -24,18 +24,6 @@ def from_here(inputs: Inputs) -> Inputs:
     if isinstance(inputs, Mapping):
         return {name: fixed(source) for name, source in inputs.items()}
     return list(map(fixed, listed(inputs)))
-
-
-def links_for(inputs: Inputs) -> dict[str, str]:
-    """An input arrives without its folders, and a call may still name it with them."""
-    given = () if isinstance(inputs, Mapping) else listed(inputs)
-    texts = (os.fspath(each) for each in given if not results_named(each))
-    paths = (PurePath(each) for each in texts if os.path.basename(each) not in ("", "."))
-    return {
-        str(path): os.path.relpath(path.name, path.parent)
-        for path in paths
-        if len(path.parts) > 1 and not path.is_absolute() and ".." not in path.parts
-    }
 
 
 class CurrentInputs:
@@ -64,8 +52,7 @@ class CurrentInputs:
                     continue
                 yield status.st_size, status.st_ctime_ns
                 if status.st_ino in mapped and stat.S_ISREG(status.st_mode):  # its times may not move
-                    with open(path, "rb") as file:
-                        yield (hashlib.file_digest(file, "sha256").digest(),)
+                    yield (blake3(max_threads=blake3.AUTO).update_mmap(path).digest(),)
 
 
 def _mapped_for_writing() -> set[int]:

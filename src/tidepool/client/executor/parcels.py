@@ -31,6 +31,7 @@ from tidepool.client.executor.caches import entries_of
 from tidepool.client.executor.own_modules import OwnModules, imports_in, imports_of_file, names_in, texts_in
 
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
+_MOST_UNSENT = 20  # within one value. Each costs a failed pickling, perhaps of the whole.
 _SMALL_ARRAY_BYTES = 1 << 20
 _CACHED = type(functools.cache(print))
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
@@ -134,6 +135,8 @@ class Packing:
         if id(value) not in seen and not isinstance(value, type):
             seen.add(id(value))
             for key, part in list(whole.items()):
+                if len(seen) > _MOST_UNSENT:
+                    break
                 if (trial := _Pickler(self.own, None, is_state=True))._can_send((key, part)):
                     parts[key] = part
                 elif trial._can_send(key):

@@ -28,20 +28,13 @@ for stream, level, formatter in value["streams"] * (not it.root.handlers):
 _SET_ZONE = """
 import os, tempfile
 name, rules = value
-if "TZ" not in os.environ and (name or rules):
+if os.environ.get("TZ") == getattr(it, "_of_the_caller", None) and (name or rules):
     if rules and not os.path.isfile(f"/usr/share/zoneinfo/{name}"):
         with tempfile.NamedTemporaryFile(delete=False) as file:
             file.write(rules)
         name = file.name
-    os.environ["TZ"] = name
+    os.environ["TZ"] = it._of_the_caller = name
     it.tzset()
-"""
-_MAKE_LINKS = """
-from contextlib import suppress
-for path, target in value.items():
-    with suppress(OSError):  # another input has that name
-        it.makedirs(it.path.dirname(path), exist_ok=True)
-        it.symlink(target, path)
 """
 
 
@@ -96,7 +89,7 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
     (
         "numpy",
         lambda it: {k: v for k, v in it.get_printoptions().items() if isinstance(v, int | float | str)},
-        "it.set_printoptions(**value)",
+        "it.set_printoptions(**value, formatter=it.get_printoptions()['formatter'])",
     ),
     (
         "numpy.random",
@@ -115,8 +108,8 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
 ]
 
 
-def library_settings(links: dict[str, str]) -> list[tuple[str, str, bytes]]:
-    return [("os", _MAKE_LINKS, pickle.dumps(links))] + [
+def library_settings() -> list[tuple[str, str, bytes]]:
+    return [
         (module, statement, pickle.dumps(read(sys.modules[module])))
         for module, read, statement in _SETTINGS
         if module in sys.modules
