@@ -19,6 +19,8 @@ State: fixed, unless a controller was lost too, and no host remembers the end.
 **A lost controller has no list.** So each host notes the last 200 saved jobs that it has seen end, before it drops their copies, and its hello has them. Jobs already wait for every host, so one witness is enough.
 That costs a synced write for each such end, and up to 4 KB in each hello and each write of `known.json`. The tests are the last of `test_core_lost_ends.py` and of `tests/acceptance/test_restore_without_holders.py`.
 
+Independent testing of that showed a late note holding a job again that its owner had released. A hold as ended now answers every note.
+
 **Left.** The runner and the holders may all have been wiped, run 0.5.0, or have seen 200 more ends. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
 
 ## Attempt

@@ -11,3 +11,5 @@ State: fixed.
 **Cost.** A host with none on record gets a tagged name when it is next imaged.
 
 **Test.** The last of `tests/broker_core/test_core_replacements.py`.
+
+**Wrong turn,** found by independent testing of this fix. A tagged host with no hardware on record could never join again. A name with the machine's own tag is now taken for that machine's.

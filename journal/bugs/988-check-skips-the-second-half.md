@@ -13,7 +13,7 @@ and a first safe point can come before any work. If the time runs out in that ru
 
 **Also mended.** Under load, a job that ended early on finding its pid file got "cannot tell". Its saves and its lost work were counted as running.
 
-**Briefer stages** could still get no restore. So a job of files gets a last run, in which it is lost at every safe point, or every other if it prints nothing. That takes up to 30 s plus five times the job's run, and the verdict says if it was cut short.
+**Briefer stages** could still get no restore. So a job of files gets a last run, in which it is lost at every safe point. At first only printing counted as work, so independent testing found every other point of a silent job skipped. That takes up to 30 s plus five times the job's run, and the verdict says if it was cut short.
 
 **Cost.** A check of a sound job takes about 3.5 times the job's run, where it took 2.2, and ten more starts.
 

@@ -229,3 +229,14 @@ def test_a_cancellation_spares_any_number_of_successes(monkeypatch):
     for name in cancellations.names_of("ada", array, [], 7, spared=spared):
         pool.core.control.cancel_again(name)
     assert [n for n in range(12) if pool.record(f"{array}.{n}").state != "cancelled"] == list(spared)
+
+
+def test_a_late_note_of_its_end_does_not_stop_a_job_that_was_released():
+    pool = Pool()
+    save(pool, job := pool.running())
+    restore(pool, list(pool.ledger.items()))
+    pool.core.control.release("ada", job)
+    pool.report("north", *HOSTS["north"])
+    assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+    pool.say("north", site.Witness(pool.core.stamp(), ends={job: 1}))
+    assert pool.record(job).state == "running"

@@ -167,3 +167,14 @@ def test_a_merge_brings_back_a_stopped_job_with_its_checkpoint(fate):
         [job],
     )
     assert pool.core.exports.files("ada", job, NEW.digest) and pool.core.storage.has_inputs("ada", NEW)
+
+
+def test_an_old_failure_does_not_end_a_job_that_has_saved_since():
+    pool = Pool()
+    job, old = pool.running(), pool.ledger.copy()
+    assert not pool.end(job, code=1, output=None, receipts=())
+    lost = give_up(pool, old)
+    assert not pool.save(job, written=0)
+    ours = pool.record(job)
+    merge(pool, lost)
+    assert pool.record(job) == ours

@@ -227,7 +227,8 @@ def test_a_short_job_of_whose_stages_one_cannot_resume_does_not_pass(check, stag
     assert (exit_code, words in said) == (1, True), said
 
 
-def test_nor_does_one_whose_unsound_stage_is_brief(check):
+@pytest.mark.parametrize("step", ["echo $n", ":"], ids=["printing", "silent"])
+def test_nor_does_one_whose_unsound_stage_is_brief(check, step):
     start = f"{LOAD}; [ $n != 9 ] || exit 3"
-    exit_code, said = check(counting("echo $n; [ $n -lt 14 ] || sleep 1", start, until=18))
+    exit_code, said = check(counting(f"{step}; [ $n -lt 14 ] || sleep 1", start, until=18))
     assert (exit_code, "fails after a restore" in said) == (1, True), said

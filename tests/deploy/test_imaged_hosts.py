@@ -81,6 +81,9 @@ def test_clones_of_a_joined_image_each_join_once_and_keep_their_names(lab, tmp_p
     assert (boot("master"), boot("first")) == (master, first)
     again = boot("first", image)
     assert again.name == first.name and again.enrolment > first.enrolment
+    by_hand = ["host", "join", str(tmp_path / "by hand"), lab.lab_token, "--replace", "--name", first.name]
+    assert CliRunner().invoke(cli.main, by_hand).exit_code == 0  # which leaves no hardware on record
+    assert boot("first", image).name == first.name
     assert len(hosts(lab)) == 3
 
 

@@ -38,6 +38,7 @@ from tidepool.node.enrolment import (
     Servers,
 )
 from tidepool.node.folder import ADMIN_FILE, Folder, PoolKeys
+from tidepool.node.hardware import tag_of
 
 T = TypeVar("T")
 
@@ -85,7 +86,8 @@ def enrolment_routes(
             if known and owns_key and (holder, certified) == (_identity_of(known), asked.public_key):
                 core.members.learn_key(known, key)
             if asked.replace:
-                core.replacements.make_way(secret, asked.name, key, asked.hardware)
+                has_own_tag = asked.hardware and asked.name.endswith(f"-{tag_of(asked.hardware)}")
+                core.replacements.make_way(secret, asked.name, key, None if has_own_tag else asked.hardware)
             member = core.members.enrol(
                 secret,
                 asked.name,

@@ -331,7 +331,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     lost_reads_epoch: int = 0  # up to this one, it read results that only a given-up broker had
     has_lost_end: bool = False  # it ended in writes that the ledger has lost, as far as the pool can tell
     salvaged_end: tuple[Output, tuple[Gap, ...]] | None = None  # from its release until an instance starts
-    ended_epoch: int = 0  # a host saw it end in this one, which the ledger has lost
+    ended_epoch: int = 0  # it ended by this one, in writes that the ledger has lost
     twin_of: JobId = ""  # the job that this was in a ledger that has been merged
 
     @property

@@ -10,6 +10,7 @@ import sqlite3
 import tempfile
 import time
 from contextlib import aclosing, suppress
+from math import inf
 from pathlib import Path
 
 import aiohttp
@@ -43,7 +44,7 @@ STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
 
 async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     """An earlier backup in `target` is brought up to date, and stays whole until that is done."""
-    free = shutil.disk_usage(target.path).free
+    free = shutil.disk_usage(target.path).free if target.path.exists() else inf
     try:
         return await _take_or_clear_up(broker, target)
     except (TidepoolError, OSError) as error:

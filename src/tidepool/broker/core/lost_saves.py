@@ -234,7 +234,9 @@ def _with_limits(record: JobRecord, needs: Resources, time_limit: float | None) 
 
 
 def _as_ended(record: JobRecord) -> JobRecord:
-    return replace(transitions.held(record, HAS_ENDED, code=Reason.LEDGER_RECOVERED), has_lost_end=True)
+    """No host's note of that end is news any more, so none undoes a release."""
+    held = transitions.held(record, HAS_ENDED, code=Reason.LEDGER_RECOVERED)
+    return replace(held, has_lost_end=True, ended_epoch=record.last_epoch // EPOCHS_PER_ERA * EPOCHS_PER_ERA)
 
 
 def _epoch(save: CommittedSave) -> int:

@@ -156,9 +156,12 @@ class _Merger:
             if not (later and later.state in FINAL_STATES and state and state not in FINAL_STATES):
                 continue
             kept = self._kept(later, later.id)
-            if later.state is not JobState.SUCCEEDED and later.resumable and not kept:
-                continue  # here it still has a checkpoint
             history = rows.get(key := Table.HISTORY.key(later.id))
+            if later.state is not JobState.SUCCEEDED and record:
+                reached = later.checkpoint.number if kept and later.checkpoint else 0
+                has_saved_more = record.checkpoint and record.checkpoint.number > reached
+                if has_saved_more or twins.starts_in(our_rows.get(key)) - twins.starts_in(history):
+                    continue
             if record is None or twins.leads_to(record, our_rows.get(key), later, history):
                 self._ended.add(later.id)
                 version = max(later.version, record.version if record else self._floors.version) + 1
@@ -204,11 +207,16 @@ class _Merger:
         for task, other in self._their_jobs.records(number).items():
             record = records.get(task)
             was_removed = record is None and task in records
-            if not (other and (other.results or other.output != Output())) or was_removed:
+            if not other or was_removed:
+                continue
+            is_own_save = other.state in FINAL_STATES and other.checkpoint != (record and record.checkpoint)
+            has_own_save = is_own_save and bool(self._kept(other, other.id))
+            if not (other.results or other.output != Output() or has_own_save):
                 continue
             key = Table.HISTORY.key(other.id)
             is_here = (
                 record is not None
+                and not has_own_save
                 and other.results in (None, record.results)
                 and twins.leads_to(other, rows.get(key), record, our_rows.get(key))
             )

@@ -40,6 +40,12 @@ def leads_to(record: JobRecord, history: bytes | None, later: JobRecord, later_h
     )
 
 
+def starts_in(history: bytes | None) -> set[tuple[int, str, float]]:
+    return {
+        (each.epoch, each.host, each.started_at) for each in (_decode_history(history) if history else ())
+    }
+
+
 def name_of(record: JobRecord) -> str:
     """In the table of twins. Two disks with the same history make one twin."""
     return f"{record.files_under}/{blake3(_encode((record.output, record.results))).hexdigest(16)}"

@@ -186,6 +186,7 @@ class Runner:
         printed = saves[-1].positions.stdout if saves else 0
         await self._save(sandbox, tracker, store, deadline)
         has_worked = saves and saves[-1].positions.stdout > printed and time.monotonic() > began + gap
+        has_worked = has_worked or bool(not gap and saves and saves[-1].sealed.changed)
         saves_took_the_time = gap and len(self._run.restores) >= MOST_RESTORES // 3
         if not has_worked or saves_took_the_time:
             await self._let_run(sandbox, min(time.monotonic() + gap, deadline))
