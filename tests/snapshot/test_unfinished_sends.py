@@ -27,6 +27,11 @@ async def test_an_urgent_byte(start):
     assert await printed(start, URGENT + "move(); print(b.recv(1, 1), b.recv(9))") == "b'!' b'ab'\n"
 
 
+async def test_a_reader_stays_at_the_mark(start):
+    program = "b.recv(1, 1), b.recv(9); move(); move(); print(libc.sockatmark(b.fileno()))"
+    assert await printed(start, URGENT + program) == "1\n"
+
+
 @pytest.mark.skipif(not CAN_PEEK_PAST, reason="needs Linux 6.9")
 @pytest.mark.parametrize("steps", ["move(); got = b.recv(1, 1)", "got = b.recv(1, 1); move()"])
 async def test_bytes_after_its_mark(start, steps):

@@ -85,8 +85,8 @@ class Network(Part):
             _known_error(name, each, taken.get(at, 0))
             if not self._can_keep_messages(job, each, _check_queue(name, each), sockets):
                 raise passing(f"{name} has datagrams to read")
-            if _has_urgent_data(each):
-                self._urgent.append((at, *_copy_urgent(name, each, sockets)))
+            if urgent := _copy_urgent(name, each, sockets):
+                self._urgent.append((at, *urgent))
             if each.family == _socket.AF_UNIX and isinstance(bound := each.getsockname(), str) and bound:
                 file = fcntl.ioctl(each.fileno(), _SIOCUNIXFILE)
                 self._folders.add(nearest_folder(path := os.readlink(f"/proc/self/fd/{file}")))
@@ -294,21 +294,21 @@ def _check_queue(name: str, each: _socket.socket) -> int:
     return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
 
 
-def _has_urgent_data(each: _socket.socket) -> bool:
-    """Or unread bytes around its place, where CRIU's copy would stop."""
-    beyond = _state(each) not in (0, _LISTENING) and unfinished.from_the_mark(each)
-    return bool(_events(each) & select.POLLPRI or (beyond and beyond + unread(each.fileno()) > 1))
-
-
 def _copy_urgent(
     name: str, each: _socket.socket, sockets: "list[tuple[str, _socket.socket]]"
-) -> "tuple[int, str, str]":
+) -> "tuple[int, str, str] | None":
+    is_unread = bool(_events(each) & select.POLLPRI)
+    beyond = _state(each) not in (0, _LISTENING) and unfinished.from_the_mark(each)
+    if not (is_unread or beyond):
+        return None
     ends = [_state(it) == _ESTABLISHED and (it.getsockname(), it.getpeername()) for _, it in sockets]
     if _state(each) == _ESTABLISHED and (wanted := (each.getpeername(), each.getsockname())) in ends:
         peer = ends.index(wanted)
-        copy = unfinished.copy_urgent(each, bool(_events(each) & select.POLLPRI))
+        copy = unfinished.copy_urgent(each, is_unread)
         if copy and not unfinished.unsent(sockets[peer][1]):
             return peer, *copy
+    if not is_unread and beyond + unread(each.fileno()) <= 1 and _state(each) != _ESTABLISHED:
+        return None  # a bare mark on a connection that is ending
     raise passing(f"{name} has a socket with an error or urgent data to read")
 
 
