@@ -12,6 +12,7 @@ from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.spec import Bundle, Origin
 from tidepool.site.job import Job
+from tidepool.site.links.transfers import Transfers
 
 
 def test_a_clone_that_reaches_a_new_controller_first_costs_its_twin_no_job():
@@ -47,6 +48,18 @@ def test_saves_go_on_while_a_copy_comes_home_across_a_thin_uplink():
     for _ in range(5):
         pool.until_saved(job, 130)
     assert near in pool.holders(job)
+
+
+def test_so_they_do_if_the_whole_capture_goes_stale_in_a_queue(monkeypatch):
+    ceiling, queued = Transfers._ceiling, []
+
+    def queue_the_first(self, job, leg):
+        if not queued and leg.way.target.name == "north-b1":
+            queued.append(leg)
+        return 1.0 if leg in queued else ceiling(self, job, leg)
+
+    monkeypatch.setattr(Transfers, "_ceiling", queue_the_first)
+    test_saves_go_on_while_a_copy_comes_home_across_a_thin_uplink()
 
 
 def test_a_job_whose_snapshot_outgrows_its_host_is_saved_all_the_same():

@@ -163,6 +163,7 @@ class SaveState:
         self.rescued_since: float | None = None  # when the runner went, if it has
         self.holders: list[Host] = []  # the hosts that are to hold its checkpoints
         self.comes_home = False  # a far holder is to be swapped, once a whole capture can serve the new one
+        self.owes_whole = False  # to that new one, until a save. A queued capture may be replaced.
         self.replica: Host | None = None  # on another campus; no save waits for it
         self.neighbour: Host | None = None  # takes drafts and is no holder; in the runner's lab, or another
         self.no_drafts_until = -inf  # since no peer had the memory for one
@@ -196,6 +197,7 @@ class SaveState:
     def committed(self, now: float) -> None:
         self.safe_at, self.saved_at = self.capture.at if self.capture else now, now
         self.wanted_since = self.shelved = None
+        self.owes_whole = False
         self.stop()
 
     def drafted(self, draft: Checkpoint | None) -> None:

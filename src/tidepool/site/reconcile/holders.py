@@ -114,7 +114,7 @@ class Holders:
                 if not (must_leave or job.save.capture) and self._would_wait_for_uplink(job, host, better):
                     job.save.comes_home = True
                     return
-                kept[index] = better
+                kept[index], job.save.owes_whole = better, job.save.capture is not None
                 return
         is_steady = job.record.runner is not None and not (
             job.run.candidate or job.run.berth or job.record.trial

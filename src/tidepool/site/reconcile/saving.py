@@ -108,12 +108,14 @@ class Saving:
                 self._pacer.plan(job, runner)
         peer = save.neighbour if _neighbour_goes_first(job) else None
         whole = peer is not None and not job.is_followed_by(peer, job.record.checkpoint)
+        if save.owes_whole and (instance := job.instance_on(runner)) and instance.trouble:
+            save.owes_whole = False  # it may have no room for one
         self._pacer.order_next(
             job,
             epoch,
             runner,
             at_once=at_once or lacks_base,
-            whole=whole or lacks_base or save.comes_home,
+            whole=whole or lacks_base or save.comes_home or save.owes_whole,
             most_output=most_output(job, runner, self._state),
         )
 
