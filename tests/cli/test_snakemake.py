@@ -507,3 +507,10 @@ def test_a_command_may_make_a_scratch_folder_that_home_has_too(snakemake, tmp_pa
 def test_an_absolute_path_in_an_output_is_that_of_home(snakemake, tmp_path):
     ends(snakemake(write(tmp_path, {"Snakefile": b'rule a:\n output: "o"\n shell: "realpath o >o"'})))
     assert (tmp_path / "o").read_text() == f"{tmp_path}/o\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7615: a label looks like a file that is read")
+def test_an_absolute_path_may_be_a_mere_label(snakemake, tmp_path):
+    case = f'config["ref"] = "{tmp_path}/ref"', 'os.path.basename(config["ref"])'
+    write(tmp_path, {"project/Snakefile": (USING % case).encode(), "project/in": b"", "ref": b"1"})
+    ends(snakemake(tmp_path / "project"))
