@@ -1,13 +1,15 @@
-# 7406: reads that a follower passed on could exceed an uplink's budget
+# 7406: reads that a follower passes on can exceed an uplink's budget
 
-State: fixed.
+State: open. Found by independent review of 0.5.0 ([4701](4701-weakened-promises.md)).
 
-**Found by** independent review of 0.5.0 ([4701](4701-weakened-promises.md)).
+**Cause.** The leader books up to three tenths of the budget for them, and nothing holds them to that.
 
-**Cause.** The leader booked up to three tenths of the budget for them, and nothing held them to that.
+## Attempt
 
-**Fix.** The leader's answers name each far follower's part of those three tenths. The follower paces reads by their answers' sizes, and drops those whose client has gone. Changes never wait.
+The leader named each far follower's rate, and the follower paced reads by their answers' sizes (544bb6d9). Its tests passed, and independent testing on a real pool with uplinks of 20 Mbit broke it.
+A size is known only once the answer has crossed. So eight reads of a 1.5 MB log still passed in under a second, and every read through that follower then stalled for over a minute while the debt was paid.
+That was worse than the bug, and it was undone.
 
-**Test.** `test_reads_keep_to_the_followers_rate_and_hold_up_no_change`. The bytes on a real link were not measured.
+**Not built.** The leader could send large answers slowly. They would then hold the follower's 48 turns, which changes need too.
 
-**Cost.** Heavy reading through a far follower is slower. A first burst of large answers can pass the rate, and is then paid off. Changes are not paced, and a client that asks the leader itself is its user's own traffic.
+**Test.** An expected failure in `tests/broker_core/test_core_uplinks.py`, which shows the unbooked rate and measures no link.

@@ -9,7 +9,6 @@ from tidepool.broker import forwarding
 from tidepool.broker.api.dates import Date
 from tidepool.broker.forwarding import ForwardedTraffic, Forwarder
 from tidepool.broker.signer import Signer
-from tidepool.model.routes import CHANGE_HEADER
 from tidepool.net.http import FORWARDED
 
 SIGNER = Signer(bytes(32))
@@ -64,27 +63,3 @@ async def test_nobody_else_can_have_an_uplink_booked(mark):
     traffic = ForwardedTraffic(SIGNER)
     await traffic.count(SimpleNamespace(headers={FORWARDED: mark}), web.Response(body=bytes(5000)))
     assert traffic.take() == {}
-
-
-async def test_reads_keep_to_the_followers_rate_and_hold_up_no_change(forwarder, monkeypatch):
-    traffic = ForwardedTraffic(SIGNER)
-    traffic.read_rates = {"here": 1000}
-
-    async def leader(method, path, headers, body):
-        response = web.Response(body=bytes(1_000_000))
-        await traffic.count(make_mocked_request(method, path, headers), response)
-        return response
-
-    def ask(method):
-        return forwarder.forward(make_mocked_request(method, "/v1/jobs", {CHANGE_HEADER: "a/1"}), Date())
-
-    monkeypatch.setattr(forwarder, "_send", leader)
-    forwarder.follow("there:1")
-    assert forwarding.RATE_HEADER not in (await ask("GET")).headers
-    read = asyncio.create_task(ask("GET"))
-    await asyncio.sleep(0.1)
-    await ask("POST")
-    assert not read.done()
-    traffic.read_rates = {}
-    await ask("POST")
-    await asyncio.wait_for(read, 10)

@@ -18,15 +18,12 @@ from tidepool.model.upkeep import HEALTH_PATH
 from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.http import FORWARDED
 from tidepool.net.identity import Role, tls_name
-from tidepool.net.pacer import Pacer
 
 FORWARD_SECONDS = 45.0  # beyond the longest poll
 FORWARDS_AT_ONCE = 48  # each needs a connection, and a new one costs the leader a handshake
 CROWD_WAIT_SECONDS = 1.0
 ELECTION_SECONDS = 1.5  # with the wait itself, less than a client allows a silent broker
 FRAMING_BYTES = 150  # each way: HTTP's, TLS's and TCP's own, and an acknowledgement
-RATE_HEADER = "Tidepool-Read-Rate"  # the bytes a second that the follower's reads may take of the uplinks
-READ_BURST_SECONDS = 2.0
 _ONE_HOP_HEADERS = frozenset(
     {"connection", "content-length", "date", "expect", "host", "keep-alive", "server", "transfer-encoding"}
     | {LINGER_HEADER.lower()}  # since the leader's signs of life would end here
@@ -45,14 +42,11 @@ class ForwardedTraffic:
 
     def __init__(self, signer: Signer) -> None:
         self._signer = signer
-        self.read_rates: Mapping[str, int] = {}  # by follower
         self._counts: dict[str, tuple[int, int]] = {}
 
     async def count(self, request: web.Request, response: web.StreamResponse) -> None:
         if (mark := request.headers.get(FORWARDED)) and self._signer.made_forwarding_mark(mark):
             follower = mark.partition("/")[0]
-            if rate := self.read_rates.get(follower):
-                response.headers[RATE_HEADER] = str(rate)
             asked, answered = self._counts.get(follower, (0, 0))
             self._counts[follower] = (
                 asked + len(request.raw_path) + _head_bytes(request.headers) + request.content.total_bytes,
@@ -80,9 +74,6 @@ class Forwarder:
         self._turns = asyncio.Semaphore(FORWARDS_AT_ONCE)
         self._deadlines: set[asyncio.Timeout] = set()
         self._is_led = asyncio.Event()
-        self._reads = Pacer(0, READ_BURST_SECONDS)  # 0 while no uplink is crossed
-        self._readers = asyncio.Lock()
-        self._usual_read = 0  # bytes
 
     def note_led(self, is_led: bool) -> None:
         (self._is_led.set if is_led else self._is_led.clear)()
@@ -100,7 +91,7 @@ class Forwarder:
     def follow(self, leader: Address) -> None:
         """Gives up what was sent to the last leader, which may be paused and never answer."""
         if leader != self._leader:
-            self._leader, self._reads.rate = leader, 0
+            self._leader = leader
             for deadline in self._deadlines:
                 if not deadline.expired():
                     deadline.reschedule(0)
@@ -121,29 +112,13 @@ class Forwarder:
             async with asyncio.timeout(FORWARD_SECONDS) as deadline:
                 self._deadlines.add(deadline)
                 try:
-                    prepaid = await self._admit_read(request) if request.method == "GET" else None
                     async with nullcontext() if is_long else self._turns:
                         refuse_if_abandoned(request)
-                        response = await self._send(request.method, path, headers | self._mark, body)
-                    self._reads.rate = int(response.headers.pop(RATE_HEADER, 0))
-                    if prepaid is not None and self._reads.rate:
-                        size = response.content_length or 0
-                        self._reads.charge(size - prepaid)
-                        self._usual_read += (size - self._usual_read) // 4
-                    return response
+                        return await self._send(request.method, path, headers | self._mark, body)
                 finally:
                     self._deadlines.remove(deadline)
         except (OSError, aiohttp.ClientError):
             raise self._no_leader() from None
-
-    async def _admit_read(self, request: web.Request) -> int:
-        """Returns the bytes that it is expected to take. Changes never wait."""
-        async with self._readers:
-            while self._reads.rate and (seconds := self._reads.try_admit(self._usual_read)):
-                if request.transport is None:  # so that reads which were given up do not pile up
-                    raise ConnectionResetError
-                await asyncio.sleep(seconds)
-            return self._usual_read if self._reads.rate else 0
 
     async def _send(self, method: str, path: str, headers: dict[str, str], body: bytes) -> web.Response:
         async with self._session.request(

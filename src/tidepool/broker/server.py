@@ -63,9 +63,8 @@ def _witness(stamp: Stamp, core: BrokerCore) -> None:
     core.sites.witness(stamp)
 
 
-def _book_forwarded(leader: str, counts: dict[str, tuple[int, int]], core: BrokerCore) -> dict[str, int]:
+def _book_forwarded(leader: str, counts: dict[str, tuple[int, int]], core: BrokerCore) -> None:
     core.uplinks.book_forwarded(leader, counts)
-    return core.uplinks.rates_for_reads(leader)
 
 
 class Broker:
@@ -163,7 +162,7 @@ class Broker:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
                     self._leadership.commit_loop().apply(self._measure_disk)
-                    self._forwarded.read_rates = self._leadership.commit_loop().apply(
+                    self._leadership.commit_loop().apply(
                         partial(_book_forwarded, self._folder.name, forwarded)
                     )
                     self._compare_stamps()

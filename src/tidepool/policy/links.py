@@ -114,10 +114,6 @@ def rate_for_forwarding(plan: CampusPlan, measured: float) -> int:
     return round(min(steps, MOST_FORWARDING_STEPS) * FORWARDING_STEP * budget)
 
 
-def most_for_forwarding(plan: CampusPlan) -> int:
-    return int(MOST_FORWARDING_STEPS * FORWARDING_STEP * plan.uplink * plan.share)
-
-
 class Plans:
     """The administrator's description of the campuses, with defaults for whatever it leaves out."""
 

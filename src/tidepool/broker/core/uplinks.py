@@ -14,7 +14,7 @@ from tidepool.broker.core.members import Members
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName
 from tidepool.model.views import Role
-from tidepool.policy.links import left_for_vaults, most_for_forwarding, rate_for_forwarding, rate_for_ledger
+from tidepool.policy.links import left_for_vaults, rate_for_forwarding, rate_for_ledger
 
 ASK_SECONDS = 0.25  # how often a vault asks for its shares while it uses any
 CLAIM_SECONDS = 4 * ASK_SECONDS
@@ -57,7 +57,7 @@ class UplinkDivider:
         self._counted_at = clock.now
 
     def book_forwarded(self, leader: str, counts: Mapping[str, tuple[int, int]]) -> None:
-        """Has the controllers keep free what followers' requests and their answers take.
+        """Has the controllers keep free what followers' requests and their answers take, as none may wait.
 
         `counts` are those bytes since the last call, by follower. Call it several times a second.
         """
@@ -75,19 +75,6 @@ class UplinkDivider:
             if needed >= each.booked or now >= each.needed_at + HOLD_SECONDS:
                 each.booked, each.needed_at = needed, now
         self._reserve()
-
-    def rates_for_reads(self, leader: str) -> dict[str, int]:
-        """For each follower on another campus, its part of the most that can be booked."""
-        campuses = self._campuses()
-        here = campuses.get(leader)
-        far = {name: campus for name, campus in campuses.items() if campus != here}
-        return {
-            name: max(
-                1, min(most_for_forwarding(self._members.plan(each)) for each in (here, there)) // len(far)
-            )
-            for name, there in far.items()
-            if here
-        }
 
     def book_catch_up(self, broker: str) -> int:
         """Has the controllers keep a rate free, from each other broker's campus to that one's. 0 for none."""
