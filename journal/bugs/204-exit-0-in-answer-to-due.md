@@ -56,6 +56,9 @@ Its next start is not asked for 5 s, or twice what it took to leave, and that do
 
 **Tests.** `test_a_job_that_ends_straight_after_a_save_does_all_its_work_once`, and the next.
 
+**Mended after independent testing of this fix.** The repeated start failed a sound job at its time limit, so a job that has gone back gets as long again, up to an hour.
+An end is believed if the restored job saved just what it had started from, or a job that only waits for a request would never end. That also believed one whose progress was in empty files, and one that was asked at its first look. Both now go back.
+
 ## Attempt
 
 The fix above still believes a job that looks again on its way out, or takes over 10 minutes to leave, or whose save is declined or not committed within a minute. The first is the expected failure.

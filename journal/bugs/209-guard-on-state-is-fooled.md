@@ -1,6 +1,6 @@
 # 209: the guard against a safe point without state was fooled
 
-State: open in part. The last section is the latest.
+State: open. The last section is the latest.
 
 **Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
 
@@ -32,7 +32,5 @@ The host has no fact here: that program writes a marker file, and a sound one wr
 
 ## Attempt
 
-`tidepool.guest` now looks, as a program that has passed up a save exits, for any file that could be a newer state: one of the last save's, or a newer one of at least half the size. If there is none and the code is 85, the job fails.
-A program that also writes a log, or any other such file, still passes. That is the expected failure.
-
-**Cost.** A walk of the job's folders at such a program's exit. A job for which the repeated steps would have done no harm fails too.
+As a program that had passed up a save exited, `tidepool.guest` looked for any file that could be a newer state. If there was none and the code was 85, the job failed. That caught both reported cases.
+But independent testing of it failed sound jobs, and it was undone. One kept its state in an empty marker file, which is just what the reported job makes without keeping any. Up to that exit the two make the same calls.

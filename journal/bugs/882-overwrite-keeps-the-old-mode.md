@@ -17,9 +17,9 @@ a fetch could not be repeated on a disk that keeps no modes. A directory that is
 
 ## Globs and VMs
 
-A glob's links now have their content too. They stay bare only if the glob matches other files as well, and the link is to a folder or is at the top under its target's own name. That is a heuristic for an input that was put in place, whose content its user has.
+A glob's links now have their content too. They stay bare only if the glob matches other files as well, and the link is to a folder or has its target's own name. That is a heuristic for an input that was put in place, whose content its user has.
 A guest copies the content itself before it packs up, by the same rule (`files/linked_results.py`).
 
 **Cost.** `ln -s /data/hg38.fa ref.fa` with the result `*.fa` brings the reference home for each job. In a VM the copy counts towards `disk`. A guest that is cut short, or that 0.5.0 started, still leaves bare links.
 
-**Tests.** The last of `tests/cli/test_workflows.py` and of `tests/vm/test_vm_endings.py`.
+**Tests.** The last two of `tests/cli/test_workflows.py`, and the last of `tests/vm/test_vm_endings.py`.

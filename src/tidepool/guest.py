@@ -4,7 +4,6 @@ They work in any process or thread of a job, whatever it has inherited. This fil
 sandbox, so it imports only the standard library, and keeps to Python 3.6.
 """
 
-import atexit
 import io
 import os
 import socket
@@ -28,8 +27,6 @@ _FORTRAN_UNITS, _LONGEST_FLUSH_SECONDS = {1: 6, 2: 0}, 2.0  # by descriptor
 _LONGEST_TASK_SECONDS = 10.0
 _WORK = "/work"
 _LOOK = f"{_CONTROL}/looks/at"
-_SIGN = f"{_CONTROL}/looks"  # open at an exit with 85, it says that the program has left no state
-_PLACES = (_WORK, "/tmp", "/var/tmp", "/dev/shm")
 _told: "list[str]" = []
 
 
@@ -62,7 +59,6 @@ def save_in_background(write: "Callable[[Path], object]", *, despite_threads: bo
 
     It is for jobs that were written for 0.4.0, where it forked. If `write` fails, the job goes on unsaved.
     """
-    _unsaved.note_call()
     if not due():
         return False
     if not (despite_threads or _have_tasks_ended()):
@@ -78,46 +74,9 @@ def save_in_background(write: "Callable[[Path], object]", *, despite_threads: bo
             traceback.print_exc()
             _pass_up("")
             return False
-        made = [Path(top, name).relative_to(folder) for top, _, names in os.walk(folder) for name in names]
         _move_into(Path(folder), Path(_WORK), folder)
-    _unsaved.note_save([f"{_WORK}/{each}" for each in made])
     safe_point()
     return True
-
-
-class _Unsaved:
-    """Shows the host, at the program's exit, that it has passed up a save and written no state since."""
-
-    def __init__(self) -> None:
-        self._saved: dict[str, int] = {}  # the last save's files, with their change times
-        self._since, self._least_bytes = time.time() - 0.01, 1  # a file's time may lag by a tick
-        self._pid = 0  # that has passed one up
-        atexit.register(self._at_exit)
-
-    def note_call(self) -> None:
-        self._pid = os.getpid()
-
-    def note_save(self, paths: "list[str]") -> None:
-        found = {path: os.lstat(path) for path in paths}
-        self._saved, self._pid = {path: each.st_ctime_ns for path, each in found.items()}, 0
-        self._since = max([self._since, *(each.st_ctime for each in found.values())])
-        self._least_bytes = max([1, *(each.st_size // 2 for each in found.values())])
-
-    def _may_be_state(self, path: str) -> bool:
-        status = os.lstat(path)
-        if path in self._saved:
-            return status.st_ctime_ns != self._saved[path]
-        return status.st_ctime >= self._since and status.st_size >= self._least_bytes
-
-    def _at_exit(self) -> None:
-        if self._pid == os.getpid() and os.path.isdir(_SIGN):
-            found = (each for place in _PLACES for each in os.walk(place))
-            with suppress(OSError):
-                if not any(self._may_be_state(f"{top}/{name}") for top, _, names in found for name in names):
-                    os.open(_SIGN, os.O_RDONLY)
-
-
-_unsaved = _Unsaved()
 
 
 def _have_tasks_ended() -> bool:

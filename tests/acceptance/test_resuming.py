@@ -204,3 +204,25 @@ def test_a_job_of_files_finds_its_folders_in_the_same_order_after_a_restore(up):
     world.local("start", host)
     world.run("wait", job)
     assert (names := world.run("logs", job).stdout.split())[:50] == names[50:]
+
+
+ANSWER = "[ -e $TIDEPOOL_DUE ] && cat $TIDEPOOL_SAFE_POINT"
+AWAITED = f"until {ANSWER}; do sleep 0.05; done"
+LEAVERS = {
+    "empty files": f"for n in 1 2; do [ -e $n ] || {{ : >$n; {AWAITED}; exit; }}; done",
+    "a slow start": f"[ -e 1 ] || {{ : >1; {AWAITED}; exit; }}; sleep 8; {ANSWER} && exit",
+}
+
+
+@pytest.mark.parametrize("kind", LEAVERS)
+def test_a_restored_job_that_leaves_with_no_changed_page_goes_back_too(up, kind):
+    world, script = up(), f"{LEAVERS[kind]}; echo whole"
+    job = world.submit("--checkpoint=files", "--checkpoint-every=1s", "--", "sh", "-c", script)
+    world.run("wait", job)
+    assert world.run("logs", job).stdout == "whole\n"
+
+
+def test_the_start_that_a_doubted_end_repeats_does_not_fail_a_time_limit(up):
+    world, script = up(), f"sleep 11; [ -e 1 ] || {{ : >1; {AWAITED}; }}"
+    flags = ("--checkpoint=files", "--checkpoint-every=1s", "--time-limit=21s")
+    world.run("wait", world.submit(*flags, "--", "sh", "-c", script))

@@ -117,3 +117,11 @@ def test_a_declared_result_that_is_a_link_into_the_data_has_its_content(run, sub
     run("wait", job), run("fetch", job, "got")
     assert (tmp_path / "got/best.txt").read_text() == (tmp_path / "got/chosen/a").read_text() == "best"
     assert (tmp_path / "got/all.txt").is_symlink()
+
+
+def test_an_input_that_was_linked_into_a_folder_stays_bare(run, submit, tmp_path):
+    (tmp_path / "ref.fa").write_text("genome")
+    script = "mkdir run; cd run; ln -s /data/ref.fa .; : >out"
+    run("wait", job := submit("--data", "ref.fa", "--results=run/*", "--", "sh", "-c", script))
+    run("fetch", job, "got")
+    assert (tmp_path / "got/run/ref.fa").is_symlink()

@@ -97,10 +97,10 @@ guest.save_in_background(str)"""
     assert (await job.sandbox.freeze()).stdout == len("row\n")
 
 
-@pytest.mark.parametrize("note", ["", pytest.param("x", marks=still_open("209: any file may be its state"))])
-async def test_an_exit_with_85_without_its_state_does_not_double_the_output(start, note):
+@still_open("209: nothing shows whether a program wrote its state before it left")
+async def test_an_exit_with_85_without_its_state_does_not_double_the_output(start):
     source = "print(1); guest.save_in_background(str)\n"
-    source += f"os.path.exists('left') or sys.exit([open('left', 'w').write({note!r}), 85][1])"
+    source += "os.path.exists('left') or sys.exit(open('left', 'w') and 85)"
     job = await start(["python3", "-c", PRELUDE + source])
     assert not (await job.finish()).is_success or job.stdout == "1\n"
 
@@ -163,19 +163,9 @@ async def test_another_case_is_no_new_start_though_it_has_a_flag_to_resume(start
     assert not (await (await start(f"{solve} a; {solve} b --resume")).finish()).is_success
 
 
-@pytest.mark.parametrize("own", ["", "state7", "final"])
-async def test_an_exit_with_85_after_a_background_save_needs_a_newer_state(start, own):
-    source = f"""os.path.exists("left") and sys.exit()
-write = lambda folder: (folder / "state1").write_text("step")
-while not guest.save_in_background(write): time.sleep(0.01)
-print(2); guest.save_in_background(write)
-{own!r} and open({own!r}, "w").write("step")
-open("left", "w"); sys.exit(85)"""
-    job = await start(["python3", "-c", PRELUDE + source])
-    job.sandbox.set_due(True)
-    await job.reach_safe_point()
-    job.sandbox.set_due(False)
-    assert (await job.finish()).is_success == bool(own)
+async def test_a_state_may_be_an_empty_file_that_was_made_at_the_exit(start):
+    source = "os.path.exists('a') and sys.exit()\nguest.save_in_background(str); open('a', 'w'); sys.exit(85)"
+    assert (await (await start(["python3", "-c", PRELUDE + source])).finish()).is_success
 
 
 @still_open("810: a message that waits may be one that a new start sends again")

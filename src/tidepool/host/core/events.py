@@ -109,6 +109,7 @@ class Stopped(InstanceEvent, frozen=True):
     outcome: Outcome
     use: ResourceUse | None = None
     since_answer: float = inf  # seconds, if its answer to TIDEPOOL_DUE was its last look and its last offer
+    was_first_look: bool = False  # which then saw the request
 
 
 class EndUploaded(InstanceEvent, frozen=True):

@@ -142,6 +142,7 @@ class Instance:
         self._outcome: Outcome | None = None
         self._believe_at = -inf
         self._since_answer, self._has_got_on = inf, self.origin is None
+        self._start_up, self._origin_bytes = 0.0, record.saved.size if record.saved else 0
         self._quiet_seconds = 0.0 if order.spec.snapshots else record.signal_after
         self._save_end_at = inf
         self._uploading = False
@@ -310,7 +311,7 @@ class Instance:
         self._capturing = False
         if len(proposal.receipts) > MANY_RECEIPTS:
             self._thinned_until = self._captured_at + GAP_OF_UNSAVED * (proposal.ran_seconds - self._saved_at)
-        self._has_got_on |= proposal.changed > 0
+        self._has_got_on |= proposal.changed > 0 or proposal.size > self._origin_bytes
         self._steady_bytes = proposal.size - 2 * proposal.changed
         self.trouble, self._is_declined, self._retry_seconds = "", False, 0.0
         if self.spec.snapshots:  # it answers at once, but the whole pause must come before a time limit
@@ -344,7 +345,9 @@ class Instance:
         grown = min(SNAPSHOT_RETRY_GROWTH * self._retry_seconds, max(most, CAPTURE_RETRY_SECONDS))
         return max(grown, min(least, self._interval), SNAPSHOT_RETRY_SECONDS)
 
-    def stopped(self, outcome: Outcome, now: float, since_answer: float = inf) -> None:
+    def stopped(
+        self, outcome: Outcome, now: float, since_answer: float = inf, was_first_look: bool = False
+    ) -> None:
         if self._parting or outcome.cause not in _UPLOADED_CAUSES:
             self.abandon(self._parting or outcome, now)
         elif self.phase is Phase.RUNNING and not self.is_runner and not outcome.is_success:
@@ -354,6 +357,7 @@ class Instance:
             doubt = SUCCESS_DOUBT_SECONDS if outcome.exit_code == 0 else FAILURE_DOUBT_SECONDS
             self._believe_at = now + doubt
             self._since_answer = since_answer if outcome.is_success else inf
+            self._start_up = self._ran(now) if was_first_look else 0.0
         elif self.phase in (Phase.PREPARING, Phase.READY):
             self.abandon(outcome, now)
 
@@ -393,8 +397,8 @@ class Instance:
         if self._capturing or self.proposal:
             if not self._has_come(self._stopped_at + doubted_ends.SAVE_SECONDS, now):
                 return True
-        elif self._has_got_on and self._captured_at >= self._last_safe_point:
-            self._outcome = doubted_ends.instead(record, self._since_answer)
+        elif (self._has_got_on or self._start_up) and self._captured_at >= self._last_safe_point:
+            self._outcome = doubted_ends.instead(record, max(self._since_answer, self._start_up))
             if self._outcome.cause is Cause.LOST:
                 self.abandon(self._outcome, now)
                 return True
@@ -420,6 +424,7 @@ class Instance:
         self._was_capturing = self._capturing
         limit = None if self._parting else record.time_limit
         if limit is not None:
+            limit += min(limit, doubted_ends.GRACE_SECONDS) if self._quiet_seconds else 0.0
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
             self._last_call_patience = self._lead(limit) / 2
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):

@@ -63,7 +63,7 @@ class Worker:
         self._metering: asyncio.Task[None] | None = None
         self._timing: asyncio.Task[None] | None = None
         self._refusal: Outcome | None = None
-        self._point = SafePoint()
+        self._point, self._was_first_look = SafePoint(), False
         self._may_go_on = asyncio.Event()
         self.most_output = 0  # as in the latest `Due`
         self._disk_used = Gauge()
@@ -144,7 +144,9 @@ class Worker:
             "Job %s: stopped (%s) %s", self.place.job, outcome.cause, outcome.detail or outcome.exit_code
         )
         self._services.tell(
-            events.Stopped(self.place.job, self.place.ticket, outcome, self.place.used(), since)
+            events.Stopped(
+                self.place.job, self.place.ticket, outcome, self.place.used(), since, self._was_first_look
+            )
         )
 
     async def _prepare(self, memory_room: int) -> None:
@@ -222,6 +224,7 @@ class Worker:
             self._point = event
             previous, self._paused_at = self._paused_at, time.monotonic()
             is_answer = self._due and not event.exited and self._meter.has_seen_due()
+            self._was_first_look = not self._meter.can_be_saved
             self._meter.safe_point(event.exited)
             piles = self.place.spool.waiting_bytes() // self._pile_bytes
             self._may_go_on.clear()

@@ -8,7 +8,7 @@ import os
 import time
 
 from tidepool.host.runtime.init.call_offs import CallOffs
-from tidepool.host.runtime.init.leavings import Leavings, State, has_stale_state, logs_of, program_of
+from tidepool.host.runtime.init.leavings import Leavings, State, logs_of, program_of
 from tidepool.host.runtime.init.procfs import ancestors_of, live_pids, read_proc, status_of
 from tidepool.host.runtime.init.seccomp import (
     ALLOW,
@@ -72,12 +72,10 @@ class Exits:
         self._leavings = Leavings()
         self.call_offs = CallOffs()
         self._at = 0.0
-        self._is_awaiting = self._lacks_state = False
+        self._is_awaiting = False
 
     def objection(self) -> str:
         """To a checkpoint or a success, until the job has itself started again whatever exited with 85."""
-        if self._lacks_state:
-            return "it exited with 85 without having written its state since `save_in_background` last did"
         for name in [each.name for each in self._left_off[:1]] + [""] * self.call_offs.are_in_doubt():
             return (
                 f"{name or 'a process'} exited with 85, to be started again, but the command did not pass "
@@ -89,7 +87,6 @@ class Exits:
     def note(self, thread: int, number: int, arguments: "list[int]") -> None:
         pid = str(thread)
         if OWN_MEANING not in read_proc(pid, "environ").split(b"\0"):
-            self._lacks_state |= has_stale_state(pid)
             self._add(pid)
             for path in logs_of(pid):
                 self.tell_log(path)
@@ -116,8 +113,6 @@ class Exits:
         A later stage's 85 does not pass an earlier one's on, so the command has then hidden that, as by 0.
         Unasked, a later case's does: the same program, which has used nothing that the earlier one wrote.
         """
-        if code == RESTART_CODE and self._lacks_state:
-            return 0
         if code == RESTART_CODE and any(each.overtakers for each in self._left_off):
             is_one_program = all(
                 other == each.program for each in self._left_off for other in each.overtakers

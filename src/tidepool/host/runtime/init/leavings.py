@@ -127,14 +127,6 @@ def _changed_since(moment: float) -> "list[str]":
     return changed
 
 
-def has_stale_state(pid: str) -> bool:
-    """By the sign that `tidepool.guest` gives at an exit."""
-    try:
-        return any(_target(each.path) == "/run/tidepool/looks" for each in os.scandir(f"/proc/{pid}/fd"))
-    except OSError:
-        return False
-
-
 def logs_of(pid: str) -> "list[str]":
     """Those of its stdout and stderr, or of the filters behind them, that a new start may empty."""
     links = [f"/proc/{pid}/fd/{number}" for number in (1, 2)]
