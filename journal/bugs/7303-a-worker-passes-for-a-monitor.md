@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** A loop counted as endless if its own text had no `break` or `exit`. But a function, `set -e` or an exception can end it.
 
-**Fix.** A Python loop may now call only a short list of functions, such as `print` and `psutil`'s. A shell's loop may run only a short list of programs under `set -e`, and may call no function of a script that has a way out.
+**Fix.** A Python loop may now call only a short list of functions, such as `print` and `psutil`'s. A shell's loop may run only a short list of programs under `set -e`, and may call no function if any has a way out.
 
 **Weighed.** This still reads the script's text. No fact can replace that, since a monitor and a slow worker make the same calls until one ends. Without it every stray monitor that logs would fail its job.
 

@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A process that has gone is no worker.
 
 **Test.** `test_a_monitors_child_that_ends_during_a_look_is_no_worker`.
+
+**The ended command,** as independent testing found, stays a zombie under snapshots, and passed for a worker too. So there no monitor that logs was ever killed as one. A zombie no longer counts (the last test of `tests/snapshot/test_snapshot_contract.py`).

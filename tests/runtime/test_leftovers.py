@@ -186,6 +186,7 @@ LOGGER = "import time\nwhile True:\n    print(1, flush=True)\n    time.sleep(0.3
         "watch() {\n while true\n do echo 'not done'; sleep 0.4\n done\n}\nwatch | cat & sleep 500 &",
         'python3 -c "$0" &',
         'python3 -c "$1" >log &',
+        "note() { echo ${1}; }; while :; do note up; sleep 0.4; done >log & exit 0",
     ],
 )
 async def test_a_stray_monitor_neither_fails_nor_holds_its_job(start, monkeypatch, script):

@@ -304,3 +304,10 @@ async def test_a_restore_remembers_that_a_helper_only_inherited_its_input(start,
     await job.until((job.work / "up").exists)
     assert (await job.finish(0.2, 2)).outcome.is_success
     assert job.saves, job.declines
+
+
+async def test_the_ended_command_does_not_keep_a_stray_monitor_going(start, monkeypatch):
+    for name, seconds in (("GRACE", 3.0), ("POLLING", 4.0), ("TRICKLE", 8.0)):
+        monkeypatch.setattr(leftovers, f"{name}_SECONDS", seconds)
+    job = await start("while :; do date >>log; sleep 0.4; done & sleep 0.1; echo done")
+    assert (await job.finish()).outcome.is_success

@@ -16,6 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from tidepool import process_tree
+from tidepool.host.runtime.init.procfs import is_alive
 from tidepool.host.runtime.init.scripts import never_ends
 from tidepool.model.job_paths import SCRATCH, WORK
 
@@ -145,7 +146,7 @@ def _may_finish(pids: list[int], known: set[int]) -> bool:
             monitors.update(process_tree.tree(pid))
             with suppress(OSError):
                 fed |= {out} if (out := os.readlink(f"/proc/{pid}/fd/1")).startswith("pipe:") else set()
-    others = (pid for pid in pids if pid not in monitors)
+    others = (pid for pid in pids if pid not in monitors and is_alive(str(pid)))
     return not monitors or any(map(_has_worked, others))
 
 

@@ -79,13 +79,26 @@ def never_ends(pid: str) -> bool:
     functions = set(re.findall(r"([\w-]+) *\(\)", text) + re.findall(r"\bfunction +([\w-]+)", text))
     if (
         (others and is_strict)
-        or (others & functions and (_WAY_OUT.search(text)))
+        or (others & functions and _WAY_OUT.search(_in_functions(text)))
         or others & {".", "source", "eval"}
     ):
         return False
     return (
         bool(loops) and are_all and all(_FOR_EVER.match(each) and not _WAY_OUT.search(each) for each in loops)
     )
+
+
+def _in_functions(text: str) -> str:
+    """One whose end is not plain takes all the rest."""
+    found = ""
+    for each in re.finditer(r"[\w-] *\(\)\s*|\bfunction +[\w-]+\s*", text):
+        rest, depth = text[each.end() :], 0
+        for brace in re.finditer(r"[{}]", rest) if rest.startswith("{") else ():
+            if not (depth := depth + (1 if brace[0] == "{" else -1)):
+                rest = rest[: brace.start()]
+                break
+        found += f"{rest}\n"
+    return found
 
 
 def _commands(text: str) -> "list[str]":
