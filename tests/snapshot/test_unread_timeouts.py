@@ -1,7 +1,3 @@
-import pytest
-
-from tidepool.host.runtime.interface import Declined
-
 PROGRAM = """import errno, select, socket
 ours = socket.create_connection((server := socket.create_server(("127.0.0.1", 0))).getsockname())
 theirs = server.accept()[0]
@@ -11,6 +7,5 @@ ours.send(bytes(50 << 20), socket.MSG_DONTWAIT)
 print(errno.errorcode.get(ours.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)))"""
 
 
-@pytest.mark.xfail(strict=True, raises=Declined, reason="4217: it cannot be told from a reset")
 async def test_an_unread_timeout_is_still_a_timeout(moved):
     assert await moved(PROGRAM) == "ETIMEDOUT\n"
