@@ -1,6 +1,6 @@
 # 6407: jobs wait too long on crowded pools
 
-State: fixed, but for waits that a link's speed forces.
+State: partly fixed.
 
 **Found by** the fault simulation, once its excuses were gone ([4702](4702-loosened-tests.md)). Seeds 98000000 to 98003499 ran with `--networks --snapshots --streams --crowd --ill-timed`, while fixes were being made. Nine failed.
 
@@ -20,4 +20,28 @@ State: fixed, but for waits that a link's speed forces.
 With 7400 fixed, 98002603 fails 280 s later. Three jobs of 96 MiB are released within 28 s. Their copies are on one campus, the only hosts that suit them on another, and the uplink's budget is 1.8 MiB/s.
 They cross one after the other, each at the full budget, which takes 160 s. No order meets the check's 130 s for the last. The check was left as strict as it is.
 
-**Test.** An expected failure in `tests/chaos/test_ill_timed_faults.py`.
+## 10,000 more seeds
+
+Seeds 99000000 to 99009999 ran with the same options, each batch of 250 on the newest code. 23 failed. All of those were run again at the end, and six still fail. A fix changes a seed's course, so a seed that passes proves less than that fix's own test.
+
+| Seeds, less 99000000 | Cause | Now |
+|---|---|---|
+| 1255, 1690 | 7400 | Pass |
+| 169, 3912, 3999 | [7401](7401-futile-copies-starve-a-first-save.md) | Pass |
+| 12 | [7402](7402-copies-queue-for-an-uplink.md) | Passes |
+| 403 | [7403](7403-holders-swap-without-end.md) | Passes |
+| 424, 829, 1870 | [7404](7404-new-jobs-overtake-restores.md) | Pass |
+| 2387 | 7405 | Passes |
+| 7342 | [7410](7410-a-base-keeps-a-save-out.md) | Passes |
+| 380 | A holder refused deltas as full. Probably 7410, or the imitation's sizes. | Passes |
+| 7658 | [7411](7411-a-stale-whole-capture-becomes-a-delta.md) | Passes |
+| 5042 | An imitated agent counted 88 MiB too little, by reading since its restart. | Passes |
+| 4118, 6587 | A new holder's whole copy shared a full uplink. | Pass, by chance |
+| 225 | 7400, and then a large first save at its floor of an overloaded lab's link. | **Fails** |
+| 2804, 6257 | A new holder's whole copy waits for a full uplink. | **Fail** |
+| 6427, 9961 | A restore lacked disk for its snapshot, and a new job that needed less took the slot. | **Fail** |
+| 9467 | Another campus's restores asked for a host 1 ms after a new job was given it. | **Fails** |
+
+No fix was built for the last three rows.
+
+**Tests.** Expected failures in `tests/chaos/test_ill_timed_faults.py`.

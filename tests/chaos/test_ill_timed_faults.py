@@ -73,3 +73,9 @@ def test_a_crowded_seed_that_once_failed(seed):
 @pytest.mark.parametrize("seed", [98002603])
 def test_a_crowded_seed_that_still_fails(seed):
     test_a_crowded_seed_that_once_failed(seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: a new job overtakes a restore")
+@pytest.mark.parametrize("seed", [99006427, 99009467])
+def test_a_crowded_seed_that_still_breaks_rule_13(seed):
+    test_a_crowded_seed_that_once_failed(seed)
