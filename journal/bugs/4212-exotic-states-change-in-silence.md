@@ -19,9 +19,9 @@ Found by independent testing of snapshots, deltas and software, and with outside
 
 Both restores were built, and work. These forms stay declined until they are read or sent:
 
-- Urgent data whose sender has closed or has bytes unsent, that would send SIGURG again, or that is read inline or on a Unix socket. Before Linux 6.9, also bytes after the mark, as only `SO_PEEK_OFF` passes it. With the guard for a sender that had shut down taken out, the rehearsal failed with `EPIPE`: the engine restores the shutdown first, and TCP's repair mode cannot set a mark. That is the case that was first found, and it has an expected failure.
+- Urgent data whose sender has closed or has bytes unsent, or that is read inline or on a Unix socket. Before Linux 6.9, also bytes after the mark, as only `SO_PEEK_OFF` passes it. With the guard for a sender that had shut down taken out, the rehearsal failed with `EPIPE`: the engine restores the shutdown first, and TCP's repair mode cannot set a mark. That is the case that was first found, and it has an expected failure.
 - Half a datagram that the loopback might split.
 
-Independent testing of the fix found that `sockatmark` changed for a reader with nothing left but the mark. That is now kept too, unless either end has shut down.
+Independent testing of the fix found that `sockatmark` changed for a reader with nothing left but the mark. That is now kept too, unless either end has shut down. The first mend declined idle readers that had asked for SIGURG, or were dual-stack; both are now restored.
 
 Tests: tests/snapshot/test_unfinished_sends.py, tests/snapshot/test_uncommon_states.py, two declined cases in test_kernel_state.py, one case each in test_host_files.py and test_shared_state.py, and tests/checkpoint/test_attributes.py.

@@ -32,6 +32,15 @@ async def test_a_reader_stays_at_the_mark(start):
     assert await printed(start, URGENT + program) == "1\n"
 
 
+async def test_so_does_a_dual_stack_one_and_it_gets_no_second_sigurg(start):
+    program = """server = socket.create_server(("", 0), family=10, dualstack_ipv6=True)
+a, b = socket.create_connection(("127.0.0.1", server.getsockname()[1])), server.accept()[0]
+signal.pthread_sigmask(0, [signal.SIGURG]); fcntl.fcntl(b, fcntl.F_SETOWN, os.getpid())
+def ring(): a.send(b"!", 1); signal.sigwait([signal.SIGURG]); select.select([], [], [b]); return b.recv(1, 1)
+ring(); move(); print(libc.sockatmark(b.fileno()), signal.sigpending(), ring())"""
+    assert await printed(start, program) == "1 set() b'!'\n"
+
+
 @pytest.mark.skipif(not CAN_PEEK_PAST, reason="needs Linux 6.9")
 @pytest.mark.parametrize("steps", ["move(); got = b.recv(1, 1)", "got = b.recv(1, 1); move()"])
 async def test_bytes_after_its_mark(start, steps):

@@ -35,7 +35,6 @@ _KINDS = {
 }
 _ESTABLISHED, _SYN_SENT, _FIN_WAIT2, _TIME_WAIT, _CLOSED, _LISTENING = 1, 2, 5, 6, 7, 10
 _TCP_REPAIR, _SIOCUNIXFILE = 19, 0x89E0
-_SET_OWNER, _GET_OWNER = 15, 16
 _BUFFERS = ("/proc/sys/net/ipv4/tcp_rmem", "/proc/sys/net/ipv4/tcp_wmem")
 _ROOM = 1 << 28
 _GROUPS_OF_ALL = {"010000E0", *(f"ff0{scope}{1:028x}" for scope in (1, 2))}
@@ -97,7 +96,7 @@ class Network(Part):
                 if bound[0] == "/" and not path.endswith(DELETED) and os.path.realpath(bound) != path:
                     raise lasting(f"{name} has a socket that was moved from {bound}")
         self._options = [socket_options.changed(each) for _, each in sockets]
-        owners = (fcntl.fcntl(each.fileno(), _GET_OWNER, bytes(8)) for _, each in sockets)
+        owners = (fcntl.fcntl(each.fileno(), unfinished.GET_OWNER, bytes(8)) for _, each in sockets)
         self._owners = [
             (at, owner.hex()) for at, owner in enumerate(owners) if any(owner) and not any(owner[:4])
         ]
@@ -235,7 +234,7 @@ def _put_back(sockets: "list[tuple[str, _socket.socket]]", record: "dict[str, An
     for at, host, port, content in record.get("halves", ()):
         unfinished.send_half(sockets[at][1], host, port, content)
     for at, owner in record.get("owners", ()):
-        fcntl.fcntl(sockets[at][1].fileno(), _SET_OWNER, bytes.fromhex(owner))
+        fcntl.fcntl(sockets[at][1].fileno(), unfinished.SET_OWNER, bytes.fromhex(owner))
     for at, errors in record.get("error_queues", ()):
         error_queues.put_back(sockets[at][1], errors)
     for at, error, *before in record.get("errors", ()):
@@ -294,6 +293,12 @@ def _check_queue(name: str, each: _socket.socket) -> int:
     return 0 if each.type == _socket.SOCK_STREAM or is_listening else events
 
 
+def _ends(each: _socket.socket) -> "list[tuple[str, int]]":
+    return [
+        (host.removeprefix("::ffff:"), port) for host, port, *_ in (each.getsockname(), each.getpeername())
+    ]
+
+
 def _copy_urgent(
     name: str, each: _socket.socket, sockets: "list[tuple[str, _socket.socket]]"
 ) -> "tuple[int, str, str] | None":
@@ -301,8 +306,8 @@ def _copy_urgent(
     beyond = _state(each) not in (0, _LISTENING) and unfinished.from_the_mark(each)
     if not (is_unread or beyond):
         return None
-    ends = [_state(it) == _ESTABLISHED and (it.getsockname(), it.getpeername()) for _, it in sockets]
-    if _state(each) == _ESTABLISHED and (wanted := (each.getpeername(), each.getsockname())) in ends:
+    ends = [_state(it) == _ESTABLISHED and _ends(it) for _, it in sockets]
+    if _state(each) == _ESTABLISHED and (wanted := _ends(each)[::-1]) in ends:
         peer = ends.index(wanted)
         copy = unfinished.copy_urgent(each, is_unread)
         if copy and not unfinished.unsent(sockets[peer][1]):

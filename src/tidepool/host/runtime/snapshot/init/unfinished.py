@@ -11,6 +11,7 @@ from tidepool.host.runtime.snapshot.init.socket_errors import await_event
 
 _SOCKET, _UDP, _CORK, _SEGMENT = _socket.SOL_SOCKET, _socket.IPPROTO_UDP, 1, 103
 _SIOCOUTQ, _ALL_PACKETS = 0x5411, 3
+SET_OWNER, GET_OWNER = 15, 16
 _PEEK = _socket.MSG_PEEK | _socket.MSG_DONTWAIT
 _WHOLE = 60_000  # bytes that the loopback does not split
 
@@ -30,9 +31,9 @@ def from_the_mark(each: _socket.socket) -> int:
 
 
 def copy_urgent(each: _socket.socket, is_unread: bool) -> "tuple[str, str] | None":
-    """The byte if it is unread, and those after it. None if they cannot be had, or would send a signal."""
+    """The byte if it is unread, and those after it. None if they cannot be had."""
     count, after = from_the_mark(each) - 1, b""
-    if count < 0 or fcntl.fcntl(each.fileno(), fcntl.F_GETOWN):
+    if count < 0:
         return None
     try:
         byte = each.recv(1, _PEEK | _socket.MSG_OOB) if is_unread else b""
@@ -48,8 +49,11 @@ def copy_urgent(each: _socket.socket, is_unread: bool) -> "tuple[str, str] | Non
 
 
 def send_urgent(each: _socket.socket, peer: _socket.socket, byte: str, after: str) -> None:
+    owner = fcntl.fcntl(each.fileno(), GET_OWNER, bytes(8))
+    fcntl.fcntl(each.fileno(), fcntl.F_SETOWN, 0)  # it has had its SIGURG
     peer.send(bytes.fromhex(byte) or b".", _socket.MSG_OOB | _socket.MSG_DONTWAIT)
     await_event(each, select.POLLPRI)
+    fcntl.fcntl(each.fileno(), SET_OWNER, owner)
     if not byte:
         each.recv(1, _socket.MSG_OOB)
     if peer.send(bytes.fromhex(after), _socket.MSG_DONTWAIT) < len(after) // 2:
