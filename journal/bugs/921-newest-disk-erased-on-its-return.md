@@ -59,4 +59,6 @@ So does a success of a job that was cancelled here. Output that is known to be t
 Copying the files to the twin's namespace was rejected, as no broker leads during a merge. They stay in the first job's, which is kept whole until every twin is removed.
 Reading showed that the returning broker also trimmed those files, if the job had ended in the pool. It now trims no job that a set-aside ledger knows, and sends them again to brokers that did.
 A twin has its checkpoint only if that had reached the vault. It costs its output's share of the quota, and a merge compares every job that both ledgers know.
-The tests are in `tests/broker_core/test_core_two_histories.py`, and the last of `tests/server/test_merged_ledgers.py` and of `tests/vault/test_vault_ledger_files.py`.
+The tests are in `tests/broker_core/test_core_two_histories.py`, `tests/server/test_merged_ledgers.py` and `tests/vault/test_vault_ledger_files.py`.
+
+Independent testing showed a leader of 0.5.0 deleting a twin's files in the middle of an upgrade. A merge now waits while such a broker answers (`test_no_ledger_is_merged_while_a_broker_of_0_5_answers`). One that is off must be upgraded before it starts.

@@ -240,3 +240,22 @@ def test_a_late_note_of_its_end_does_not_stop_a_job_that_was_released():
     assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
     pool.say("north", site.Witness(pool.core.stamp(), ends={job: 1}))
     assert pool.record(job).state == "running"
+
+
+ONLY_THE_LEDGER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="1093: no other node has them")
+
+
+@pytest.mark.parametrize("is_salvaged", [True, pytest.param(False, marks=ONLY_THE_LEDGER)])
+def test_an_arrays_unstarted_jobs_keep_their_raised_limits(is_salvaged):
+    pool = Pool()
+    array = pool.submit(array=3, time_limit=60.0)
+    backup = list(pool.ledger.items())
+    pool.core.control.hold("ada", array)
+    pool.core.control.release("ada", array, ReleaseRequest(cores=2, time_limit=3600.0))
+    pool.flush()
+    later, pool.ledger = Snapshot(pool.ledger.items()), dict(_recovered(backup, [], 0))
+    pool.restart()
+    if is_salvaged:
+        learn_from(later, pool.core)
+    pool.flush()
+    assert pool.record(f"{array}.2").time_limit == 3600

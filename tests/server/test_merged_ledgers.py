@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 from tempfile import mkdtemp
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -12,7 +13,9 @@ from tests.server.test_newest_disk import founded_from, wait_for_every_job
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.take import take_backup
 from tidepool.broker.core import merging
+from tidepool.broker.peers import Standing
 from tidepool.broker.recovery import recover, start_without
+from tidepool.broker.replication.merger import keep_merging
 from tidepool.model.errors import Code
 from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.views import UserRequest
@@ -169,3 +172,13 @@ def test_a_job_that_succeeded_on_both_sides_keeps_both_results(brokers, tmp_path
         assert answer(twin) == theirs
         summary = asyncio.run(take_backup(pool.folder("broker2"), BackupFolder(tmp_path / "backup")))
         assert summary.vault_bytes and not summary.lost
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_no_ledger_is_merged_while_a_broker_of_0_5_answers(is_upgraded):
+    report = Mock(logs_joins=is_upgraded, standing=Standing(set_aside=("set-aside-1",)))
+    peers = Mock(reports={"b:1": report}, standing=Standing(), brokers=lambda: {"b": "b:1"})
+    leadership = Mock(merge=AsyncMock())
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(keep_merging(Mock(), peers, AsyncMock(), leadership), 0.5)
+    assert leadership.merge.called == is_upgraded

@@ -51,6 +51,8 @@ def learn_from(later: Snapshot, core: BrokerCore) -> None:
     """Controllers are heard all the same, since a disk cannot show that it is the latest."""
     jobs = StoredJobs(later)
     for number in core.lost_saves.unfinished():
+        if (submission := jobs.submission(number)) and submission.limits:
+            core.lost_saves.take_limits(number, submission.limits)
         for record in filter(None, jobs.records(number).values()):
             for holder in filter(None, (later.row(Table.MEMBER, name, Member) for name in record.holders)):
                 core.sites.readmit(holder)

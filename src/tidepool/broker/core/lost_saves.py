@@ -159,6 +159,15 @@ class LostSaves:
                 self._outbox.boundary()
                 self._jobs.put(family, old, new)
 
+    def take_limits(self, number: int, limits: ReleaseRequest) -> None:
+        """A later ledger's, for the jobs that have no record of their own."""
+        family = self._jobs.numbered(number)
+        needs, time_limit = both = raised(*family.rest_limits, limits)
+        if family.rest_count and both != family.rest_limits:
+            limits = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
+            self._outbox.boundary()
+            self._jobs.amend(family, replace(family.submission, limits=limits))
+
     def _raise_limits(self, job: JobId, needs: Resources, time_limit: float | None) -> None:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or old.state in FINAL_STATES or old.runner:

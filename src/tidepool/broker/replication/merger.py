@@ -22,6 +22,9 @@ async def keep_merging(
     folder: Folder, peers: BrokerPeers, handover: Handover, leadership: Leadership
 ) -> NoReturn:
     def on_offer() -> dict[str, Address]:
+        current = peers.brokers().values()
+        if not all(each.logs_joins for address, each in peers.reports.items() if address in current):
+            return {}  # a broker of 0.5.0 would delete a twin's files when it next leads
         standings = {address: report.standing for address, report in peers.reports.items()}
         standings[folder.local_address] = peers.standing
         offers = {name: address for address, each in standings.items() for name in each.set_aside}
