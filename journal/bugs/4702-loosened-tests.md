@@ -10,12 +10,12 @@ State: partly fixed. Found by independent review of 0.5.0. Each entry was read, 
 | Dying relays, slow hosts | **Put back:** the hour, the power-off and the 50 broken transfers. They pass. |
 | A holder that refuses a draft's base | **Put back.** A newer save must follow, once one is due. |
 | `test_check`'s 60 s | **Put back** to 24, with its files in memory. |
-| MPICH over TCP | **Weaker.** It is back as an expected failure: [6700](6700-mpich-finds-no-tcp-device.md). |
+| MPICH over TCP | **Put back,** but it ends with `MPI_Abort`: [6700](6700-mpich-finds-no-tcp-device.md). |
 | `test_measured_use`'s 60 s | **Fixed.** One slow look no longer puts off the next. `test_looks_at_the_disk.py` holds it to 2 s, on a clock of its own. |
 | Rot on every holder | **Tightened.** One holder must be named from the first flips. The other's page may be replaced unread, which harms nothing. |
 | A lost neighbour's four seeds | **Put back,** for each seed, by the fix of [6701](6701-no-draft-during-a-slow-save.md). |
-| Drafts on a full link | **Weaker.** The old live tests were run again with 6701 fixed. The first passed 5 times of 5, and the second once: at this machine's speed nearly every capture is saved, so no draft follows a draft. On a link of 32 Mbit drafts came every second and were made again, but the second failed 4 times of 4, by reading because 4 s of work is quicker to redo than to send. Both now have a twin on a really full link in `tests/site/test_site_drafts.py`, in the simulation. |
-| A brief fill (225) | **Weaker.** The old test used a tmpfs, and still fails there: [6704](6704-brief-fill-of-a-tmpfs.md). |
+| Drafts on a full link | **Weaker.** The old live tests were run again with 6701 fixed. The first passed 5 times of 5, and the second once: on fast cores nearly every capture is saved, so no draft follows a draft. On a link of 32 Mbit drafts came every second and were made again, but the second failed 4 times of 4, by reading because 4 s of work is quicker to redo than to send. Both now have a twin on a really full link in `tests/site/test_site_drafts.py`, in the simulation. |
+| A brief fill (225) | **Put back** on a tmpfs, by the fix of [6704](6704-brief-fill-of-a-tmpfs.md). |
 | Open MPI's rank that did not finalize | **Weaker,** until 2931 is fixed. That bug has a strict expected failure, where this test met it by chance. |
 | `recvmsg` under freezes | **Sound.** The guarantees send such a job back. Only the freezer's own kill passes, and the other cases gained a check of their exit status. |
 | R's warning | **Sound.** One exact line is dropped, which the guarantees allow. |
@@ -47,4 +47,6 @@ Random states had stopped lowering the limit on descriptors, and do so again.
 
 The expected failures of 314, 780 and 5520 were replaced by tests that supply a new fact: a logged join, a child that is seen to end, and the date of a list. The old forms of 314 and 5520 still fail. By reading, 314 remains for a host that joined under 0.5.0, and 780 for a job none of whose children lives through a look.
 
-A last reading found two more that are weaker, and they still are. `drills/procedures/reading_back.py` accepts a hold as ended without checking that the job had ended. The oracle allows one capture's number to be out of turn more than once.
+A last reading found two more that were weaker, and both are strict again. `drills/procedures/reading_back.py` accepted a hold as ended without checking that the job had ended. The oracle allowed one capture's number to be out of turn more than once.
+
+New tests were once written over `test_site_crowds.py`, whose six were lost unnoticed until a second reading. They are back, and pass.

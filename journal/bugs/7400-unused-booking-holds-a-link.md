@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** Once such a booking has outlasted its size, it goes behind all that something waits for, until the host announces an upload.
 
-**Test.** `test_a_booking_for_results_that_are_not_sent_holds_up_no_save` in `tests/site/test_site_crowds.py`. It was not run on real processes.
+**Test.** `test_a_booking_for_results_that_are_not_sent_holds_up_no_save` in `tests/site/test_site_futile_work.py`. It was not run on real processes.
 
 **Cost.** Imitated hosts announce no uploads, so their slow ends now compete less with saves.

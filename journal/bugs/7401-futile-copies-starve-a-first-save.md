@@ -10,6 +10,6 @@ State: fixed.
 Seeds 99003912 and 99003999 then showed that such copies still filled a link, and the disk of a host that a job waited for. So once one has arrived, the next capture waits four times as long as it took, up to a minute.
 A first version also waited after refused copies, and two tests of jobs that had shrunk failed.
 
-**Test.** `test_copies_of_a_job_that_has_no_second_lab_starve_no_other_first_save` in `tests/site/test_site_crowds.py`. It was not run on real processes.
+**Test.** `test_copies_of_a_job_that_has_no_second_lab_starve_no_other_first_save` in `tests/site/test_site_futile_work.py`. It was not run on real processes.
 
 **Cost.** When a second lab appears, the first save may be of a capture that is a minute older.

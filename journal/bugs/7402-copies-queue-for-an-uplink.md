@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** A whole copy that has not set out counts the uplink's backlog.
 
-**Test.** `test_first_copies_that_queue_for_an_uplink_turn_to_a_lab_that_has_come_back` in `tests/site/test_site_crowds.py`. It was not run on real processes.
+**Test.** `test_first_copies_that_queue_for_an_uplink_turn_to_a_lab_that_has_come_back` in `tests/site/test_site_futile_work.py`. It was not run on real processes.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** Choosing and keeping go by the same runner.
 
-**Test.** `test_holders_are_kept_by_the_rule_that_chose_them_once_an_old_runner_has_lost_the_job` in `tests/site/test_site_crowds.py`. It was not run on real processes.
+**Test.** `test_holders_are_kept_by_the_rule_that_chose_them_once_an_old_runner_has_lost_the_job` in `tests/site/test_site_futile_work.py`. It was not run on real processes.
 
 **Cost.** None known.

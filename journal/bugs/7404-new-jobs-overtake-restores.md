@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** Resumed jobs rank before new ones. A restore may start at once on a host that is being cleared for a new job.
 
-**Test.** `test_a_job_that_resumes_a_snapshot_goes_before_a_new_one_that_has_waited_longer` and `test_a_restore_may_start_on_a_host_that_is_being_cleared_for_a_new_job` in `tests/site/test_site_crowds.py`. It was not run on real processes.
+**Test.** `test_a_job_that_resumes_a_snapshot_goes_before_a_new_one_that_has_waited_longer` and `test_a_restore_may_start_on_a_host_that_is_being_cleared_for_a_new_job` in `tests/site/test_site_futile_work.py`. It was not run on real processes.
 
 **Cost.** None known.

@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** After ten minutes of clearing in vain, that host counts as out of reach, like one that is in use.
 
-**Test.** `test_a_failed_job_does_not_wait_for_good_for_a_lab_whose_disk_copies_fill` in `tests/site/test_site_crowds.py`. It was not run on real processes.
+**Test.** `test_a_failed_job_does_not_wait_for_good_for_a_lab_whose_disk_copies_fill` in `tests/site/test_site_futile_work.py`. It was not run on real processes.
 
 **Cost.** The job can then fail on one lab's word, as in [862](862-second-opinion-never-comes.md).

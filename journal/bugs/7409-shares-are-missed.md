@@ -8,7 +8,7 @@ State: fixed.
 
 **Fix.** A user who has a slot gets no such place while one who is ahead of her has missed a turn for want of disk there. On those six hosts the ratio is now 2.6, and on 18 over 3.
 
-**Test.** `test_shares_hold_where_disk_runs_out_first` in `tests/site/test_site_crowds.py`.
+**Test.** `test_shares_hold_where_disk_runs_out_first` in `tests/site/test_site_futile_work.py`.
 
 **Cost.** While the other user's job cannot be placed at all, hers take only room that is free without clearing.
 
