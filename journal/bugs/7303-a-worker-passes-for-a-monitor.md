@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** More monitors fail their jobs after an hour.
 
 **Test.** `test_a_loop_whose_way_out_is_elsewhere_is_no_monitor`.
+
+Independent testing of that found two more ways out: a function from a sourced file, and a parent that ends the loop, as `timeout` does. Neither passes for a monitor now.

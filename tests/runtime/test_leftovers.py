@@ -224,6 +224,10 @@ async def test_input_that_was_meant_for_another_process_fails_no_job(start, monk
     "script",
     [
         "f() { echo >>log; [ $((n += 1)) = 15 ] && echo 42 && exit; }\nwhile :; do f; sleep 0.4; done &",
+        "printf 'f() { echo >>log; [ $((n += 1)) = 15 ] && echo 42 && exit; }' >lib; . ./lib\n"
+        "while :; do f; sleep 0.4; done &",
+        "(timeout 6 sh -c 'while :; do echo >>log; sleep 0.4; done'; echo 42) &",
+        "(while :; do echo >>log; sleep 0.4; done & sleep 6; kill $!; echo 42) &",
         "(set -e; trap 'echo 42' 0; while :; do echo >>log; [ $((n += 1)) != 15 ]; sleep 0.4; done) &",
         'python3 -c "$0" &',
         'python3 -c "$1" &',

@@ -147,7 +147,14 @@ def _may_finish(pids: list[int], known: set[int]) -> bool:
             with suppress(OSError):
                 fed |= {out} if (out := os.readlink(f"/proc/{pid}/fd/1")).startswith("pipe:") else set()
     others = (pid for pid in pids if pid not in monitors and is_alive(str(pid)))
-    return not monitors or any(map(_has_worked, others))
+    return not monitors or any(_has_worked(pid) or _may_stop(pid, monitors) for pid in others)
+
+
+def _may_stop(pid: int, monitors: set[int]) -> bool:
+    """Whether it is a parent that waits for more than its monitor, as `timeout` does."""
+    children = set(process_tree.children(pid))
+    is_timed = process_tree.read(f"/proc/{pid}/wchan") != "do_wait"
+    return bool(children & monitors and (is_timed or children - monitors))
 
 
 def _has_worked(pid: int) -> bool:

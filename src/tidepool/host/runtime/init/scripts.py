@@ -69,6 +69,8 @@ def never_ends(pid: str) -> bool:
         )
     is_strict = bool(_ENDS_AT_AN_ERROR.search(os.fsdecode(read_proc(pid, "cmdline")) + text))
     text = _unquoted(text)
+    is_strict |= bool({".", "source", "eval"} & set(_commands(text)))  # any command may then be a function
+    is_strict |= b"BASH_FUNC_" in read_proc(pid, "environ")
     sleep = "(?!)"  # a subshell that is not asleep may be in any part of the text
     for child in read_proc(pid, f"task/{pid}/children").decode().split():
         if found := re.fullmatch(rb"sleep\0([\w.]+)\0", read_proc(child, "cmdline")):
@@ -102,7 +104,7 @@ def _in_functions(text: str) -> str:
 
 
 def _commands(text: str) -> "list[str]":
-    steps = re.split(r"[;|(\n`]|(?<!>)&|\b(?:while|do)\b", text)
+    steps = re.split(r"[;|(\n`]|(?<!>)&|\b(?:while|do|then|else)\b", text)
     return [each.split()[0] for each in steps if each.strip()]
 
 
