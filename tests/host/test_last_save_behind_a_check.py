@@ -58,3 +58,13 @@ async def test_a_stop_waits_for_checks_unless_the_machine_shuts_down(systemd, st
         assert line.recv(99) == b"EXTEND_TIMEOUT_USEC=30000000"
     else:
         assert not select.select([line], [], [], 0)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6802: the owner's shutdown comes first")
+async def test_a_shutdown_outlasts_a_long_check(systemd):
+    systemd("stopping")
+    looks = [0]
+    await last_saves.wait_for_last_saves(
+        lambda: True, lambda: looks[-1] < 60, lambda: looks.append(looks[-1] + 10) or looks[-1]
+    )
+    assert looks[-1] > 60

@@ -69,11 +69,12 @@ int main(int count, char **words) {
     }
     for (int i = 1; i < 50000; i++) data[0] += data[i];
     MPI_Allreduce(MPI_IN_PLACE, data, 1, MPI_LONG, MPI_SUM, MPI_COMM_WORLD);
-    if (!rank) fprintf(fopen("sum", "w"), "%ld\\n", data[0]), fflush(NULL);
     if (getenv("UCX_TLS")) { /* over TCP, MPICH 4.0 hangs in MPI_Finalize on any machine */
+        if (!rank) fprintf(fopen("sum", "w"), "%ld\\n", data[0]), fflush(NULL);
         close(2);
         return rank ? pause() : MPI_Abort(MPI_COMM_WORLD, 0);
     }
+    if (!rank) printf("%ld\\n", data[0]);
     return MPI_Finalize();
 }
 """
@@ -121,8 +122,9 @@ async def test_four_ranks_in_mid_exchange(exact, tmp_path, command):
     inputs = {"ring": (tmp_path / "ring").read_bytes()}
     # Open MPI gives its last message 2 s, and TCP may time each attempt to send it into another dump.
     patient = "OMPI_MCA_orte_allowed_exit_without_sync=1"
+    then = " && cat sum" * ("UCX_TLS" in command)
     result = await exact(
-        f"{patient} {command} -np 4 ./ring && cat sum",
+        f"{patient} {command} -np 4 ./ring{then}",
         inputs=inputs,
         gap=0.25,
         may_decline=True,

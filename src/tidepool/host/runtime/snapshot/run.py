@@ -97,6 +97,8 @@ class SnapshotRun(Run):
     def _take_in(self, kind: str, text: str) -> bool:
         if kind in _ANSWERS:
             self._give_answer(kind, text)
+        elif kind == "zombie":
+            self._code = int(text)
         elif kind == "too_late":
             self._answer_no_more()
         elif kind == "started":

@@ -12,6 +12,7 @@ from tidepool.host.runtime.init import seccomp, sleeper
 from tidepool.host.runtime.init import supervision as init
 from tidepool.host.runtime.init.allocations import Allocations
 from tidepool.host.runtime.init.exits import RESTART_CODE, Exits
+from tidepool.host.runtime.init.procfs import read_proc
 from tidepool.host.runtime.snapshot.identity import traps
 from tidepool.host.runtime.snapshot.identity.part import Identity
 from tidepool.host.runtime.snapshot.init import (
@@ -67,6 +68,9 @@ def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
         if objection := exits.objection():  # which a restore would forget
             raise Decline(f"{objection}.")
         init.end_if_signalled()
+        status = read_proc(str(snapshots.command), "stat").rpartition(b")")[2].split()
+        if status[:1] == [b"Z"]:  # and the reaper was frozen before it could tell
+            init.report(f"zombie {exits.meant(os.waitstatus_to_exitcode(int(status[-1])))}")
         init.report(f"held {reads.of(job)}")
         while os.read(0, 64) == b"still":
             init.end_if_signalled()
