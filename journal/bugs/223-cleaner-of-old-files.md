@@ -1,6 +1,6 @@
 # 223: a cleaner of `/dev/shm` took a job's old inputs unseen
 
-State: fixed.
+State: open for a deletion by the exact path.
 
 **Found by.** Independent testing of copies. `find -mtime +1 -delete` took half of a job's samples, and it succeeded with a sum of 15 for
 55.
@@ -26,6 +26,8 @@ job's files. The service has a private `/dev/shm`, and meets no cleaner.
 
 **Cost.** The job's own changes look the same. So outside the service, a `du` or `find` over `/dev/shm` by root or the agent's user sends back a job in memory that then makes or deletes a file.
 
-**Limit.** Someone who is given the path of the job's directory, and deletes within it, searches nothing else. That is as on a disk.
+## Attempt
 
-**Test.** `test_a_cleaner_that_picks_by_name_or_size_is_noticed`. It replaces an expected failure that deleted by the exact path, which no cleaner knows.
+The fix above misses one case. Someone who is given the path of the job's directory, and deletes within it, searches nothing else. That is as on a disk.
+
+**Test.** `test_a_cleaner_that_picks_by_name_or_size_is_noticed`. The next is an expected failure.

@@ -1,6 +1,6 @@
 # 882: `fetch --overwrite` kept the mode of a file with the same content
 
-State: fixed.
+State: open for some links that a glob matches.
 
 **Found by** independent testing of the clients, and shown on a local pool. A script that the job had made executable stayed at 644. A file with other content did get the new mode.
 
@@ -22,4 +22,8 @@ A guest copies the content itself before it packs up, by the same rule (`files/l
 
 **Cost.** `ln -s /data/hg38.fa ref.fa` with the result `*.fa` brings the reference home for each job. In a VM the copy counts towards `disk`. A guest that is cut short, or that 0.5.0 started, still leaves bare links.
 
-**Tests.** The last two of `tests/cli/test_workflows.py`, and the last of `tests/vm/test_vm_endings.py`.
+**Tests.** The last three of `tests/cli/test_workflows.py`, and the last of `tests/vm/test_vm_endings.py`.
+
+## Attempt
+
+That rule still leaves bare a link that was meant as a result and looks like an input, which is the expected failure. Copying more brought a whole reference home for each job, as independent testing found twice.

@@ -125,3 +125,12 @@ def test_an_input_that_was_linked_into_a_folder_stays_bare(run, submit, tmp_path
     run("wait", job := submit("--data", "ref.fa", "--results=run/*", "--", "sh", "-c", script))
     run("fetch", job, "got")
     assert (tmp_path / "got/run/ref.fa").is_symlink()
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="882: it looks like an input")
+def test_a_chosen_folder_that_a_glob_matches_beside_other_files_has_its_content(run, submit, tmp_path):
+    write(tmp_path, {"ref/set/a": b"best"})
+    script = "ln -s /data/ref/set best; : >best.log"
+    run("wait", job := submit("--data", "ref", "--results=best*", "--", "sh", "-c", script))
+    run("fetch", job, "got")
+    assert (tmp_path / "got/best/a").read_text() == "best"

@@ -271,3 +271,15 @@ def test_a_cleaner_that_picks_by_name_or_size_is_noticed(tmp_path, monkeypatch, 
             folder.require_intact()
     finally:
         folder.remove()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="223: it passes the canaries by")
+def test_so_is_a_deletion_by_the_exact_path(tmp_path, monkeypatch):
+    monkeypatch.setattr(memory_folders, "ROOT", tmp_path)
+    folder = memory_folders.MemoryFolder()
+    (write(folder.directory, {"state.tmp": b"1"}) / "state.tmp").unlink()
+    try:
+        with pytest.raises(OSError, match="cleaned"):
+            folder.require_intact()
+    finally:
+        folder.remove()
