@@ -1,6 +1,6 @@
 # 862: a job that really failed was tried for ever while the only other lab was unfit
 
-State: fixed.
+State: open for the cost below.
 
 **Found by** independent testing of the fix of [405](405-broken-lab-fails-the-queue.md). It was still queued after 8 instances. That fix caused it.
 
