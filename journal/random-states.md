@@ -21,5 +21,7 @@ With `TIDEPOOL_TEST_DISKS`, each snapshot and restore went to any of three disks
 |---|---|---|---|---|
 | 10000 to 10149 | 148 | 1 | 1, bug 6104 | 0 |
 | 20000 to 21449, after its fix | 1,441 | 5 | 4 | 0 |
+| 30000 to 30999, after the fixes of 5104 and 5110 | 997 | 3 | 0 | 0 |
+| 40000 to 40999, at 209833e4 | 999 | 1 | 0 | 0 |
 
-In those four the undisturbed twin ran beside the other, and took an flock on `/usr/bin/env` first (5302). The twins now run in turn, and the four are exact.
+In the four that differed, the undisturbed twin ran beside the other, and took an flock on `/usr/bin/env` first (5302). The twins now run in turn, and the four are exact.

@@ -24,7 +24,9 @@ Linux does not show which FIFO a thread is opening. But the scheduler says when 
 
 Only time shows the last. An `open` for neither reading nor writing fails without effect, about 1 µs later if Linux first had to make the pipe. On a scale from a pipe in use (0) to an unused one (1), an awaited FIFO measured at most 0.23 and another at least 0.95, in 12,000 trials on ext4 and tmpfs at a load of 87. Comparing low percentiles, and not the medians of pairs, had declined 2 of 24 sound cases. Independent testing of the fix found that two names had also declined a FIFO that never moved.
 
-**Still open.** A new FIFO that takes the name within 20 ms of the wait's start passes for the first.
+So two sound states are now declined while the wait lasts: a moved FIFO that is awaited under two names, and a changed one that a process has open.
+
+**Limit.** A new FIFO that takes the name within 20 ms of the wait's start passes for the first, as it would if the thread had come that much later.
 
 ## Locked files
 
