@@ -182,3 +182,17 @@ At 16b441f3, at a load of about 100, the suites got back all of asyncio, `socket
 | Perl's operators | Three verdicts of `alarm.t` | It goes by the wall clock, and saw 21 and 127 s. Each first capture came 15 to 23 s after its restore, probably for [comparing its software with the disk](cached-data.md#the-disk). |
 
 The suites of sockets, asyncio, `multiprocessing` and Perl's modules were each declined at times, for a connection not yet accepted, or datagrams or descriptors on their way.
+
+## After waits were spared
+
+At 417db6db, on three shared cores at a load of 65 to 180, with the scripts' masks on. MrBayes and PARI had been lengthened.
+
+**All 29 programs that ended were identical.** Time ran out for seven. Of those, BLAST, Bowtie 2 and Go had been identical a few commits earlier, and Julia, Node, PyTorch and scikit-learn have no verdict.
+**10 of 12 suites** were identical, through 120 restores. Without their masks that is 8: the tests of extended attributes now pass, and the other three differences in CPython's files and processes are as above.
+
+| The others | Cause |
+|---|---|
+| Two verdicts of Perl's `alarm.t` | As above: it gave up on an alarm of 3 s after 7 s by the wall clock. |
+| One of `ualarm.t` | It read the time 0.36 s into an alarm of 0.5 s, and its next statement found none of that left. A pause or starvation between the two is the likely cause, but was not isolated. |
+
+An earlier run caught [a wrong turn in the fix of 2931](bugs/2931-pause-uses-up-a-timeout.md), in the suites of futures and `multiprocessing`.
