@@ -23,5 +23,6 @@ With `TIDEPOOL_TEST_DISKS`, each snapshot and restore went to any of three disks
 | 20000 to 21449, after its fix | 1,441 | 5 | 4 | 0 |
 | 30000 to 30999, after the fixes of 5104 and 5110 | 997 | 3 | 0 | 0 |
 | 40000 to 40999, at 209833e4 | 999 | 1 | 0 | 0 |
+| 50000 to 50999, at 7f9c0741 | 997 | 2, and 1 for 4201 | 0 | 0 |
 
 In the four that differed, the undisturbed twin ran beside the other, and took an flock on `/usr/bin/env` first (5302). The twins now run in turn, and the four are exact.
