@@ -45,3 +45,5 @@ Seeds 99000000 to 99009999 ran with the same options, each batch of 250 on the n
 No fix was built for the last three rows.
 
 **Tests.** Expected failures in `tests/chaos/test_ill_timed_faults.py`.
+
+Since the fix of [7616](7616-queued-jobs-take-slots-that-guests-chose.md), 6427, 9467 and 9961 pass. That fix does nothing for disk, so it probably only changed the course of two of them, and no known seed now shows their cause.

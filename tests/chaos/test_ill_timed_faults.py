@@ -63,7 +63,9 @@ def test_the_promises_hold(seed):
     assert not result.promise, result.how
 
 
-@pytest.mark.parametrize("seed", [98000036, 98000124, 98001428, 98001979, 98002825])
+@pytest.mark.parametrize(
+    "seed", [98000036, 98000124, 98001428, 98001979, 98002825, 99006427, 99009467, 99009961]
+)
 def test_a_crowded_seed_that_once_failed(seed):
     result = run_seed(seed, networks=True, snapshots=True, streams=True, crowd=True, ill_timed=True)
     assert not result.promise, result.how
@@ -72,10 +74,4 @@ def test_a_crowded_seed_that_once_failed(seed):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: three restores need 160 s of one uplink")
 @pytest.mark.parametrize("seed", [98002603])
 def test_a_crowded_seed_that_still_fails(seed):
-    test_a_crowded_seed_that_once_failed(seed)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: a new job overtakes a restore")
-@pytest.mark.parametrize("seed", [99006427, 99009467])
-def test_a_crowded_seed_that_still_breaks_rule_13(seed):
     test_a_crowded_seed_that_once_failed(seed)

@@ -9,7 +9,7 @@ from tests.chaos.scripted import Pool
 
 
 @pytest.mark.parametrize("servers_too", [False, True])
-@pytest.mark.parametrize(("seed", "gap"), [(0, 0.2), (3, 2.0), (5, 8.0)])
+@pytest.mark.parametrize(("seed", "gap"), [(0, 0.2), (3, 2.0), (5, 8.0), (3, 1.0), (4, 1.0)])
 def test_no_queued_job_takes_a_slot_that_a_saved_job_is_about_to_need(seed, gap, servers_too):
     pool = Pool((*grid("north", 3, 2), *grid("south", 3, 2)))
     for machine in pool.machines.values():

@@ -503,6 +503,8 @@ class CampusCore:
         expected = queue.expected()
         # A runner that is still away will bring a slot back with it.
         homeless = sum(runner is None or runner.in_touch for runner in map(state.runner_of, expected))
+        # After an outage, the other campus may still be offering the slots that these have just chosen.
+        crossing = len(queue.crossing) if state.detector.awaits_stragglers(-inf) else 0
         load = Load(
             self._admission.count_openings(new + queue.earmarks.slots + len(expected)),
             self._jobs_seen,
@@ -513,7 +515,7 @@ class CampusCore:
             queue.movers,
             tuple(job.id for job in queue.misfits),
             network=self._network,
-            slots_wanted=max(0, homeless - sum(lab.free_slots for lab in state.fleet.home_labs)),
+            slots_wanted=crossing + max(0, homeless - sum(lab.free_slots for lab in state.fleet.home_labs)),
         )
         if load != self._load:
             self._load = load

@@ -37,6 +37,7 @@ class SlotQueue:
         self._waiters: dict[Job, _Waiter] = {}
         self._movers: dict[Job, _Waiter] = {}  # running jobs that must leave their hosts
         self._expected: dict[Job, float] = {}  # whose restores cannot begin yet, and since when
+        self.crossing: set[Job] = set()  # restores that have chosen a slot on another campus
         self.misfits: dict[Job, None] = {}  # new jobs that stay until room has been made
         self.earmarks = Earmarks(state)
         self._offered_all_at = -inf

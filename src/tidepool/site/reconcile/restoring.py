@@ -36,6 +36,11 @@ class Restoring:
         """Every change of a run's phase comes through here, and gives back what the new one does not need."""
         job.run.phase = phase
         self._queue.expect(job, phase in _MAY_NEED_SLOT)
+        candidate = job.run.candidate if phase is RunPhase.PREPARING and job.is_restore else None
+        if candidate and not candidate.host.local:
+            self._queue.crossing.add(job)
+        else:
+            self._queue.crossing.discard(job)
         if job.run.candidate and phase not in _KEEP_CANDIDATE:
             self._candidates.abandon(job)
         if phase not in _MAY_MOVE:
