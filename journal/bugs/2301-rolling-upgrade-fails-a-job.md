@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** A job that has failed at two different points goes back to a lab that it has tried. It fails once one lab has seen it fail twice.
 
 **Test.** `tests/site/test_site_rolling_upgrades.py`.
+
+**Cost.** With `retries = 0` in the simulation, a job that always failed at once had two tries, and one that failed by chance had two to six. The manual at first allowed only two.

@@ -1,6 +1,6 @@
 # 423: several waits without an end, seen once or read in the code
 
-State: fixed.
+State: fixed, but for results on another broker's way in.
 
 **Found by** reading the code, and single runs. Each of the six was reproduced before it was fixed.
 
@@ -30,3 +30,9 @@ It was not kept: by reading, the host is then held to the uplink's rate even whe
 The other broker's way in is not booked. The old expected failure had all its brokers on one campus, where no result crosses an uplink; its successor in `tests/site/test_site_links.py` has one on another.
 
 The expected failure for the way in is in `tests/site/test_site_open_bugs.py`.
+
+## Attempt at the way in
+
+Built, run and dropped: each controller told the leader the rate of its results, and the leader reserved that on the way in to every other broker's campus. The expected failure passed.
+But such a reservation goes ahead of all else, and the far controller cannot see whether it is used. Beside one slow upload, a simulated restore of 50 MiB across that uplink took 348 s in place of 37.
+A booking with a rank there needs a new message between controllers, which was not built.

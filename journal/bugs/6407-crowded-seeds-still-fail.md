@@ -47,3 +47,8 @@ No fix was built for the last three rows.
 **Tests.** Expected failures in `tests/chaos/test_ill_timed_faults.py`.
 
 Since the fix of [7616](7616-queued-jobs-take-slots-that-guests-chose.md), 6427, 9467 and 9961 pass. That fix does nothing for disk, so it probably only changed the course of two of them, and no known seed now shows their cause.
+
+## Attempt at the order of saves
+
+At cbf78b8f, 98002603, 99000225 and 99006257 fail, and 99002804 passes. In the last two that fail, a whole copy of 96 MiB is still moving when the 130 s are over, with a first save's rank.
+Run and dropped: giving first saves the weight of repairs, 64 in place of 16. 99006257 passed, 99000225 failed at the same second, and 98002603 failed 34 s sooner, for another job.

@@ -1,6 +1,6 @@
 # 7409: shares counted for nothing where disk ran out first
 
-State: fixed.
+State: fixed, but large jobs are slow to reach their share.
 
 **Found by** the [journal of fair shares](../fair-share.md), and then measured in the fault simulation: with shares of 1 and 5, two users had three hosts each.
 
@@ -13,3 +13,4 @@ State: fixed.
 **Cost.** While the other user's job cannot be placed at all, hers take only room that is free without clearing.
 
 **Left.** On a pool with no churn, jobs of eight cores had 56% of their share after 30 hours. A reserved host counts as its user's while it empties, as the manual says, and no healthy job is stopped to hasten that.
+The expected failure is in `tests/site/test_site_open_bugs.py`: once every earlier job has ended, a user of such jobs has 4 of 16 hosts, where her share is 8.

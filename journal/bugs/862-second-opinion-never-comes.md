@@ -12,3 +12,8 @@ State: open for the cost below.
 
 **Test.** `tests/site/test_site_evidence.py`: `test_no_second_opinion_is_awaited_for_ever_from_a_lab_that_is_in_use`.
 The expected failure for that is in `tests/site/test_site_open_bugs.py`.
+
+## Attempt
+
+Built, run and dropped: a host that is in use was awaited for 16 hours. The expected failure passed, and the test above failed, as its job had no verdict after an hour.
+In both tests the controller sees the same: every start in one lab exits with 1, and the other lab is not lent. So a longer wait only trades one for the other, and would hold back every real failure for as long.

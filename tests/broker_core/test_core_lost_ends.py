@@ -259,3 +259,15 @@ def test_an_arrays_unstarted_jobs_keep_their_raised_limits(is_salvaged):
         learn_from(later, pool.core)
     pool.flush()
     assert pool.record(f"{array}.2").time_limit == 3600
+
+
+@pytest.mark.parametrize("is_seen_to_end", [False, True])
+def test_a_hosts_note_of_an_end_counts_against_a_list_from_before_a_stand_in(is_seen_to_end):
+    pool = Pool()
+    job = pool.running()
+    backup, copy = list(pool.ledger.items()), save(pool, job)
+    restore(pool, backup, site.KnownSave(job, copy, pool.record(job).holders), was_away=True)
+    pool.say("north", site.Witness(pool.core.stamp(), ends={job: 1} if is_seen_to_end else {}))
+    for campus, hosts in HOSTS.items():
+        pool.report(campus, *hosts)
+    assert (pool.record(job).state == "held") == pool.status(job).may_lack_end == is_seen_to_end

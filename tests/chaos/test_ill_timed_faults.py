@@ -71,7 +71,7 @@ def test_a_crowded_seed_that_once_failed(seed):
     assert not result.promise, result.how
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: three restores need 160 s of one uplink")
-@pytest.mark.parametrize("seed", [98002603])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: large copies queue on a full link")
+@pytest.mark.parametrize("seed", [98002603, 99000225])
 def test_a_crowded_seed_that_still_fails(seed):
     test_a_crowded_seed_that_once_failed(seed)

@@ -10,7 +10,7 @@ from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.views import Member, Role
+from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 
 
 def open_bug(reason):
@@ -92,3 +92,17 @@ def test_results_are_booked_on_the_far_brokers_way_in():
         for each in ("north", "south")
     )
     assert south.inward.granted >= north.outward.granted / 2
+
+
+@open_bug("bug 7409: few hosts are reserved at a time")
+def test_jobs_of_eight_cores_have_their_share_once_all_that_ran_before_them_have_ended():
+    pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 4}", 8) for n in range(16)))
+    pool.call(lambda core: core.accounts.set_user(UserRequest("bob")))
+    for seconds in [*range(30, 62, 2)] * 12:
+        pool.submit(Program(1, seconds, safe_every=0), array=2, checkpoint="files", checkpoint_every=None)
+    earlier = [each.id for each in pool.oracle.records.values() if each.runner]
+    request = SubmitRequest(Program(1, 600, safe_every=0).spec(cores=8, array=16, checkpoint="files"))
+    pool.call(lambda core: core.admission.submit("bob", request))
+    pool.until(lambda: not any(pool.oracle.records[job].runner for job in earlier))
+    pool.run(5)
+    assert sum(each.user == "bob" for each in pool.oracle.records.values() if each.runner) >= 7

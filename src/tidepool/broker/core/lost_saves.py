@@ -76,9 +76,9 @@ class LostSaves:
             self._jobs.put(family, old, _as_ended(old))
 
     def note_seen_to_end(self, job: JobId, epoch: int) -> None:
-        """By a host, which stands in for a lost controller's list."""
+        """By a host. A controller may have lost its list, or have stopped before that end."""
         family, old = self._jobs.find(job) or (None, None)
-        if not (family and old and self._is_unlisted(old)) or old.has_lost_end:
+        if not (family and old) or old.state in FINAL_STATES or old.has_lost_end:
             return
         if old.ended_epoch < epoch < self._outbox.floors.epoch:
             if old.checkpoint and old.checkpoint.epoch > epoch:
