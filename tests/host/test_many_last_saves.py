@@ -2,16 +2,29 @@
 
 import pytest
 
-from tidepool.host.last_saves import wait_for_last_saves
+from tidepool.host import last_saves
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7412: it waits 20 s for all of them together")
-async def test_it_waits_while_a_job_is_saved_every_second():
-    saved = []
+@pytest.mark.parametrize(
+    ("is_shutting_down", "savable", "wait"),
+    [
+        (False, 43, 43),
+        (False, 10, 29),
+        pytest.param(
+            True,
+            43,
+            43,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7412: the owner comes first"),
+        ),
+    ],
+)
+async def test_it_waits_while_a_job_is_saved_every_second(monkeypatch, is_shutting_down, savable, wait):
+    monkeypatch.setattr(last_saves, "_may_take_longer", lambda: not is_shutting_down)
+    seconds = [-1]
 
-    def are_awaited():
-        saved.append(True)
-        return len(saved) < 43
+    def now():
+        seconds[0] += 1
+        return seconds[0]
 
-    await wait_for_last_saves(are_awaited, lambda: False, lambda: float(len(saved)))
-    assert len(saved) == 43
+    await last_saves.wait_for_last_saves(lambda: seconds[0] < 43, bool, now, lambda: min(seconds[0], savable))
+    assert seconds == [wait]

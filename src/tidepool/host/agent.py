@@ -60,6 +60,7 @@ log = logging.getLogger(__name__)
 
 INPUTS_SHARE_OF_DISK = 10  # the cache of inputs that are not in use takes at most a tenth
 ASK_IF_REMOVED_SECONDS = 15.0
+SAVE_STEPS = (events.SafePoint, events.Captured, events.TransferEnded)
 
 
 class Agent:
@@ -121,6 +122,7 @@ class Agent:
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
         self._over = False
+        self._last_steps: set[tuple[JobId, type]] | None = None  # of its jobs' saves, once it is stopping
         self.spawn(self._clock.keep_ticking())
         self.spawn(self._keep_asking_if_removed())
         self.spawn(self.adapter.memory.keep_watch())
@@ -219,6 +221,8 @@ class Agent:
             for job, checkpoint in self._core.copies():
                 if not self.adapter.will_keep(job, checkpoint):
                     self.tell(events.CopyDamaged(job, checkpoint))
+        if self._last_steps is not None and isinstance(event, SAVE_STEPS) and self._workers_of(event.job):
+            self._last_steps.add((event.job, type(event)))
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
         if not isinstance(event, events.SafePoint):
@@ -227,11 +231,13 @@ class Agent:
 
     async def stop(self) -> None:
         """Has the jobs saved, kills them, says that they are lost, and ends every task (rule 12)."""
+        steps = self._last_steps = set()
         self.tell(events.Leaving())
         await wait_for_last_saves(
             lambda: self.has_jobs and self.link.is_connected and not self._over,
             self._inputs.is_checking,
             self._clock.now,
+            lambda: (len(steps), self._core.instances),
         )
         self.tell(events.Shutdown())
         if not self._over:

@@ -14,22 +14,29 @@ CLEAN_UP_SECONDS = 10.0
 
 
 async def wait_for_last_saves(
-    are_awaited: Callable[[], bool], is_checking: Callable[[], bool], now: Callable[[], float]
+    are_awaited: Callable[[], bool],
+    is_checking: Callable[[], bool],
+    now: Callable[[], float],
+    progress: Callable[[], object] = int,
 ) -> None:
     """No save counts until the job's software and data are checked, so the checks' time is added.
 
-    An owner's shutdown does not wait for them.
+    Saves hold each other up, so the wait begins anew whenever `progress` changes.
+    An owner's shutdown waits for neither.
     """
-    began = looked_at = ask_at = now()
-    added = 0.0
+    began = looked_at = now()
+    added, reached, ask_at = 0.0, progress(), began + LEAVING_SECONDS / 2
     while are_awaited() and looked_at < began + LEAVING_SECONDS + added:
         was_checking = is_checking()
         if added and looked_at >= ask_at:
             ask_at = looked_at + ASK_SECONDS
             if not await asyncio.to_thread(_may_take_longer):
-                added, was_checking, is_checking = 0.0, False, lambda: False
+                added, was_checking, is_checking = 0.0, False, bool
+                reached, progress = 0, int
         await asyncio.sleep(0.05)
         before, looked_at = looked_at, now()
+        if reached != (reached := progress()):
+            added = max(added, before - began)
         added = min(added + was_checking * (looked_at - before), LONGEST_CHECK_SECONDS)
 
 
