@@ -424,7 +424,8 @@ class Instance:
         self._was_capturing = self._capturing
         limit = None if self._parting else record.time_limit
         if limit is not None:
-            limit += min(limit, doubted_ends.GRACE_SECONDS) if self._quiet_seconds else 0.0
+            if self._quiet_seconds:
+                limit += min(limit, max(doubted_ends.GRACE_SECONDS, self._quiet_seconds))
             self._last_call_at = self._started_at + limit - record.ran_seconds - self._lead(limit)
             self._last_call_patience = self._lead(limit) / 2
         if limit is not None and self._is_past(self._started_at + limit - record.ran_seconds, now):

@@ -47,6 +47,7 @@ class CostMeter:
 
     def falls_due(self) -> None:
         """Call just before the job is told."""
+        self.can_be_saved |= self._looks.first() is not None
         self._looks.forget()
         self._due_at = time.monotonic()
 
