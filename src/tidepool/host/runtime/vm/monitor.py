@@ -244,7 +244,8 @@ def make_drives(order: "dict[str, Any]") -> None:
 def take_results() -> None:
     remove("memory", "disk", "devices", "unpacking")
     os.mkdir("unpacking")
-    run("tar", "--extract", "--file=parcel", "--preserve-permissions", "--directory=unpacking")
+    modes = ("--preserve-permissions", "--delay-directory-restore")  # a link may lead into a closed folder
+    run("tar", "--extract", "--file=parcel", *modes, "--directory=unpacking")
     os.chmod("unpacking", 0o700)
     os.rename("unpacking", "results")
     remove("parcel")
