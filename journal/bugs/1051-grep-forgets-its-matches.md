@@ -1,6 +1,6 @@
 # 1051: after a restore, `grep` has forgotten that it had matched
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** independent testing of ordinary jobs. `prog | grep --line-buffered WARNING` failed after a restore that followed its last match, and under `if` it took the wrong branch.
 
@@ -20,3 +20,7 @@ The bug's test passed, and so did the two other tests that name `grep`. Then thi
 It succeeded with `bad.1` and `bad.2`. Without the change it has only `bad.2`, which is right. This does not show that no fix is possible.
 
 **Test.** An expected failure in `tests/runtime/test_output_in_transit.py`.
+
+## Jobs of files today
+
+A check of the bugs that snapshots had closed found it still there. A restored job took the branch for no match, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.

@@ -1,6 +1,6 @@
 # 210: a plain safe point before the first background call is restored without state
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** the journal, and shown by independent testing of the runtime. The first line of output appeared twice.
 
@@ -18,3 +18,7 @@ Programs in other languages are not recognised, nor is a call in a module that i
 **Cost.** One walk of the directory at such a safe point.
 
 **Tests.** `test_a_plain_safe_point_before_the_first_call_needs_some_state` in `tests/runtime/test_background_saves.py`, the next, and the expected failure after that.
+
+## Jobs of files today
+
+A check of the bugs that snapshots had closed found it still there. A restored job printed its first line twice, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.

@@ -1,6 +1,6 @@
 # 214: a log that the program opens with "w" loses its earlier lines
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** [the journal](../hidden-exits.md), and shown by independent testing of the runtime.
 
@@ -17,3 +17,7 @@ State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guess
 **Cost.** Such a job has one more result, also for a progress file that it keeps open. On a disk that keeps no access times, so has one with a state file that it keeps open.
 
 **Tests.** `test_lines_that_a_program_empties_from_its_own_log_are_kept_beside_it` in `tests/runtime/test_logs.py`, and the expected failure after it.
+
+## Jobs of files today
+
+A check of the bugs that snapshots had closed found it still there. A restored job lacked its log's first line, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.

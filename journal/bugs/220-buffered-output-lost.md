@@ -1,6 +1,6 @@
 # 220: buffered output is lost under restart files
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** the journal, and independent testing with programs from the field. With `python3 -I` or `-E`, a static program or a job's own
 `LD_PRELOAD`, a restore lost the lines that were in the program's buffer, and the job succeeded.
@@ -26,3 +26,7 @@ found from outside. Each capture reads the writer's C library data, or up to 16 
 the writer, are not seen. Nor is a stream that a Python program wraps round `sys.stdout.buffer`, or the buffer of a Perl that is started without the job's variables. The manual asks such programs to flush.
 
 **Tests.** `tests/runtime/test_buffered_output.py`, with a Perl program that turns its buffer on again as an expected failure.
+
+## Jobs of files today
+
+A check of the bugs that snapshots had closed found it still there. A restored job lacked a line that C's `puts` had buffered before an offer through the path, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.

@@ -1,6 +1,6 @@
 # 810: messages between MPI ranks were lost at a restore
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: partly fixed for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** independent testing of MPI. Each rank saved its own state and offered, and the job succeeded with 386 of 400 frames.
 
@@ -26,4 +26,11 @@ No offer under a launcher takes a short cut, so each takes a millisecond or two.
 
 ## Jobs of files today
 
-Open. An offer is taken though a message waits between two of the job's processes. The expected failure is in `tests/runtime/test_unsound_safe_points.py`. Declining it was not built: a job that is fed by `cat input |` always has bytes waiting, and would never be saved.
+**Fix.** An offer is declined while bytes wait in a pipe or Unix socket from processes that are at an offer to another that is. Each of those keeps a state, so nobody would send them again.
+A channel that any other process can write to is let pass, or a job that is fed by `cat input |`, or by an executor's queue, would never be saved.
+
+**Cost.** A job whose sender always runs ahead of its receiver is not saved, and `status` says why.
+
+**Open.** MPI's messages, which go through shared memory or TCP. A channel that a parent holds too. A receiver that has not been seen to offer: on a real pool, such a pair lost 1 of 200 messages from its first checkpoint.
+
+**Tests.** `test_two_processes_that_each_offer_are_saved_only_with_no_message_between_them` in `tests/runtime/test_work_in_transit.py`, and the next. The expected failure is in `tests/runtime/test_unsound_safe_points.py`.

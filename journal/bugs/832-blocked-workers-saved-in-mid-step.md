@@ -1,6 +1,6 @@
 # 832: a worker that was blocked in mid-step passed for idle
 
-State: fixed by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. The rest of this entry is from before that.
+State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** independent testing of the fix of [217](217-worker-saved-in-mid-step.md). Six more ways came from there and from independent testing of clients and ordinary jobs. Each doubled a line or half a step at every restore.
 
@@ -25,3 +25,7 @@ seconds later at the same phase. Now it lets the held ones go, and holds their n
 **Cost.** Where the slowest worker offers first, a save stalls the job for the host's patience, 2 s at first. A thread that has finished holds saves back for two of the others' steps.
 
 **Test.** `tests/runtime/test_workers.py`: the barriers and tools of `test_no_worker_is_saved_in_mid_step`, and the tests from mapped state on.
+
+## Jobs of files today
+
+A check of the bugs that snapshots had closed found it still there. A restored job repeated the first half of a thread's step, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.

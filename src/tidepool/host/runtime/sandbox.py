@@ -179,12 +179,12 @@ class ProcessSandbox(Life[FilesRun]):
 
 def _unrest(run: Run, offers: Offers, channels: Channels) -> str:
     """Why a restore from here would lose or repeat something, as far as the host can see."""
-    if len(pids := run.pids()[1:]) < 2:
-        return ""
-    offerers, workers = offers.offerers(pids)
+    offerers, workers = offers.offerers(pids := run.pids()[1:])
     with suppress(OSError):  # the run is over, and its pipes are closed
-        return company.busy_worker(offerers, workers, pids) or company.held_output(
-            offerers, pids, channels.job_ends
+        return (
+            company.busy_worker(offerers, workers, pids)
+            or company.held_output(offerers, pids, channels.job_ends)
+            or company.unread_message(offerers, pids)
         )
     return ""
 

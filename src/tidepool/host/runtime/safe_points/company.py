@@ -2,10 +2,11 @@
 
 import fcntl
 import os
+import stat
 import termios
 from contextlib import suppress
 
-from tidepool import process_tree
+from tidepool import linux, process_tree
 from tidepool.host.runtime.safe_points.filters import has_passed_all_on
 from tidepool.model.job_paths import OFFER_PATH
 
@@ -39,9 +40,28 @@ def held_output(offerers: set[int], pids: list[int], own_pipes: list[int]) -> st
                     return (
                         f"Its output goes through {_name(reader)}, which may hold some. Send it straight on."
                     )
-            with open(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as end:
-                if any(fcntl.ioctl(end, termios.FIONREAD, bytes(4))) or any(map(_runs, _filters(pipe, held))):
-                    return "Some of its output waits in a pipe. Send it straight to stdout or a file."
+            if _has_bytes(link) or any(map(_runs, _holders(pipe, held, stat.S_IRUSR))):
+                return "Some of its output waits in a pipe. Send it straight to stdout or a file."
+    return ""
+
+
+def unread_message(offerers: set[int], pids: list[int]) -> str:
+    """Of two processes that each keep a state, one would not send it again, and the other has not had it."""
+    held = {pid: _descriptors(pid) for pid in pids} if len(offerers) > 1 else {}
+    ours = [(pid, number, each) for pid in offerers & held.keys() for number, each in held[pid].items()]
+    sockets = [(pid, number) for pid, number, each in ours if each.startswith("socket:")]
+    behind = {pid for pid, number in sockets if _socket_has(pid, number, termios.FIONREAD)}
+    for channel, (pid, number) in {each: (pid, number) for pid, number, each in ours}.items():
+        with suppress(OSError):
+            if channel.startswith("pipe:") and _has_bytes(f"/proc/{pid}/fd/{number}"):
+                takers = _holders(channel, held, stat.S_IRUSR) & offerers
+            elif channel.startswith("socket:") and behind and _socket_has(pid, number, termios.TIOCOUTQ):
+                takers = behind
+            else:
+                continue
+            senders = _holders(channel, held, stat.S_IWUSR)
+            if senders and senders <= offerers and takers - senders:  # any other sends it again at a start
+                return f"A message from its {_name(min(senders))} is unread. Offer once all have arrived."
     return ""
 
 
@@ -53,6 +73,31 @@ def busy_worker(offerers: set[int], workers: set[int], pids: list[int]) -> str:
                 f"Another {_name(pid)} offers safe points too, and was between two. Offer from one process."
             )
     return ""
+
+
+def _holders(channel: str, held: dict[int, dict[str, str]], right: int) -> set[int]:
+    found = set()
+    for pid, descriptors in held.items():
+        for number in (at for at, each in descriptors.items() if each == channel):
+            with suppress(OSError):
+                if os.lstat(f"/proc/{pid}/fd/{number}").st_mode & right:
+                    found.add(pid)
+    return found
+
+
+def _has_bytes(pipe: str) -> bool:
+    with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as end:
+        return any(fcntl.ioctl(end, termios.FIONREAD, bytes(4)))
+
+
+def _socket_has(pid: int, number: str, queue: int) -> bool:
+    with (
+        suppress(OSError),  # it listens, or has been closed
+        open(linux.pidfd_open(pid), "rb", buffering=0) as process,
+        open(linux.pidfd_getfd(process.fileno(), int(number)), "rb", buffering=0) as end,
+    ):
+        return any(fcntl.ioctl(end, queue, bytes(4)))
+    return False
 
 
 def _with_ancestors(some: set[int], pids: list[int]) -> set[int]:
@@ -81,4 +126,4 @@ def _name(pid: int) -> str:
 
 
 def _runs(pid: int) -> bool:
-    return process_tree.read_fields(f"/proc/{pid}/status").get("State", "").startswith(("R", "D"))
+    return any(each["State"].startswith(("R", "D")) for each in process_tree.thread_statuses(pid))
