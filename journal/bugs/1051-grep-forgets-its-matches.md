@@ -24,3 +24,5 @@ It succeeded with `bad.1` and `bad.2`. Without the change it has only `bad.2`, w
 ## Jobs of files today
 
 A check of the bugs that snapshots had closed found it still there. A restored job took the branch for no match, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.
+
+**Failed attempt.** An offer was declined once `grep` had written anything. The test passed, but both jobs behind `grep` in the test of [6305](6305-never-saved-behind-a-filter.md) were never saved. It was not kept.

@@ -22,3 +22,6 @@ Programs in other languages are not recognised, nor is a call in a module that i
 ## Jobs of files today
 
 A check of the bugs that snapshots had closed found it still there. A restored job printed its first line twice, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.
+
+**Failed attempt.** The host declined an offer from a start that had printed, and had changed no file. The test passed.
+But a job that had written some earlier state still doubled a line, and a sound one that resumes by `resumed_from()` had 8 of 8 offers declined. It was not kept.

@@ -21,3 +21,6 @@ State: open for jobs of files. Fixed for others by snapshots, when [the guesses 
 ## Jobs of files today
 
 A check of the bugs that snapshots had closed found it still there. A restored job lacked its log's first line, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.
+
+**Failed attempt.** The guard on `>log` was given every file that the offerer had open only to write, and not to append. The test passed, as the job failed.
+So did a sound job that keeps a progress file open. It was not kept.

@@ -30,3 +30,6 @@ the writer, are not seen. Nor is a stream that a Python program wraps round `sys
 ## Jobs of files today
 
 A check of the bugs that snapshots had closed found it still there. A restored job lacked a line that C's `puts` had buffered before an offer through the path, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.
+
+**Failed attempt.** The host declined an offer while glibc's `stdout` in the offerer had unwritten bytes, and had it write by lines from then on. The test passed.
+But a sound program that prints one heading, and nothing more, had 8 of 8 offers declined. It was not kept. Flushing for the program, from outside, was not built.

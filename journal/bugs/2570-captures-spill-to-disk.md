@@ -31,3 +31,12 @@ The plan was to book the link before the pause. [An experiment](../../experiment
 Hosts that really lacked memory [paused for 0.5 to 17 s](../real-full-hosts.md). So the job would stand for as long as its link takes, and a pause [can change a job's answer](2931-pause-uses-up-a-timeout.md), while the file costs only wear. It was left out.
 
 **Test.** `test_memory_keeps_off_the_disk_of_a_runner_that_has_none_to_spare` in `tests/acceptance/test_memory_in_snapshots.py`.
+
+## Failed attempts in the host
+
+| Built, and run on a real pool | Result |
+|---|---|
+| A capture gets no room in the file | The test's job was not saved in 120 s. |
+| It may hold all of the job's memory, whatever is lent | The test passed. But an agent that was lent 420 MiB took 519 MiB itself, beside its job's 384. |
+
+Neither was kept. Sending the memory in several rounds, each within what is lent, was not built. It needs a kind of draft that can never be saved, in hosts and controllers alike.

@@ -22,3 +22,8 @@ counted from the sandbox's `/proc/sysvipc/shm`, which process 1 opens and the ag
 
 As an ordinary user, we mapped and deleted a file of holes, and a full one that had been written out. `smaps`, `pagemap` and `mincore` were the same for both. `map_files` was refused even with every capability in a user namespace.
 So such an agent must count both or neither, and counting neither lets a job pass its limit.
+
+## Failed attempt in the host
+
+Such a file counted for no more than the job's processes had written. The expected failure passed, as did the three other tests of deleted files.
+But `fallocate` takes room without writing: 24 MiB of such files counted as 64 KiB, so a job could fill its owner's disk. It was not kept.

@@ -39,3 +39,12 @@ The exception is an ignored SIGCHLD, since every agent counts writes by process.
 
 We had each new session lower itself straight after its `setsid`, which is the best that intercepting the call could do. As an ordinary user on a busy machine, 10 of 10 were refused with EAGAIN: the kernel allows one such change in 0.1 s, for all users together.
 Root is exempt, but would still have to hold the call, which a signal can then fail. That was not built.
+
+## Failed attempts in the host
+
+| Built | As root |
+|---|---|
+| The filter makes `setsid` do nothing | Python's `start_new_session` and `killpg` failed with `No such process`. The test still failed. |
+| Process 1 is handed each `setsid`, and the agent lowers the session at once | 26 of 30 sessions were lowered before their program looked, and the test still failed. Under a timer of 0.2 ms, 64 of 300 calls failed, and so did the job. None fails without it. |
+
+Neither was kept.

@@ -13,3 +13,8 @@ State: fixed for `grep` and `tr`, and open for the rest.
 ## Attempt
 
 We fed `sed` and `cut` the same number of bytes, ending once in a newline and once in half a line. Their waiting calls had the same buffer, length and stack pointer. `gawk`'s buffer differed, but a script of its own can keep sums and files that a restore would lose. So none was added.
+
+## Failed attempt in the host
+
+A `sed` with one substitution was accepted if the last byte in its input buffer was a newline. The host cleared that buffer at each save. The expected failure passed.
+But each read starts at the buffer's beginning, so half a line hides behind the end of a longer one before it. That job was saved without its half line. It was not kept.

@@ -29,3 +29,6 @@ seconds later at the same phase. Now it lets the held ones go, and holds their n
 ## Jobs of files today
 
 A check of the bugs that snapshots had closed found it still there. A restored job repeated the first half of a thread's step, and succeeded. The expected failure is in `tests/runtime/test_work_in_transit.py`.
+
+**Failed attempt.** `tidepool.guest` had an offer declined unless every other thread waited for a task from an executor or a `queue`. The test passed, and jobs with those two were saved.
+But a sound worker that waits for its next task at an `Event` had 8 of 8 offers declined. It waits in the same function as the test's. It was not kept.

@@ -22,3 +22,8 @@ But a call that waits for seccomp can be interrupted, which a listing of a local
 **Test.** `test_a_job_that_counts_on_the_order_of_a_folder_is_caught` in `tests/cli/test_check.py`. For snapshots, `test_a_program_sees_no_change_however_it_was_built` in `tests/snapshot/test_identity.py`.
 
 For a job of files it is open, with an expected failure in `tests/acceptance/test_resuming.py`.
+
+## Failed attempt with a preloaded library
+
+Every job of files got a `readdir` that sorts, through `LD_PRELOAD`, which no signal interrupts. The expected failure passed on a real pool, and `ls -U`, `find`, `tar` and Python gave one order on tmpfs and on disk.
+A static `busybox` and glibc's own `ftw` still gave two, and a program built with AddressSanitizer refused to start. It was not kept.
