@@ -15,3 +15,5 @@ State: fixed.
 **A second attempt.** The script failed again, three times of three, after later changes. The job's own crossing of the uplink counted both by itself and, with a margin, as part of the crowd. So a save from 127 s before the closing passed for the last, where 71 s would do. It now counts once, and the test allows 100 s at risk in place of 300.
 
 **Two leads that showed nothing** in the simulation, and are now in `test_site_last_chances.py`. Saves before `restarts` come in time behind a relay and on thin lab links. A drain waits at most four minutes for a job that is about to reach its time limit.
+
+A miss on a busy machine led to [8301](8301-a-grown-job-misses-its-last-save.md).
