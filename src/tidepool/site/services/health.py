@@ -609,6 +609,8 @@ class Health:
                 continue  # some programs fail by chance
             if failure.kind is Kind.START and self._lacks_only_its_program(job, host):
                 continue
+            if failure.outcome.cause is Cause.CANNOT_RESTORE and self._has_failed_no_other(job, host):
+                continue  # its limits may only be lower than that snapshot needs
             if failure.kind is not Kind.SET_UP:
                 self._quarantine(
                     host, f"{FAILS_JOBS} (the last {_in_brief(failure.outcome)}).", is_for_failures=True
@@ -621,9 +623,11 @@ class Health:
     def _lacks_only_its_program(self, job: Job, host: Host) -> bool:
         """The host has lately run other work, and has failed nothing but this job's array."""
         array, lately = submission_of(job.id), self._clock.now - self._tuning.longest_quarantine_seconds
-        is_alone = all(submission_of(each) == array for each in self._hosts[host].accused)
         has_served = any(each != array and at > lately for each, at in self._served.get(host, {}).items())
-        return array != job.id and is_alone and has_served
+        return array != job.id and self._has_failed_no_other(job, host) and has_served
+
+    def _has_failed_no_other(self, job: Job, host: Host) -> bool:
+        return all(submission_of(each) == submission_of(job.id) for each in self._hosts[host].accused)
 
     def _convict_lab(self, host: Host, failed_at: float) -> None:
         lab = host.lab
