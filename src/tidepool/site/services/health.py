@@ -414,6 +414,9 @@ class Health:
         eligible = list(self._eligible(job, away_since=self._clock.now - self._tuning.overnight_seconds))
         if failed_hosts.issuperset(eligible):
             return True
+        untried = {host.name for host in eligible if host not in failed_hosts}
+        if last.outcome.cause is Cause.CANNOT_RESTORE and untried.intersection(job.record.former_holders):
+            return False  # one of those took the snapshot, and has rehearsed it
         return self._are_enough(failed_hosts, LABS_TO_BLAME[last.kind], eligible)
 
     def blame(self, job: Job) -> None:
