@@ -4,7 +4,7 @@ State: partly fixed.
 
 **Found by** independent testing of snapshots: one lost host cost saved jobs all their work.
 
-**Fix.** [Each snapshot is rehearsed](../rehearsing-snapshots.md), where the cost is too. **Open:** nothing records what a snapshot needs of another host, or places it by that.
+**Fix.** [Each snapshot is rehearsed](../rehearsing-snapshots.md), where the cost is too.
 
 **Tests.** `tests/snapshot/test_rehearsals.py`, `tests/acceptance/test_failing_restores.py`.
 
@@ -20,3 +20,14 @@ State: partly fixed.
 | 50 processes | 0.88, 0.88, 0.88 | 1.99, 1.51, 1.99 |
 
 Pauses, and the 0.37 to 0.40 s of an empty job, did not change beyond their spread. Whole runs took 130, 74 and 72 CPU seconds before, and 95, 155 and 100 after. Memory and lost time were not measured.
+
+## Hosts with lower limits
+
+A rehearsal speaks only for its own host. Another of that platform may allow fewer open files or a smaller stack. Scripted pools, in which only the runner's lab could restore a job, showed two faults.
+
+- **A sound lab was benched** once three of its hosts had refused that one job. A refused restore now counts against a lab only if the host has failed another submission too. The cost is that a lab which can restore nothing is benched one job later.
+- **The job was held after six labs,** though the host that had rehearsed the snapshot was only off. It now waits for that host or another former holder, for up to 16 hours, and tries the others meanwhile.
+
+**Open.** The record keeps 16 former holders, and each failed restore adds one. So in a large pool the job is still held, with its checkpoint. Nothing records what a snapshot needs: that takes new fields in the proposal, the offer and the ledger, and was not built.
+
+**Tests.** `tests/site/test_site_unlike_limits.py`, with an expected failure.
