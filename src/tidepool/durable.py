@@ -80,7 +80,7 @@ def open_versioned_directory(
             f"The disk cannot read the format markers in {path}, so a later Tidepool may have used that "
             f"folder. Nothing was changed. Try again, or if none has, delete {_FORMAT_AGAIN} there.",
         )
-    if version is None or (again and not _TWICE.fullmatch(again)):
+    if version is None or (again and not _second_version(path, kind)):
         on_damage(f"the {kind.label}'s format marker")
     elif again:
         _name_version(path, kind)
@@ -107,8 +107,8 @@ def read_version(path: Path, kind: Format) -> int | None:
     over, and every later version must write it too.
     """
     marker = _content(path / _FORMAT_MARKER)
-    if sound := _TWICE.fullmatch(_content(path / _FORMAT_AGAIN)):
-        kind.require(sound[1].decode())
+    if second := _second_version(path, kind):
+        kind.require(second)
     if not re.fullmatch(rb"[1-9][0-9]*\n?", marker):
         return None
     known = [f"{each}\n".encode() for each in kind.readable]
@@ -127,13 +127,21 @@ def mark_version(path: Path, kind: Format) -> None:
         _name_version(path, kind)
 
 
+def _second_version(path: Path, kind: Format) -> str:
+    """That of `format.again`, unless it is damaged. Both lines are if it alone disagrees with its name."""
+    if not (sound := _TWICE.fullmatch(_content(path / _FORMAT_AGAIN))):
+        return ""
+    version = sound[1].decode().strip()
+    is_misnamed = any(each != version and _is_named(path, each) for each in kind.readable)
+    return "" if is_misnamed and _content(path / _FORMAT_MARKER) != sound[1] else version
+
+
 def _name_version(path: Path, kind: Format) -> None:
     """Gives `format.again` a second name with its version in it, which outlasts a read error.
 
     Any release that writes the marker replaces the file, and so breaks the link.
     """
-    sound = _TWICE.fullmatch(_content(path / _FORMAT_AGAIN))
-    if sound and not _is_named(path, version := sound[1].decode().strip()):
+    if (version := _second_version(path, kind)) and not _is_named(path, version):
         with suppress(OSError):  # the disk may be full or read-only, or have no links
             for each in kind.readable:
                 (path / f"format.is-{each}").unlink(missing_ok=True)

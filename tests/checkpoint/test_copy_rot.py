@@ -97,6 +97,12 @@ def test_format_markers_with_any_bit_flipped_are_made_again(runner, work, tmp_pa
     assert len(named) == 16
 
 
+def test_the_same_flip_in_both_lines_of_a_marker_is_no_later_version(runner, tmp_path):
+    (again := tmp_path / "runner/format.again").write_text("6\n6\n")
+    CopyStore(tmp_path / "runner", 2**40, (named := []).append)
+    assert again.read_text() == "2\n2\n" and len(named) == 1
+
+
 def test_a_later_version_is_not_taken_for_a_flipped_bit(runner, tmp_path):
     (tmp_path / "runner/format").write_text("3\n")
     (tmp_path / "runner/format.again").write_text("3\n3\n")

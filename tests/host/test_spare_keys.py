@@ -43,6 +43,14 @@ def flip(file, at):
     file.write_bytes(content)
 
 
+async def test_so_is_one_that_flips_while_the_node_starts(pool):
+    folder = Folder.load(pool.enrol(Role.HOST, "desk").path)
+    sound = folder.credentials.key.read_bytes()
+    flip(folder.credentials.key, 2)
+    renewal.NodeTls(folder)
+    assert folder.credentials.key.read_bytes() == sound
+
+
 async def test_a_key_is_put_back_although_its_second_copy_is_damaged_again_and_again(pool):
     layout = Layout(pool.enrol(Role.HOST, "desk").path)
     sound, (store,) = layout.credentials.key.read_bytes(), layout.keys.glob("spares.*")

@@ -31,7 +31,7 @@ from tidepool.net.tls import (
     visitor_context,
 )
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
-from tidepool.node.folder import Folder
+from tidepool.node.folder import Folder, Layout
 
 RENEW_WITHIN = LIFETIME * 3 / 4  # so a node may be off, or its clock wrong, for nine months
 LOOK_SECONDS = 3600.0
@@ -56,6 +56,7 @@ class NodeTls:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
         self._files = folder.credentials
+        Layout(folder.path).spares.mend()  # the folder may have been loaded seconds ago
         try:
             verify_own(self._files)
             self._loaded = self._files.certificate.read_text()
