@@ -1,6 +1,6 @@
 # 840: what a pool's workers had printed was lost at a restore
 
-State: partly fixed for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
+State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** independent testing of clients and ordinary jobs. After `pool.map` and one offer by the parent, the job had 70 of 120 lines.
 
@@ -18,11 +18,10 @@ State: partly fixed for jobs of files. Fixed for others by snapshots, when [the 
 
 A check of the bugs that snapshots had closed found it still there. On a real pool, a job with one restore succeeded with 180 of 200 lines.
 
-**Fix.** In a job of files, `tidepool.guest` has stdout written by lines just before `multiprocessing` forks, and in a worker that imports the program afresh. That job then had all 200.
-The parent makes the change, since a child may inherit a stream that another thread had locked.
+**Failed attempt.** `tidepool.guest` had stdout written by lines just before `multiprocessing` forks, and in a worker that imports the program afresh. That job then had all 200.
+Independent testing of the change found two worse faults, which need no loss, so it was undone:
 
-**Cost.** One write for each line, in such a parent too.
+- Records of several lines, which each worker had flushed in one write, were mixed up with each other.
+- A pool with `maxtasksperchild` hung. Its parent now wrote at every line, so a new worker often inherited a locked stdout.
 
-**Open,** as part of [220](220-buffered-output-lost.md): workers that start before `guest` is imported, or by other means, or under Python 3.6.
-
-**Test.** `test_a_save_has_what_a_pools_workers_have_printed` in `tests/runtime/test_work_in_transit.py`.
+**Test.** An expected failure in `tests/runtime/test_work_in_transit.py`.

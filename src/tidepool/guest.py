@@ -16,7 +16,6 @@ from pathlib import Path
 TYPE_CHECKING = False  # `typing` is slow to import
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterable, Iterator
-    from types import FrameType
     from typing import TypeVar
 
     _Kind = TypeVar("_Kind")
@@ -26,7 +25,6 @@ _OFFERS, _PASSING = f"{_CONTROL}/offers", f"{_CONTROL}/passing"  # the second ex
 _SEARCH_SHARE = 0.01  # of the time
 _FORTRAN_UNITS, _LONGEST_FLUSH_SECONDS = {1: 6, 2: 0}, 2.0  # by descriptor
 _LONGEST_TASK_SECONDS = 10.0
-_WORKER_STARTERS = ("multiprocessing.popen_fork", "multiprocessing.forkserver", "multiprocessing.spawn")
 _WORK = "/work"
 _LOOK = f"{_CONTROL}/looks/at"
 _told: "list[str]" = []
@@ -228,18 +226,3 @@ def _move_into(source: Path, target: Path, top: str) -> None:
             _move_into(path, place, top)
             continue
         path.replace(place)
-
-
-def _write_by_lines_for_workers() -> None:
-    """Their parent's offers cannot flush their buffers."""
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals.get("__name__") not in _WORKER_STARTERS:
-        frame = frame.f_back
-    for stream in (sys.stdout, sys.__stdout__) if frame else ():
-        with suppress(Exception):  # anything may stand in for it
-            stream.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-
-
-if os.access(_OFFERS, os.F_OK) and hasattr(os, "register_at_fork"):
-    _write_by_lines_for_workers()  # one that is not forked imports the program's modules afresh
-    os.register_at_fork(before=_write_by_lines_for_workers)  # the child may find a stream locked for good

@@ -44,24 +44,10 @@ def restored(start, tmp_path):
     return restored
 
 
-POOL = """if __name__ == "__main__":
-    print("head")
-    with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
-        pool.map(print, ["line"] * 2)
-        guest.safe_point()"""
-
-
-@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
-async def test_a_save_has_what_a_pools_workers_have_printed(offering, method):
-    job = await offering(POOL, method)
-    assert (await job.sandbox.freeze()).stdout == len("head\nline\nline\n")
-    assert ((await job.finish()).is_success, job.stdout) == (True, "head\nline\nline\n")
-
-
-async def test_workers_do_not_repeat_what_their_parent_printed_before_a_redirection(offering):
-    source = "print('head'); sys.stdout = open('log', 'a'); multiprocessing.Pool(2).map(print, 'ab')"
-    job = await offering(f"{source}; guest.safe_point()")
-    assert (await job.sandbox.freeze()).stdout == len("head\n")
+@still_open("840: an offer flushes only its own process")
+async def test_a_save_has_what_a_pools_workers_have_printed(offering):
+    job = await offering("pool = multiprocessing.Pool(2); pool.map(print, ['line'] * 2); guest.safe_point()")
+    assert (await job.sandbox.freeze()).stdout == 2 * len("line\n")
 
 
 @still_open("220: it may be a heading, which a new start prints again")
