@@ -15,6 +15,9 @@ State: fixed.
 **Rejected.** Reading the copy's verdict off the other brokers' last reports: those are up to a second old, so every restarted broker would have taken itself for a copy.
 Listening on those ports in every pool of two: a controller on the same machine may be using one.
 
-**Not covered.** Brokers of 0.4.0 take no part in the check. Two brokers behind one such NAT cannot reach each other, so their pool stays on SQLite and says so.
+**Brokers of 0.4.0** cannot try the ports, and at first were left out of the check. The move now waits until they are upgraded, and `tidepool brokers` says so. With a real one as the third, the pool served from SQLite, and moved after its upgrade.
+A leader that itself runs 0.4.0 has none of this fix.
+
+**Not covered.** Two brokers behind one such NAT cannot reach each other, so their pool stays on SQLite and says so.
 
 **Tests.** `tests/server/test_brokers_behind_nat.py`.

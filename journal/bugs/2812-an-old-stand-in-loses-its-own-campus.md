@@ -7,6 +7,7 @@ That one could not read the job, and dropped its link each time that it was told
 
 **Fix.** The leader gives such a controller another campus only if no job there has a field that 0.4.0 lacks. Otherwise the campus waits for a controller that can read them, and its jobs keep running.
 
-**Left.** A campus's own controller of 0.4.0 is not spared in this way. It can get such jobs only if its hosts were upgraded first, and a newer controller then stood in for it.
+**A campus's own controller** of 0.4.0 was not spared at first. The same rule now holds for it, so a newer stand-in keeps the campus until those jobs are over.
+On a real pool, such a job went on saving for 70 s after that controller's return, and the campus went home once the job was cancelled.
 
 **Test.** `tests/broker_core/test_core_assignments.py`.

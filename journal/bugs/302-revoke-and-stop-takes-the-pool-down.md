@@ -12,8 +12,9 @@ State: fixed.
 
 **Twins.** Revoking a running broker of three while another was dead left no quorum. It is now refused, and names the dead one.
 
-**Limits.** If the old broker dies in the half second between the revocation and its leaving the cluster, `revoke` fails, and that broker must be started again.
+**A death just after the revocation** left the heir without a quorum, until someone started the old broker or ran `recover --without`. The heir now gives it up by itself, if their two seats are all that its disk has and the roster names only the heir.
+Ids then jump, as after `--without`. A death before the heir has that roster is [922](922-pools-that-shrank-to-one-or-two.md): the old broker may be going on alone, and `revoke` has not answered.
 
 **Cost.** `revoke` of a broker takes some seconds. If it is given up after the move has begun, the ledger stays in etcd and needs both brokers until it is repeated.
 
-**Test.** `test_the_only_broker_can_be_erased_as_soon_as_it_is_revoked` in `tests/server/test_changing_brokers.py`.
+**Test.** `test_the_only_broker_can_be_erased_as_soon_as_it_is_revoked` in `tests/server/test_changing_brokers.py`, and `test_the_heir_goes_on_if_the_old_broker_dies_just_after_its_revocation`.

@@ -1,6 +1,6 @@
 # 309: brokers that had joined but did not run stopped saves and backups
 
-State: fixed.
+State: fixed, but for the limit below.
 
 **Found by** independent testing of the operator's tools.
 
@@ -17,3 +17,8 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `test_brokers_that_have_joined_and_do_not_run_stop_nothing` in `tests/server/test_changing_brokers.py`.
+
+## Attempt
+
+Built, run and dropped: a first broker led from SQLite despite the mark, if its `data/` was no copy and had never had etcd's keys. That passed the expected failure, which is in the same file.
+But `data/` was then put back as it had been just before a real move, with the other servers off. The broker answered "You have no job '3'" for a job that had been acknowledged. Without the change it waits.

@@ -15,6 +15,8 @@ The owner of the folder is not used, since that would hand the pool's keys to an
 **Wrong turn.** `take` first did this before it had checked that the folder was a backup, and for everything in the folder. A refused `take` into a folder with a user's entry named `pool`
 gave that user all of root's files there, across mounts. Independent testing of this fix found it. Now `pool` must read as a backup's, and other entries, other mounts and files with a name elsewhere are left alone. Leaving all that had a second name was wrong too, as the vault links equal parts: their names inside the backup are now counted.
 
-**Limit.** SIGTERM and SIGHUP now end the command as Ctrl-C does. After SIGKILL or a power cut, its files stay root's until root runs it again. `test_root_leaves_nothing_of_its_own_even_if_it_is_killed` has all three signals, the last as an expected failure.
+**Signals.** SIGTERM and SIGHUP end the command as Ctrl-C does. Nothing runs after SIGKILL or a power cut, so root now makes the backup's files with the owner's file-system ids, and keeps its own capabilities.
+They count against the owner's quota from the start, and `backup merge` reads the backup twice. `test_root_leaves_nothing_of_its_own_even_if_it_is_killed` has all three signals. A real `take` that was killed in mid-copy left only the owner's files.
+A salvaged folder is still given back at the end, by the restore that has to be repeated.
 
 **Tests.** `test_root_leaves_nothing_of_its_own_in_another_users_backup` and the two after it in `tests/server/test_backup_losses.py`.

@@ -2,6 +2,8 @@
 
 import os
 import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import cache
 from typing import Any
 
@@ -55,6 +57,23 @@ def drop_capabilities(mask: int) -> None:
     for place in range(6):  # the low halves of three sets, and then the high ones
         sets[place] &= ~(mask >> 32 * (place // 3))
     _call("capset", ctypes.addressof(header), ctypes.addressof(sets))
+
+
+@contextmanager
+def making_files_as(user: int, group: int) -> Iterator[None]:
+    """For root, in this thread and those that it starts. It keeps its own access to every file."""
+    import ctypes
+
+    header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
+    _call("capget", ctypes.addressof(header), ctypes.addressof(sets))
+    try:
+        _call("setfsgid", group)
+        _call("setfsuid", user)
+        _call("capset", ctypes.addressof(header), ctypes.addressof(sets))
+        yield
+    finally:
+        _libc().setfsuid(os.geteuid())  # each returns the former id, which may look like an error
+        _libc().setfsgid(os.getegid())
 
 
 def inotify_init() -> int:

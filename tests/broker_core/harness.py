@@ -135,12 +135,16 @@ class Pool:
         self.core.tick()
         self.flush()
 
-    def connect(self, *campuses, stamp=None):
+    def connect(self, *campuses, stamp=None, is_old=False):
         for campus in campuses:
             self.links[campus] = self.core.sites.connect(
-                f"{campus}-site", site.SiteHello(f"{campus}:1", stamp)
+                f"{campus}-site", site.SiteHello(f"{campus}:1", stamp, has_relay=not is_old)
             )
         self.flush()
+
+    def use_controllers_of_0_4(self):
+        self.restart()
+        self.connect("north", "south", is_old=True)
 
     def disconnect(self, campus):
         self.core.sites.disconnect(self.links.pop(campus))

@@ -135,7 +135,23 @@ def test_a_controller_of_0_4_stands_in_only_for_jobs_that_it_can_read(spec, serv
     pool = Pool()
     pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
     pool.running(**spec)
+    pool.use_controllers_of_0_4()
     pool.disconnect("north")
     pool.wait(60)
     served = {each.name: each.controller for each in pool.core.reports.pool().campuses}
     assert served == {"north": "south-site" if serves else None, "south": "south-site"}
+
+
+@pytest.mark.parametrize("was_away", [True, False])
+def test_its_own_controller_of_0_4_has_a_campus_only_while_it_can_read_the_jobs(was_away):
+    pool = Pool()
+    pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
+    job = pool.running(campuses=("north",))
+    pool.disconnect("north") if was_away else pool.restart()
+    pool.connect("north", is_old=True)
+    if not was_away:
+        pool.connect("south")
+    for expected in ("south-site", "north-site"):
+        pool.wait(120)
+        assert {each.name: each.controller for each in pool.core.reports.pool().campuses}["north"] == expected
+        pool.core.control.cancel("ada", job)

@@ -69,6 +69,8 @@ def test_a_new_leader_waits_for_a_controllers_word(pool):
 
 
 def test_a_revoked_name_is_not_given_again_under_a_controller_that_would_admit_its_old_key(pool):
+    pool.flush()
+    pool.use_controllers_of_0_4()
     pool.core.members.revoke(NAME)
     assert "upgrade the controller" in refused(Code.CONFLICT, join, pool, "new")
 

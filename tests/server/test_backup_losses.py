@@ -310,14 +310,13 @@ from tidepool.cli.backup import backup
 async def work(source, *_):
     (source.vault / "mended").mkdir(parents=True)
     os.kill(os.getpid(), int(sys.argv[1]))
-restore._read_whole = work
+restore._read_files = work
 backup(["verify", sys.argv[2]])
 """
-NO_LAST_WORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="954: nothing runs after it")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
-@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGHUP, pytest.param(9, marks=NO_LAST_WORD)])
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_root_leaves_nothing_of_its_own_even_if_it_is_killed(broker, tmp_path, end):
     backup = back_up(Pool(), broker, tmp_path / "backup")
     for path in backup.path.rglob("*"):

@@ -1,7 +1,11 @@
 """Brokers join and leave with no wait between the manual's steps."""
 
+import os
 import random
 import shutil
+import signal
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -93,3 +97,40 @@ def test_a_broker_that_was_revoked_and_still_has_its_seat_can_be_given_up(broker
     pool.wait_until_it_says("broker1", "--without broker3")
     pool.eventually(lambda: accepted(lambda: start_without(pool.folder("broker2"), ["broker3"])))
     pool.check_nothing_is_lost("broker1", "broker2")
+
+
+def test_the_heir_goes_on_if_the_old_broker_dies_just_after_its_revocation(brokers):
+    pool = brokers(2)
+    pool.submit(2)
+    pool.wait_until_ready()
+    pool.pool.kill("broker1")
+    never_leaves = (
+        "import runpy; from tidepool.broker.replication.upkeep import Upkeep; "
+        "Upkeep._is_revoked = lambda *_: False; runpy.run_module('tidepool.cli', run_name='__main__')"
+    )
+    command = [sys.executable, "-c", never_leaves, "broker", "run", pool.folder("broker1").path]
+    with subprocess.Popen(command, start_new_session=True) as old, pool.client(patience=0) as client:
+
+        def is_revoked():
+            accepted(lambda: client.admin.revoke_member("broker1"))
+            return "broker1" not in read_roster(pool.folder("broker2")).brokers
+
+        try:
+            pool.eventually(is_revoked)
+        finally:
+            os.killpg(old.pid, signal.SIGKILL)
+    pool.check_nothing_is_lost("broker2")
+    pool.submit(1, "broker2")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="309: it cannot tell that no move began")
+def test_brokers_that_joined_under_0_4_and_never_ran_stop_nothing(brokers):
+    pool = brokers(1)
+    pool.enrol(3)
+    first = pool.folder("broker1")
+    pool.eventually(lambda: len(read_roster(first).brokers) == 3)
+    pool.pool.kill("broker1")
+    write_checked(first.path / "brokers.json", replace(read_roster(first), replicated=True), 0o644)
+    pool.pool.start("broker1")
+    pool.eventually(lambda: (now := pool.status("broker1"))["leader"] or "--without" in now["state"])
+    assert pool.status("broker1")["leader"]

@@ -182,3 +182,15 @@ async def test_no_ledger_is_merged_while_a_broker_of_0_5_answers(is_upgraded):
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(keep_merging(Mock(), peers, AsyncMock(), leadership), 0.5)
     assert leadership.merge.called == is_upgraded
+
+
+def test_a_broker_of_0_5_cannot_lead_a_ledger_with_a_twin():
+    pool = Pool()
+    job = pool.running()
+    old = pool.ledger.copy()
+    assert not pool.end(job)
+    lost = go_back(pool, old)
+    pool.core.control.cancel("ada", job)
+    merge(pool, lost)
+    assert any(key.startswith("twin/") for key in pool.ledger)
+    assert pool.ledger["format"] not in (b"1", b"2")  # which are all that it reads

@@ -137,7 +137,7 @@ class Health:
         if absent := sorted(name for name, address in self._peers.brokers().items() if address not in heard):
             return f"until {' and '.join(absent)} can be reached"
         obstacle = self._ledger.ports.obstacle()
-        return obstacle and f"while {obstacle}. Open or forward that port, and see that nothing else uses it"
+        return obstacle and f"while {obstacle}"
 
     def _lagging(self) -> tuple[str, ...]:
         """The brokers whose vaults are not known to have all that this one's has."""

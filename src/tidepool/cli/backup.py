@@ -51,7 +51,7 @@ def take(directory: Path, place: Path, set_aside: Path | None = None) -> None:
     broker, target = Folder.load(directory, Role.BROKER), BackupFolder(place)
     with writing_in(place):
         target.prepare()
-    with locked(place, "Another backup"), target.left_to_its_owner():
+    with target.written_as_its_owner(), locked(place, "Another backup"), target.left_to_its_owner():
         if set_aside:
             with locked(directory, "The broker"):
                 summary = _run(back_up_set_aside(broker, set_aside, target))

@@ -10,7 +10,7 @@ import os
 import stat
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -19,6 +19,7 @@ from blake3 import blake3
 
 from tidepool.broker.ledger.interface import Record
 from tidepool.durable import make_directory, open_versioned_directory, read_version, write_file
+from tidepool.linux import making_files_as
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import SEQUENCES_PER_ERA
@@ -96,10 +97,19 @@ class BackupFolder:
 
     def left_to_its_owner(self) -> AbstractContextManager[None]:
         """Who can read the pool's keys already, unlike one who owns only the folder."""
-        is_backup = False
+        return given_back(self.path, _ENTRIES if self._is_anothers() else (), self._pool)
+
+    def written_as_its_owner(self) -> AbstractContextManager[None]:
+        """So that a kill leaves nothing to give back. Write nowhere else meanwhile."""
+        if not self._is_anothers():
+            return nullcontext()
+        return making_files_as((owner := self._pool.stat()).st_uid, owner.st_gid)
+
+    def _is_anothers(self) -> bool:
+        """Whether root is at work on an ordinary user's backup."""
         with suppress(TidepoolError, OSError):  # the command reports it, when it reads
-            is_backup = os.geteuid() == 0 and bool(self.read())
-        return given_back(self.path, _ENTRIES if is_backup else (), self._pool)
+            return os.geteuid() == 0 and self._pool.stat().st_uid != 0 and bool(self.read())
+        return False
 
     @property
     def is_complete(self) -> bool:
@@ -128,5 +138,5 @@ class BackupFolder:
         return 0
 
     def note_restored(self, sequence: int) -> None:
-        with suppress(OSError):  # a backup may well be read-only
+        with suppress(OSError), self.written_as_its_owner():  # a backup may well be read-only
             write_file(self._restored, b"%d\n" % sequence, 0o644)  # root may write it, and its owner read it

@@ -9,7 +9,7 @@ import os
 import secrets
 import time
 from collections.abc import Sequence
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 from pathlib import Path
 
 import aiohttp
@@ -98,6 +98,7 @@ async def merge_backup(source: BackupFolder, broker: Folder) -> Summary:
         raise TidepoolError(Code.FORBIDDEN, f"{broker.path} belongs to another user. Run this as them.")
     with source.left_to_its_owner():
         inventory = Inventory(backup.records, backup.pool_keys)
+        await _read_whole(source, backup, inventory)
         summary = await _read_whole(source, backup, inventory, copy_to=Disk(broker.data / "vault"))
     Storage(broker.data).put_aside(
         Salvage(cold_start.Disk(0, 0, {}, opened=False), with_checksum(backup.records))
@@ -148,8 +149,10 @@ async def _restore(
 async def _read_whole(
     source: BackupFolder, backup: Backup, inventory: Inventory, copy_to: Disk | None = None
 ) -> Summary:
+    """Read it first without `copy_to`, so that whatever reading mends is its owner's."""
     try:
-        return await _read_files(source, backup, inventory, copy_to)
+        with nullcontext() if copy_to else source.written_as_its_owner():
+            return await _read_files(source, backup, inventory, copy_to)
     except TidepoolError:
         if source.read() == backup:
             raise

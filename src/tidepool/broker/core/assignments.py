@@ -179,21 +179,26 @@ class Assignments:
     def _successor(self, campus: CampusName) -> Controller | None:
         """The controller that the campus should be given to now, if that is a change."""
         appointment = self.appointments.get(campus)
-        local = [controller for controller in self.connected.values() if controller.home == campus]
-        if appointment is None or appointment.controller not in self.connected:
+        current = self.connected.get(appointment.controller) if appointment else None
+        if not (
+            appointment and current and (campus in self._outbox.routes or self._can_serve(current, campus))
+        ):
             able = [each for each in self.connected.values() if self._can_serve(each, campus)]
+            local = [each for each in able if each.home == campus]
             if not able or (appointment and appointment.controller in self._awaited):
                 return None
             deputy = [each for each in able if appointment and each.address == appointment.deputy]
             return _least_loaded(deputy or local or able, self._loads())
-        current = self.connected[appointment.controller]
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
             wait += handshake_seconds(2 * self._size(campus)) if appointment.deputy and wait else 0.0
             link, until = self._out_of_reach.get(campus, (None, -inf))
-            for controller in local:
-                if self._clock.now >= max(
-                    controller.since + wait, until if controller.link == link else -inf
+            for controller in self.connected.values():
+                due = max(controller.since + wait, until if controller.link == link else -inf)
+                if (
+                    controller.home == campus
+                    and self._clock.now >= due
+                    and self._can_serve(controller, campus)
                 ):
                     return controller
         return current if current.address != appointment.address else None
@@ -206,8 +211,8 @@ class Assignments:
         return controller is not None and controller.has_relay
 
     def _can_serve(self, controller: Controller, campus: CampusName) -> bool:
-        """One of 0.4.0 drops its link at a job that it cannot read, and so would lose its own campus too."""
-        if controller.has_relay or controller.home == campus:
+        """One of 0.4.0 drops its link at a job that it cannot read, and then serves no campus."""
+        if controller.has_relay:
             return True
         return all(
             UNKNOWN_TO_0_4.isdisjoint(each.submission.features)

@@ -369,7 +369,11 @@ class Jobs:
             self._count_state(family, family.submission.rest, -1)
             if family.rest_count == 1:
                 self._line_up(family, family.demand(old.needs), REST, -1)
-        elif new and new.state is old.state and looked_after_by(new) and new.campus == old.campus:
+        elif (
+            new
+            and looked_after_by(new)
+            and (new.state, new.campus, new.needs) == (old.state, old.campus, old.needs)
+        ):
             family.records[task] = new  # a save or a repair, which is nearly every change
             self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
             return

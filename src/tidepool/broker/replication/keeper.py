@@ -31,7 +31,7 @@ from tidepool.broker.recovery import Notes
 from tidepool.broker.replication import lineage
 from tidepool.broker.replication.audit import Audit
 from tidepool.broker.replication.cluster import Cluster, Member, View
-from tidepool.broker.replication.cold_start import Found, Rest, Wait, decide, founder
+from tidepool.broker.replication.cold_start import Disk, Found, Rest, Wait, decide, founder
 from tidepool.broker.replication.handover import Handover
 from tidepool.broker.replication.process import (
     MemberStopped,
@@ -271,6 +271,8 @@ class Keeper:
         reports = await self._peers.survey()
         rests = self._rests(reports)
         self._peers.seats = tuple(seat for rest in rests.values() if rest.disk for seat in rest.disk.seats)
+        if partner := self._dead_revoked_partner(rests[self._me].disk):
+            self._notes.give_up([partner])
         match decide(rests, reports.keys(), self._peers.given_up()):
             case Wait() if self._is_alone_and_empty(rests):
                 if self._notes.wants_recovery() and not self._storage.etcd.exists():
@@ -285,6 +287,14 @@ class Keeper:
                 again = await self._peers.survey()
                 if self._rests(again) == rests and not any(each.standing.running for each in again.values()):
                     await self._found(plan, records)
+
+    def _dead_revoked_partner(self, disk: Disk | None) -> str | None:
+        """Of two seats, each has every acknowledged write. Nobody will start a revoked one again."""
+        if disk and disk.opened and len(disk.seats) == 2 and self._me in disk.seats:
+            [seat] = disk.seats.keys() - {self._me}
+            if self._peers.roster.brokers.keys() == {self._folder.name} and self._peers.is_dead(seat):
+                return disk.seats[seat]
+        return None
 
     def _is_alone_and_empty(self, rests: Mapping[Address, Rest]) -> bool:
         is_alone = self._peers.roster.brokers.keys() == {self._folder.name} and not self._peers.reports
