@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.runtime.starved_listener import end_beside_a_starved_listener
 from tidepool.host.runtime.interface import Declined, SafePoint
 from tidepool.model.job import Cause, Outcome
 
@@ -161,3 +162,13 @@ async def test_nor_is_an_fallocate_that_is_called_off_while_other_processes_end(
     script = 'while :; do sleep 0.01; done & python3 -c "$0"; kill $!'
     job = await start(["sh", "-c", script, ALLOCATES.format(interrupts=True)], disk=100 << 20)
     assert (await job.finish()).is_success
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("script", ["exec ./timed", "./timed | cat"])
+async def test_an_end_is_not_judged_before_a_starved_listener_has_heard_of_it(start, tmp_path, script):
+    (work := tmp_path / "work").mkdir()
+    subprocess.run(["cc", "-xc", "-", "-o", work / "timed"], input=TIMED.encode(), check=True)
+    job = await start(f": >waiting; while [ -e waiting ]; do sleep 0.01; done; {script}", work=work)
+    event = await end_beside_a_starved_listener(job.sandbox, work / "waiting")
+    assert event.exit_code == 1 if "cat" in script else event == SafePoint(exited=True), event

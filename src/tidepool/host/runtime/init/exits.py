@@ -67,6 +67,7 @@ class Exits:
         self._may_be_asked = may_be_asked  # by TIDEPOOL_DUE, so an exit may be one that it makes nowhere else
         self.command = ""  # its pid, if known. Nothing follows its exit.
         self.tell_log: Callable[[str], object] = len  # which an exit with 85 has interrupted
+        self.catch_up: Callable[[], object] = int
         self._lock = _thread.allocate_lock()
         self._left_off: list[_LeftOff] = []
         self._leavings = Leavings()
@@ -113,6 +114,7 @@ class Exits:
         A later stage's 85 does not pass an earlier one's on, so the command has then hidden that, as by 0.
         Unasked, a later case's does: the same program, which has used nothing that the earlier one wrote.
         """
+        self.catch_up()
         if code == RESTART_CODE and any(each.overtakers for each in self._left_off):
             is_one_program = all(
                 other == each.program for each in self._left_off for other in each.overtakers

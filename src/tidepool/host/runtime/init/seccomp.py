@@ -22,6 +22,8 @@ if TYPE_CHECKING:
             """While the thread is held. The kernel then carries the call out."""
 
     class Doubter(Protocol):
+        catch_up: Callable[[], object]  # the listener's. It returns once all call-offs until now are told.
+
         def called_off(self) -> None:
             """By a signal, before anyone saw which call it was."""
 
@@ -78,10 +80,21 @@ class Fixed:
 def listen(watchers: "list[Watcher]", doubter: "Doubter") -> None:
     """To all that the main thread starts. It has the filter too, so the listener never hangs up."""
     signal.signal(signal.SIGWINCH, lambda *_: None)
-    start_vital(_serve, install([each.rules for each in watchers]), watchers, doubter)
+    waiters: list[_thread.LockType] = []
+    thread = start_vital(_serve, install([each.rules for each in watchers]), watchers, doubter, waiters)
+
+    def catch_up() -> None:
+        (told := _thread.allocate_lock()).acquire()
+        waiters.append(told)
+        seconds = 0.0001
+        while not told.acquire(timeout=seconds):
+            signal.pthread_kill(thread, signal.SIGWINCH)
+            seconds = min(2 * seconds, SHORTEST_GAP_SECONDS)
+
+    doubter.catch_up = catch_up
 
 
-def start_vital(work: "Callable[..., object]", *arguments: object) -> None:
+def start_vital(work: "Callable[..., object]", *arguments: object) -> int:
     """If that thread dies so does the sandbox, or the job would wait for its answers for ever."""
 
     def run() -> None:
@@ -90,10 +103,12 @@ def start_vital(work: "Callable[..., object]", *arguments: object) -> None:
         finally:
             os._exit(1)
 
-    _thread.start_new_thread(run, ())
+    return _thread.start_new_thread(run, ())
 
 
-def _serve(listener: int, watchers: "list[Watcher]", doubter: "Doubter") -> None:
+def _serve(
+    listener: int, watchers: "list[Watcher]", doubter: "Doubter", waiters: "list[_thread.LockType]"
+) -> None:
     """The kernel tells of each call-off, but perhaps late. It numbers calls in turn, so a gap tells at once.
 
     It interrupts the wait for a call only when it has nothing left to tell, which an alarm thus finds out.
@@ -101,16 +116,18 @@ def _serve(listener: int, watchers: "list[Watcher]", doubter: "Doubter") -> None
     heard = skipped = last = 0
     buffer, alarm = ctypes.create_string_buffer(NOTIFICATION.size), _Alarm()
     while True:
-        known = max(heard, skipped)
+        known, waiting = max(heard, skipped), len(waiters)
         ctypes.memset(buffer, 0, NOTIFICATION.size)
         is_call = not libc.ioctl(listener, ctypes.c_ulong(_RECEIVE), buffer)
         if is_call:
             notification = parse(buffer.raw)
             skipped += (notification[0] - last - 1) % (1 << 64) if last else 0
             last = notification[0]
-        elif isinstance(OSError(ctypes.get_errno(), ""), InterruptedError):
+        elif _was_interrupted():
             doubter.all_are_heard()
             alarm.set()
+            for _ in range(waiting):
+                waiters.pop(0).release()
         else:
             heard += 1
         if max(heard, skipped) > known:
@@ -125,6 +142,7 @@ class _Alarm:
     """Interrupts the thread that makes it, less often as the job grows older."""
 
     def __init__(self) -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGWINCH])
         self._began, self._timer = time.monotonic(), ctypes.c_int(-1)
         event = struct.pack("Q3i44x", 0, signal.SIGWINCH, _TO_ONE_THREAD, libc.syscall(_GETTID))
         libc.syscall(_TIMER_CREATE, time.CLOCK_MONOTONIC, event, ctypes.byref(self._timer))
@@ -165,7 +183,12 @@ def install(all_rules: "list[Rules]") -> int:
 def respond(listener: int, call: int, result: "int | None" = None) -> None:
     """With no result, the kernel carries the call out."""
     response = struct.pack("QqiI", call, result or 0, 0, _CONTINUE if result is None else 0)
-    libc.ioctl(listener, ctypes.c_ulong(_SEND), response)  # it fails only if the thread has gone on
+    while libc.ioctl(listener, ctypes.c_ulong(_SEND), response) and _was_interrupted():
+        pass  # otherwise it fails only if the thread has gone on
+
+
+def _was_interrupted() -> bool:
+    return isinstance(OSError(ctypes.get_errno(), ""), InterruptedError)
 
 
 def _case(value: int, rule: bytes) -> bytes:

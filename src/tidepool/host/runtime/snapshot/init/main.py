@@ -65,6 +65,7 @@ def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
     """Answers "dump" with "held" or "declined". While the job is held, "still" is echoed until "resume"."""
 
     def hold(job: Job) -> None:
+        exits.catch_up()
         if objection := exits.objection():  # which a restore would forget
             raise Decline(f"{objection}.")
         init.end_if_signalled()
