@@ -75,3 +75,13 @@ print(os.listxattr("a")), os.removexattr("a", "user.tag"), move(), print(os.list
     await job.restore(await job.save())
     job.go_on()
     assert (await job.finish()).stdout == "['user.tag']\n[]\n"
+
+
+async def test_an_exit_with_85_that_leaves_too_many_is_not_saved_and_the_job_goes_on(start):
+    program = """if not os.listxattr("."): os.setxattr(".", "user.a", bytes(3900)), exit(85)
+print(len(os.getxattr(".", "user.a")))"""
+    job = await start(python=program)
+    assert (await job.sandbox.next_event()).exited
+    with pytest.raises(Declined, match="'/work' has over 3,500 bytes"):
+        await job.save()
+    assert (await job.finish()).stdout == "3900\n"

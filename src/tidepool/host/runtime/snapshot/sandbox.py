@@ -1,6 +1,7 @@
 """One instance of a job whose checkpoints are snapshots. Any moment is a safe point."""
 
 import asyncio
+import json
 import signal
 from collections.abc import Callable
 from contextlib import suppress
@@ -20,6 +21,8 @@ from tidepool.host.runtime.life import Life
 from tidepool.host.runtime.snapshot import layout, orphaned_locks, plan
 from tidepool.host.runtime.snapshot.calls import Calls, wall_lead
 from tidepool.host.runtime.snapshot.host_files import LOCALES, HostFiles, criu_under
+from tidepool.host.runtime.snapshot.init import extended_attributes
+from tidepool.host.runtime.snapshot.init.part import Decline
 from tidepool.host.runtime.snapshot.memory import JobMemory
 from tidepool.host.runtime.snapshot.progress import Progress
 from tidepool.host.runtime.snapshot.run import REHEARSED, SnapshotRun
@@ -91,6 +94,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._given = self._safe_point
         if self._safe_point and self._safe_point.exited:
             output = self._whole_output()
+            try:
+                await asyncio.to_thread(self._check_left_attributes)
+            except (Decline, OSError, ValueError) as reason:
+                raise Declined(str(reason), output) from None
             return Frozen(output.stdout, output.stderr, ANYWHERE) if output else None
         if self._safe_point and not self._is_held:
             self._frozen = await self._dump()
@@ -166,6 +173,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
             except (OSError, ValueError) as error:
                 return "failed", str(error)
         return kind, text
+
+    def _check_left_attributes(self) -> None:
+        with suppress(FileNotFoundError), open_under(self._image, layout.LEFT_ATTRIBUTES) as file:
+            extended_attributes.require_room(json.load(file))
 
     def _save_first_readers(self) -> None:
         if run := self._run:

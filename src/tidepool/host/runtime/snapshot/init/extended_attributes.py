@@ -32,13 +32,18 @@ class ExtendedAttributes(Part):
             is_deleted = each.target.endswith(" (deleted)") and not each.target.startswith("/proc/")
             if is_deleted and (its := _read(os.fsencode(each.path))):
                 found[each.path] = its
-        for path, its in found.items():
-            if sum(_ENTRY_BYTES + len(os.fsencode(name)) + len(its[name]) // 2 for name in its) > MOST_BYTES:
-                raise lasting(f"{path!r} has over {MOST_BYTES:,} bytes of extended attributes")
+        require_room(found)
         return found
 
     def restore(self, job: Job, record: "Record | None") -> None:
         _put_back(record or {})
+
+
+def require_room(record: "Record") -> None:
+    """Raises `Decline` unless any host could take them."""
+    for path, its in record.items():
+        if sum(_ENTRY_BYTES + len(os.fsencode(name)) + len(its[name]) // 2 for name in its) > MOST_BYTES:
+            raise lasting(f"{path!r} has over {MOST_BYTES:,} bytes of extended attributes")
 
 
 def leave(image: str) -> None:
