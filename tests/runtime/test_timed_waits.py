@@ -1,11 +1,17 @@
 """A wait that the kernel never restarts, as it has a timeout, does not fail because of a checkpoint."""
 
 import os
+import select
+import subprocess
+import sys
+import time
 from contextlib import suppress
 
 import pytest
 
 from tests.runtime.test_unmendable_calls import look_too_early
+from tidepool.host.runtime.freezer import mending, ptrace
+from tidepool.host.runtime.freezer.hold import Hold
 from tidepool.host.runtime.interface import Declined, SafePoint
 
 pytestmark = pytest.mark.skipif(os.uname().machine != "x86_64", reason="elsewhere no call is mended")
@@ -84,3 +90,39 @@ async def test_so_does_a_half_done_recvmsg_with_room_for_descriptors(start, monk
         await job.sandbox.freeze()
         await job.sandbox.resume()
     assert event.is_success
+
+
+# Each call asks for two completions, and is ended by the one of its timeout.
+TIMES_OUT = """
+import ctypes, mmap, os, struct
+libc, room, brief = ctypes.CDLL(None), ctypes.create_string_buffer(120), (ctypes.c_long * 2)(0, 10**9 - 1)
+ring = libc.syscall(425, 1, room)
+queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+entries[:32] = struct.pack("B3xiQQI4x", 11, -1, 0, ctypes.addressof(brief), 1)
+struct.pack_into("I", queue, struct.unpack_from("I", room, 44)[0], 1)
+print(flush=True); os.read(0, 1)
+print(libc.syscall(426, ring, 1, 2, 1, None, None))
+"""
+
+
+def test_a_wait_of_io_uring_that_its_timeout_had_just_ended_is_not_made_again():
+    def stop_at_the_calls_end():
+        assert hold.ask(job.pid)
+        while True:
+            while hold.collect() or not hold.has_stopped(job.pid):
+                time.sleep(0.001)
+            registers = ptrace.registers(job.pid)
+            if (registers[mending.NUMBER], registers[mending.RESULT]) == (426, 1):
+                return
+            hold._asked[job.pid] = None
+            ptrace.ask(ptrace.SYSCALL, job.pid)
+            job.stdin.close()
+
+    with subprocess.Popen([sys.executable, "-Sc", TIMES_OUT], stdin=-1, stdout=-1) as job:
+        try:
+            job.stdout.readline()
+            (hold := Hold()).run(stop_at_the_calls_end)
+            hold.release()
+            assert select.select([job.stdout], [], [], 20)[0] and job.stdout.read() == b"1\n"
+        finally:
+            job.kill()

@@ -3,6 +3,7 @@
 Such a count may also have been short by nature, so that next call never waits where the first would not have.
 """
 
+import errno
 import io
 import os
 import select
@@ -108,10 +109,15 @@ class Cut:
             case "vmsplice" if left := _left(self._vector(second, third), done):
                 return Step("", (first, self._put(*left), 1, fourth | _SPLICE_F_NONBLOCK))
             case "io_uring_enter" if done == second & 0xFFFFFFFF and third and fourth & _GETEVENTS:
-                return Step("", (first, 0))  # all is submitted, and only the wait is left
+                return None if self._has_timed_out(first) else Step("", (first, 0))  # only the wait is left
             case "io_getevents" if done < second and not fifth:
                 return Step("", (first, second - done, third - done, fourth + 32 * done))
         return None
+
+    def _has_timed_out(self, ring: int) -> bool:
+        """A timeout's completion ends a wait, however many more were asked for."""
+        with calls.borrowed(self.thread, ring) as copy, open(f"/proc/self/fdinfo/{copy}", "rb") as facts:
+            return b", res:%d," % -errno.ETIME in facts.read()
 
     def _read(self, buffers: Buffers, done: int) -> Step | None:
         descriptor = self.call.arguments[0]
