@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: fixed, but for a race of 20 ms.
+State: fixed, but for a FIFO in use that takes the place of another.
 
 **Found by** independent testing of snapshots.
 
@@ -24,9 +24,15 @@ Linux does not show which FIFO a thread is opening. But the scheduler says when 
 
 Only time shows the last. An `open` for neither reading nor writing fails without effect, about 1 µs later if Linux first had to make the pipe. On a scale from a pipe in use (0) to an unused one (1), an awaited FIFO measured at most 0.23 and another at least 0.95, in 12,000 trials on ext4 and tmpfs at a load of 87. Comparing low percentiles, and not the medians of pairs, had declined 2 of 24 sound cases. Independent testing of the fix found that two names had also declined a FIFO that never moved.
 
+On another day a new pipe took only 0.2 to 0.4 µs, and 4 of 120 sound cases were declined. The first of the three calls in a round was slower, whatever it opened. Controls on the same file system changed nothing.
+Each call is now made twice, and the second is timed. An awaited FIFO in a sandbox then measured at most 0.47 in 360 trials, and an unused one outside at least 0.85 in 1,200. The line between them moved from 0.6 to 0.7.
+
 So two sound states are now declined while the wait lasts: a moved FIFO that is awaited under two names, and a changed one that a process has open.
 
-**Limit.** A new FIFO that takes the name within 20 ms of the wait's start passes for the first, as it would if the thread had come that much later.
+**Where no time tells.** A new FIFO that took the name within 20 ms of the wait's start passed for the first. So did an old one whose folder took the other's name, at any time. Now the FIFO at the path is timed too. If it has no pipe, and another seems awaited, the snapshot is declined.
+Both are required, so that a host on which the timing misleads declines no ordinary waiter. It costs 1,800 failing calls for each awaited FIFO, before the pause.
+
+**Limit.** Such a FIFO still passes for the first if it is itself open or awaited, or the first is open or deleted. An expected failure shows the first of these.
 
 ## Locked files
 

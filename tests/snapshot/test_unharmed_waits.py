@@ -11,7 +11,7 @@ import pytest
 
 from tidepool.host.runtime.freezer.transfers import Cut
 from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import fifo_waits
+from tidepool.host.runtime.snapshot import fifo_search, fifo_waits
 from tidepool.host.runtime.snapshot.calls import Calls
 from tidepool.model.job import Cause
 
@@ -168,6 +168,33 @@ async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
 @pytest.mark.parametrize("change", ["mv other d/a", "rm d/a; mv other b"])
 async def test_an_older_fifo_that_is_moved_is_not_opened_instead(start, use, change):
     job = await start(AT_FIFO % "seq 3 >d/a" + f"{use} {change}; move")
+    assert await job.at_move()
+    with pytest.raises(Declined, match="FIFO"):
+        await job.save()
+
+
+AT_ONCE = """
+os.mkdir("d"), os.mkdir("e"), os.mkfifo("d/a"), os.mkfifo("e/a")
+if not (child := os.fork()): os.open("d/a", os.O_WRONLY)
+while open(f"/proc/{child}/wchan").read() not in ("wait_for_partner", "fifo_open"): pass
+%s; move()"""
+REPLACED = 'os.rename("d/a", "b"), os.mkfifo("d/a")'
+IN_USE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="4209: the new one has a pipe too"
+)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        REPLACED,
+        'os.rename("d", "f"), os.rename("e", "d")',
+        pytest.param(f'{REPLACED}, os.open("d/a", os.O_RDWR)', marks=IN_USE),
+    ],
+)
+async def test_nor_is_one_that_no_time_tells_from_the_awaited_one(start, monkeypatch, change):
+    monkeypatch.setattr(fifo_search, "MARGIN", 10**12)  # so that the change is always within it
+    job = await start(python=AT_ONCE % change)
     assert await job.at_move()
     with pytest.raises(Declined, match="FIFO"):
         await job.save()

@@ -83,6 +83,13 @@ def _confirmed(thread: int, fifo: File | None) -> File | None:
     raise Unknown
 
 
+def rule_out_others(thread: int, fifo: File) -> None:
+    """No time shows that this one took the name just as the wait began, or came with its folder."""
+    for path, each, _ in _all(thread):
+        if not each.is_same(fifo) and fifo_use.seems_awaited(b"/proc/%d/root" % thread, path):
+            raise Unknown
+
+
 def path_of(thread: int, fifo: File | None) -> bytes:
     """In the sandbox. Empty if it has none."""
     return next((path for path, each, _ in _all(thread) if each.is_same(fifo)), b"") if fifo else b""

@@ -12,24 +12,32 @@ import time
 from contextlib import ExitStack, suppress
 from statistics import median
 
-_SHARE = 0.6  # of the time that a new pipe takes. A FIFO's file system adds some of its own.
+_SHARE = 0.7  # of the time that a new pipe takes. A FIFO's file system adds some of its own.
 _NEITHER_WAY, _TRIES = 3, 300
 _libc = ctypes.PyDLL(None)
 
 
 def seems_awaited(root: bytes, path: bytes) -> bool:
+    fifo = os.open(root + path, os.O_PATH | os.O_NOFOLLOW)
+    try:
+        is_fifo = stat.S_ISFIFO(os.fstat(fifo).st_mode)
+        return is_fifo and not _is_open(root, b"/proc/self/fd/%d" % fifo) and seems_in_use(fifo)
+    finally:
+        os.close(fifo)
+
+
+def seems_in_use(handle: int) -> bool:
+    """Whether that FIFO is open or awaited."""
     with ExitStack() as stack:
 
         def kept(descriptor: int) -> bytes:
             stack.callback(os.close, descriptor)
             return b"/proc/self/fd/%d" % descriptor
 
-        fifo = kept(os.open(root + path, os.O_PATH | os.O_NOFOLLOW))
+        fifo = b"/proc/self/fd/%d" % handle
         (used, _), ends = map(kept, os.pipe()), os.pipe()
         with open(ends[0], "rb"), open(ends[1], "wb"):
             unused = kept(os.open(f"/proc/self/fd/{ends[0]}", os.O_PATH))
-        if not stat.S_ISFIFO(os.stat(fifo).st_mode) or _is_open(root, fifo):
-            return False
         rounds = [[_time_to_fail(each) for each in (fifo, used, unused)] for _ in range(_TRIES)]
     making = median(new - old for _, old, new in rounds)
     return median(its - old for its, old, _ in rounds) < _SHARE * making
@@ -44,6 +52,7 @@ def _is_open(root: bytes, fifo: bytes) -> bool:
 
 
 def _time_to_fail(path: bytes) -> int:
+    _libc.open(path, _NEITHER_WAY)  # or its time would depend on which kind came before
     began = time.perf_counter_ns()
     _libc.open(path, _NEITHER_WAY)
     return time.perf_counter_ns() - began

@@ -4,15 +4,17 @@ import ctypes
 import errno
 import os
 import stat
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, TypeVar
 
 from tidepool import process_tree
 from tidepool.host.runtime.freezer import calls, mending, ptrace
 from tidepool.host.runtime.freezer.transfers import Step, Unmendable
-from tidepool.host.runtime.snapshot import fifo_search
+from tidepool.host.runtime.snapshot import fifo_search, fifo_use
 from tidepool.host.runtime.snapshot.fifo_search import File, Unknown
 from tidepool.host.runtime.snapshot.identity.layout import ENGINE_COOKIE
+
+T = TypeVar("T")
 
 OPENS = {2: 0, 85: 0, 257: 1, 437: 1}  # by number: which argument is the path
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
@@ -82,6 +84,8 @@ def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
             fifo = fifo_search.awaited(thread, os.fsencode(os.path.basename(path)), at_path)
             if len(fifo_search.path_of(thread, None if fifo == at_path else fifo)) > LONGEST_NEW_PATH:
                 raise Unknown
+            if fifo and fifo == at_path and fifo not in names and not _seems_in_use(thread, path):
+                fifo_search.rule_out_others(thread, fifo)
             if fifo:
                 names.setdefault(fifo, set()).add(os.path.normpath(path))
             if not at_path or fifo != at_path:
@@ -119,6 +123,15 @@ def _path(thread: int, number: int, arguments: tuple[int, ...]) -> str:
 
 
 def _fifo_inside(thread: int, path: str) -> File | None:
+    return _ask_of_fifo(thread, path, File.at)
+
+
+def _seems_in_use(thread: int, path: str) -> bool:
+    return bool(_ask_of_fifo(thread, path, fifo_use.seems_in_use))
+
+
+def _ask_of_fifo(thread: int, path: str, question: Callable[[int], T]) -> T | None:
+    """None if that path names no FIFO in the sandbox."""
     root, how = os.open(f"/proc/{thread}/root", os.O_PATH), (ctypes.c_uint64 * 3)()
     try:
         how[:] = [os.O_PATH | os.O_CLOEXEC, 0, _RESOLVE_IN_ROOT]
@@ -130,6 +143,6 @@ def _fifo_inside(thread: int, path: str) -> File | None:
     finally:
         os.close(root)
     try:
-        return file if stat.S_ISFIFO((file := File.at(found)).mode) else None
+        return question(found) if stat.S_ISFIFO(os.fstat(found).st_mode) else None
     finally:
         os.close(found)
