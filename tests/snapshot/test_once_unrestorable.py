@@ -126,6 +126,15 @@ async def test_a_job_that_has_reserved_the_shims_place_is_restored(start, case):
     assert (result := await job.finish()).stdout == "right\n", result
 
 
+@pytest.mark.xfail(strict=True, raises=Declined, reason="4102: a restore needs room for it twice")
+async def test_a_writable_mapping_of_over_half_of_all_addresses_is_saved(start):
+    job = await start(
+        python=PROGRAM + RESERVATIONS["50 TB of addresses"].replace("50 <<", "70 <<") + "; move()"
+    )
+    assert await job.at_move()
+    await job.rehearse()
+
+
 async def test_a_reservation_over_the_shims_place_is_named(start):
     both = "[libc.mmap(L(at << 32), L(1 << 37), 0, PRIVATE, -1, L(0)) for at in (0x30, 0x5510)]"
     job = await start(python=f"{PROGRAM}{both}; move()")

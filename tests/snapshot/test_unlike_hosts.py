@@ -84,6 +84,23 @@ print([seen[count] + [each.name for each in its] == order for count, its in list
     assert result.stdout == "[True, True, True]\n", result.outcome
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4202: their positions begin alike")
+async def test_also_between_two_names_that_a_narrow_position_cannot_tell_apart(narrow_disk, start):
+    program = """import ctypes
+os.mkdir("d"), os.mkdir("d/old"), move(), os.mkdir("d/33271"), os.mkdir("d/35090")
+folder, entry = os.open("d", os.O_DIRECTORY), ctypes.create_string_buffer(32)
+def name(): return ctypes.CDLL(None).syscall(217, folder, entry, 32) and entry[19:24]
+while not (first := name()).isdigit(): pass
+move(); print(name() != first)"""
+    job = await start(python=program)
+    narrow = (narrow_disk / str(number) for number in count())
+    while await job.at_move():
+        await job.restore(await job.save())
+        job.folders = narrow
+        job.go_on()
+    assert (await job.finish()).stdout != "False\n"
+
+
 @pytest.mark.xfail(strict=True, raises=Declined, reason="227: the next host's ext4 could not make them")
 async def test_a_file_with_65001_names_is_saved(start):
     program = "open('f', 'w').close(); [os.link('f', str(n)) for n in range(65_000)]; move()"

@@ -29,7 +29,9 @@ class Tasks(Part):
                 ):
                     raise lasting(f"A thread of {process.name} has its own descriptors or working directory")
         for process in job.everyone[1:]:
-            if process.status["TracerPid"] != str(job.engine) and process.status["State"][0] != "Z":
+            if process.status["State"][0] == "Z":
+                _check_zombie(process.name, _exit_signal(process.pid))
+            elif process.status["TracerPid"] != str(job.engine):
                 raise lasting(f"{process.name} has left the job's tree of processes")
 
     def save(self, job: Job) -> "dict[int, list[int]]":
@@ -115,13 +117,22 @@ def _check_program(process: Process) -> None:
         raise passing(f"The program of {process.name} is no longer executable")
     if os.readlink(program).startswith("/memfd:"):
         raise lasting(f"The program of {process.name} is a memfd")
-    if read(f"/proc/{process.pid}/stat").rpartition(")")[2].split()[_EXIT_SIGNAL] != _SIGCHLD:
+    if _exit_signal(process.pid) != _SIGCHLD:
         raise lasting(f"{process.name} would not send SIGCHLD at its end")
     if not process.mappings[-1].end >> 32:
         raise lasting(f"{os.readlink(program)} is a 32-bit program")
     paths = {each.path for each in process.mappings}
     if "[vvar]" in paths and "[vdso]" not in paths:
         raise lasting(f"{process.name} has unmapped its vDSO, as Valgrind does")
+
+
+def _check_zombie(name: str, exit_signal: str) -> None:
+    if exit_signal != _SIGCHLD:
+        raise passing(f"{name} has ended without SIGCHLD, and its parent has yet to wait for it")
+
+
+def _exit_signal(pid: int) -> str:
+    return read(f"/proc/{pid}/stat").rpartition(")")[2].split()[_EXIT_SIGNAL]
 
 
 def explain_refusal() -> None:
@@ -132,7 +143,7 @@ def explain_refusal() -> None:
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
             threads = [fields(f"/proc/{pid}/task/{each}/status") for each in os.listdir(f"/proc/{pid}/task")]
-            name = read(f"/proc/{pid}/comm").strip()
+            name, exit_signal = read(f"/proc/{pid}/comm").strip(), _exit_signal(int(pid))
         except (FileNotFoundError, ProcessLookupError):
             continue
         for status in threads if int(pid) > REAPER_PID else ():
@@ -142,6 +153,8 @@ def explain_refusal() -> None:
                 raise lasting(f"{name} is under a debugger or a tracer")
             if status["State"][0] == "Z" and len(threads) > 1:
                 raise lasting(f"The main thread of {name} has ended before the others")
+            if status["State"][0] == "Z":
+                _check_zombie(name, exit_signal)
 
 
 def _filters(status: "dict[str, str]") -> int:
