@@ -6,6 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from tidepool.cli import control
+from tidepool.client import Client
 from tidepool.client.session import Session
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, JobState
@@ -38,3 +39,18 @@ def test_a_job_that_an_executor_has_cancelled_is_not_to_be_released(cause):
         "7", "ada", "", JobState.HELD, "Run `tidepool release 7`.", 0.0, spec.needs, reason_code=cause
     )
     assert "cancelled" in (story := session.failure(view)) and "release" not in story
+
+
+@pytest.mark.parametrize("array", [None, 2])
+def test_a_later_request_does_not_hide_that_a_save_failed(client, array):
+    job = client.submit(JobSpec(("sleep", "600"), checkpoint="files", array=array))
+    next(view for view in client.watch(job, timeout=120) if view.state == "running")
+    finish = client.begin_save(job)
+    client.hold(job, now=True), client.save(job)
+    assert finish().unsaved
+    client.cancel(job)
+
+
+def test_a_job_that_ends_while_it_is_saved_is_not_counted_as_held():
+    ended = Mock(counts=None, state=JobState.SUCCEEDED)
+    assert Client.hold(Mock(**{"save.return_value": Saving(1), "status.return_value": ended}), "7") == 0

@@ -9,8 +9,8 @@ import click
 
 from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_option, user_option
 from tidepool.cli.text import note, print_json, show_warnings
+from tidepool.client.saves import count_held
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import FINAL_STATES
 from tidepool.model.units import counted
 from tidepool.model.views import Saving
 
@@ -55,9 +55,7 @@ def hold(jobs: tuple[str, ...], now: bool, user: str | None) -> None:
     def save_and_hold(job: str) -> int:
         if (saving := saved(job)).unsaved:
             note(f"Warning: {_unsaved(job, saving)}, and went back to the last save.")
-        view = connect(user).status(job)
-        counts = view.counts or {view.state: 1}
-        held = min(saving.jobs, sum(count for state, count in counts.items() if state not in FINAL_STATES))
+        held = count_held(saving, connect(user).status(job))
         if held < saving.jobs:
             note(f"{job}: {counted(saving.jobs - held, 'job')} ended first.")
         return held

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from msgspec import structs
 
 from tidepool.client.calls import Caller
-from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, begin_save
+from tidepool.client.saves import LONGEST_PAUSE_SECONDS, TROUBLE_SECONDS, begin_checked_save
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
@@ -39,7 +39,7 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
 
 
 def _save_first(call: Caller, job: JobId) -> None:
-    if not begin_save(call, job)().unsaved:
+    if not begin_checked_save(call, job)().unsaved:
         return
     if call(routes.SPEC, Nothing(), job).checkpoint != FILES:
         raise TidepoolError(

@@ -475,11 +475,13 @@ class Client:
 
     def begin_save(self, job: JobId, *, then_hold: bool = False) -> Callable[[], Saving]:
         """As `save`, so that several go on at once. Call the result, which waits and finishes it."""
-        return saves.begin_save(self._call, job, then_hold=then_hold)
+        return saves.begin_checked_save(self._call, job, then_hold=then_hold)
 
     def hold(self, job: JobId, *, now: bool = False) -> int:
         """What is running is saved first, and this waits. With `now` it loses its unsaved work."""
-        return self._call(routes.HOLD, Nothing(), job).jobs if now else self.save(job, then_hold=True).jobs
+        if now:
+            return self._call(routes.HOLD, Nothing(), job).jobs
+        return saves.count_held(self.save(job, then_hold=True), self.status(job))
 
     def release(
         self,
