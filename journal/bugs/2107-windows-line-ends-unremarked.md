@@ -7,6 +7,8 @@ State: partly fixed.
 **Fix** (`client/lint.py`). Every word of the command that names an input is judged, and so is every word of each shell script that is found so. A shell script is judged on all its lines.
 Another script is judged only on its `#!` line, and only if the kernel will read that.
 
-**Left.** A script whose name is computed is not found.
+A script's name with a variable or a star stands for the first 200 inputs that fit it.
+
+**Left.** A name that is wholly computed, as in `./$X`, fits every table too, so it is not followed.
 
 **Test.** `test_windows_line_ends_are_found_only_where_they_do_harm` in `tests/client/test_job_files.py`.

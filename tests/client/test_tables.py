@@ -8,7 +8,8 @@ import pytest
 from tidepool.client import TidepoolError
 from tidepool.client.arrays import folders_for
 from tidepool.client.input_plan import InputPlan
-from tidepool.client.table import read_table
+from tidepool.client.table import Table, read_table
+from tidepool.model.rows import as_sent, filled
 
 
 @pytest.fixture
@@ -90,3 +91,12 @@ def test_no_row_sends_its_results_outside_or_among_anothers(other):
     ]
     with pytest.raises(TidepoolError, match=r"1\.1"):
         folders_for(views, Path("here"), "out/{name}")
+
+
+@pytest.mark.parametrize("text", ["rate:.2f", "task:03d", "rate!r"])
+def test_a_format_is_refused_and_can_be_escaped(text):
+    table = Table.of([row := {"rate": "1"}])
+    with pytest.raises(TidepoolError, match="has a format"):
+        table.require_columns(["{" + text + "}"])
+    assert not table.require_columns([escaped := "{{" + text + "}}", "{rate: .x} {rate:.x,b} {other:.2f}"])
+    assert filled(as_sent(escaped, row), row) == "{" + text + "}"

@@ -1,16 +1,18 @@
 """Mistakes in a job that can be seen before it is queued, and that a host could only report obscurely."""
 
+import glob
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
+from fnmatch import fnmatchcase
 from functools import cache, partial
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import Path, PurePosixPath
 
 from tidepool.client.inputs import as_file_name, input_sources, results_named, templates_of
 from tidepool.client.job_file import JobFile
 from tidepool.model.job_paths import WORK
-from tidepool.model.rows import Row, names_in
+from tidepool.model.rows import Row, formatted_column, names_in
 from tidepool.model.spec import CONTENTS, FILES
 
 _SHELL = re.compile(r"(?:^|[\s/])(?:ba|da|k|z|c|tc)?sh(?!\S)")
@@ -19,6 +21,8 @@ _OPTION = re.compile(r"(?<=\s)-\w*o +[a-z]+(?=\s)|(?<=\s)-[\w-]*")  # as in `bas
 _SHELL_SYNTAX = re.compile(r"[^\w@%+=:,./-]")
 _EXIT_85 = re.compile(r"(?:exit|-eq|-ne|=) 85\b")
 _EMPTYING_TEE = re.compile(r"\|&?\s*(tee +(?!-|/dev/|>)[^\s;|&)]+)")
+_COMPUTED = re.compile(r"\$\{[^}]*\}|\$\w+|\[\*\]")  # a variable, or a star that has been escaped
+_MOST_MATCHES = 200
 _MARK = "\ufeff"
 _SCRIPT_BYTES = 64 << 10
 
@@ -28,7 +32,7 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     if rows:
         yield from _of_values_in_scripts(job, rows)
         job = job.for_row(rows[0])
-    elif job.array and any("task" in names_in(each) for each in templates_of(job.spec(), ())):
+    elif job.array and any(map(_names_the_task, templates_of(job.spec(), ()))):
         yield "{task} is left as it is, since no input or result names it. Read $TIDEPOOL_TASK instead."
     for variable in job.env:
         if variable in JobFile.__struct_fields__:
@@ -39,9 +43,9 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
         yield from unreachable_paths(Path(job.software))
     program, *arguments = map(str, job.command or ("",))
     files = [path for path in job.inputs if not results_named(path) and os.path.exists(path)]
-    input_at = cache(partial(_input_at, input_sources(files)))
+    input_at = cache(partial(_input_at, sources := input_sources(files)))
     texts = [" ".join([program, *arguments])]
-    for script in _windows_scripts(texts, input_at):
+    for script in _windows_scripts(texts, input_at, sources):
         yield f"{script.name} was saved in Windows's way, which a shell cannot read. Run: dos2unix {script}"
     text = "\n".join(texts)
     words = set(map(os.path.normpath, _WORD.findall(text)))
@@ -56,6 +60,10 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
         yield f'{program!r} is taken as one program\'s name. Give each word apart: ["python3", "run.py"].'
     elif program.startswith("./") and len(files) == len(job.inputs):
         yield f"{program} is not among the inputs, and the job sees no other files of yours. Add it."
+
+
+def _names_the_task(template: str) -> bool:
+    return any(name == "task" or formatted_column(name, ()) for name in names_in(template))
 
 
 def _of_values_in_scripts(job: JobFile, rows: Sequence[Row]) -> Iterator[str]:
@@ -78,14 +86,16 @@ def _of_own_program(program: str, file: Path) -> Iterator[str]:
         yield f"{program} is not executable. Run: chmod +x {file}"
 
 
-def _windows_scripts(texts: list[str], input_at: Callable[[str], Path | None]) -> Iterator[Path]:
+def _windows_scripts(
+    texts: list[str], input_at: Callable[[str], Path | None], sources: list[tuple[str, Path]]
+) -> Iterator[Path]:
     """Among the inputs that the command names, and those that its shell scripts name in turn.
 
     `texts` has the command, and gains each such script.
     """
     judged = set()
     for text in texts:
-        for before, word in dict.fromkeys(pairwise(["", *_WORD.findall(_OPTION.sub("", text))])):
+        for before, word in _names_in_script(text, sources):
             if not (file := input_at(word)) or file in judged:
                 continue
             with file.open("rb") as reader:
@@ -107,6 +117,27 @@ def _windows_scripts(texts: list[str], input_at: Callable[[str], Path | None]) -
             judged.add(file)
             if content.startswith(_MARK) or "\r\n" in judged_text:
                 yield file
+
+
+def _names_in_script(text: str, sources: list[tuple[str, Path]]) -> Iterator[tuple[str, str]]:
+    """Each word, after the one before it. A script's name with a variable stands for the inputs that fit."""
+    for before, word in dict.fromkeys(pairwise(["", *_WORD.findall(_OPTION.sub("", text))])):
+        yield before, word
+        pattern = os.path.normpath(_COMPUTED.sub("*", glob.escape(word.removeprefix(f"{WORK}/"))))
+        is_run = _SHELL.search(before) or before == "source" or word.startswith("./")
+        if "*" in pattern and re.search(r"\w", pattern) and (is_run or word.endswith((".sh", ".bash"))):
+            yield from (
+                (before, f"./{name}") for name in islice(_inputs_like(sources, pattern), _MOST_MATCHES)
+            )
+
+
+def _inputs_like(sources: list[tuple[str, Path]], pattern: str) -> Iterator[str]:
+    first, _, rest = pattern.partition("/")
+    for name, source in sources if first not in ("", "..") else ():
+        if name == CONTENTS:
+            yield from glob.iglob(pattern, root_dir=source)
+        elif fnmatchcase(name, first):
+            yield from (f"{name}/{each}" for each in glob.iglob(rest, root_dir=source)) if rest else [name]
 
 
 def _input_at(sources: list[tuple[str, Path]], path: str) -> Path | None:

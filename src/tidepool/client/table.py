@@ -15,7 +15,7 @@ from pathlib import Path
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import MAX_ARRAY
-from tidepool.model.rows import Row, may_be_a_column, names_in
+from tidepool.model.rows import Row, formatted_column, may_be_a_column, names_in
 
 MAX_FILE_BYTES = 256 << 20
 SEPARATORS = ",\t;"
@@ -62,6 +62,11 @@ class Table:
         columns = list(dict.fromkeys(name for row in self.rows for name in row))
         names = dict.fromkeys(name for template in templates for name in names_in(template))
         for name in names:
+            if column := formatted_column(name, columns):
+                raise _invalid(
+                    f"{{{name[:80]}}} has a format, but a value is only text. Write {{{column[:80]}}}, or "
+                    f"add a column in that form. For the braces themselves, write {{{{{name[:80]}}}}}."
+                )
             if name not in columns and (may_be_a_column(name) or _close(name, columns)):
                 known = ", ".join(map(repr, columns[:30]))
                 hint = f"Did you mean {{{close}}}? " if (close := _close(name, columns)) else ""

@@ -18,6 +18,9 @@ PAGE_ROWS = 250  # in each part of a table's bundle
 # `{{name}}` stands for `{name}` itself, and `${name}` is left to the shell.
 _BRACES = re.compile(r"\{\{([^{}]+)\}\}|(?<!\$)\{([^{}]+)\}")
 is_name = re.compile(r"[^\W\d][\w-]*").fullmatch
+_FORMATTED = re.compile(
+    r"([^:!]+)(?=[:!].)(?:![rsa])?(?::(?:.?[<>=^])?[-+#]?\d*[,_]?(?:\.\d+)?[bdeEfFgGosxX%]?)?"
+)
 _HEADING = re.compile(r"(?!(?:printf?|exit|next|getline|return)\b|.*\.\.)[\w%#][\w .%#°/^?()\[\]-]*(?<! )")
 
 
@@ -26,11 +29,18 @@ def may_be_a_column(text: str) -> bool:
     return bool(is_name(text) or (_HEADING.fullmatch(text) and not re.fullmatch("[0-9]{1,3}", text)))
 
 
+def formatted_column(text: str, columns: Collection[str]) -> str | None:
+    """The `alpha` of `alpha:.2f`, as Python would format it."""
+    found = _FORMATTED.fullmatch(text)
+    return found[1] if found and text not in columns and found[1] in (*columns, "task") else None
+
+
 def as_sent(template: str, columns: Collection[str]) -> str:
     """`filled` leaves such braces alone unless they name a column, so their doubling is undone beforehand."""
 
     def single(found: re.Match[str]) -> str:
         is_kept = not found[1] or found[1] in columns or is_name(found[1]) or not may_be_a_column(found[1])
+        is_kept = is_kept and not formatted_column(found[1] or "", columns)
         return found[0] if is_kept else found[0][1:-1]
 
     return _BRACES.sub(single, template)
