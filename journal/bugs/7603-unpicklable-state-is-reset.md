@@ -8,7 +8,9 @@ State: partly fixed. Found by independent testing of connectors.
 
 **Weighed.** Failing on any part that cannot travel would break a connection that is opened lazily, so such a part stays the job's own.
 
-**Left.** A holder with slots is as on import, and a deleted key is back. So are the flags of an object with methods whose connection the job has yet to open, and all beyond 20 parts that cannot travel.
+Slots and lists count as parts too, and a key that the caller has deleted goes. Beyond 20 parts that cannot travel, texts and numbers still do.
+
+**Left.** An object with methods whose connection the job has yet to open keeps its own flags and keys. Sending them broke lazy stores (7615). Beyond those 20 parts, other values are as on import. The expected failure is `[flag beside a connection]`.
 
 **Cost.** The database is sent with each function.
 

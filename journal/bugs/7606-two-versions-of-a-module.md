@@ -8,6 +8,8 @@ State: partly fixed. Found by independent testing of connectors.
 
 **Fix.** A class loses what the caller's lacks, and a module's text is that of its first sending until it is reloaded.
 
-**Left.** An edit before the first call can still change a class's bases. Python keeps no copy of the text that it imported.
+A class whose bases differ from the caller's is defined again with hers.
+
+**Left.** After an edit before the first call, the job still runs the new statements, which may set a library up otherwise. Python keeps no copy of the text that it imported. The expected failure is `[edited statement]`.
 
 **Test.** `test_a_call_gives_what_it_would_at_home`.

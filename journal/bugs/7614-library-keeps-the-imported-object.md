@@ -1,11 +1,13 @@
 # 7614: what a module gives a library on import is parted from the module's variable
 
-State: open. Found by independent testing of connectors.
+State: partly fixed. Found by independent testing of connectors.
 
 **Seen.** A module logs into its own `StringIO`. In a call, the variable is the caller's copy, and the handler still writes to the one that the job's import made.
 
 **Cause.** A module's state replaces its variables.
 
-**Untried.** Keeping the job's own value where it pickles alike, as the Snakemake plugin does. Functions and arguments that share the caller's copy would have to be given that one too.
+**Fix.** The caller names the variables whose values a logger holds: handlers, filters and their attributes. The job gives its loggers the new values of those. Handlers of files and queues stay the job's own.
 
-**Test.** The expected failure `test_a_call_gives_what_it_would_at_home[held by a library]`.
+**Left.** Any other library. The job could redirect every reference to the old value, but cannot tell whether the caller changed that value or bound the name to another.
+
+**Tests.** `test_a_call_gives_what_it_would_at_home[held by a library]`, and the expected failure `[held by another library]`.

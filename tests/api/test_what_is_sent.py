@@ -77,6 +77,15 @@ def test_an_input_that_a_loop_appends_to_is_watched_and_refused(
             os.killpg(writer.pid, signal.SIGKILL)
 
 
+def test_a_scripts_own_fork_is_not_taken_for_a_writer(tmp_path):
+    script = """import os, time
+from tidepool.files.resting_writers import resting_writers
+parent, child = os.getpid(), os.fork()
+while os.getppid() == parent: pass
+if child: print(list(resting_writers({os.path.realpath("notes"): time.time() + 1}, [str(child)])))"""
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path) == b"[]\n"
+
+
 def test_an_input_just_saved_by_an_editor_is_not_waited_for(ada, tmp_path, caplog):
     script = ["sh", "-c", "echo 1 >notes; echo; read _"]
     with subprocess.Popen(script, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as editor:

@@ -10,12 +10,17 @@ import time
 import traceback
 from concurrent import futures
 from pathlib import Path
+from types import SimpleNamespace
 
+import numpy
 import pytest
 
 from tests.files.test_bundles import write
 from tidepool.client import Executor, JobSpec, TidepoolError
-from tidepool.client.executor import dispatcher, runner
+from tidepool.client.executor import arrival, dispatcher, runner
+from tidepool.client.executor.own_modules import OwnModules
+from tidepool.client.executor.parcels import Packing
+from tidepool.client.executor.settings import library_settings
 
 SMALL = {"memory": "256MB", "disk": 64 << 20}
 SCALE = 3
@@ -468,7 +473,7 @@ def test_a_set_arrives_as_a_plain_set(executor):
 
 
 STATEFUL = b"""
-import io, json, logging, sqlite3, types
+import contextvars, csv, functools, io, json, logging, sqlite3, threading, types
 logging.getLogger("own").addHandler(logging.StreamHandler(logged := io.StringIO()))
 settings = types.SimpleNamespace(heat=1, log=None)
 def connect(): return sqlite3.connect("file:a?mode=memory&cache=shared", uri=True)
@@ -480,6 +485,18 @@ class Store:
         if not self.is_open: self.db, self.is_open = connect(), True
         return self.db.total_changes
 store = Store()
+class Slim:
+    __slots__ = "heat", "log"
+slim, row, many = Slim(), [1, open("/dev/null")], {}
+csv.table = table = {"n": 1}
+scale, local, ids = contextvars.ContextVar("scale", default=1), threading.local(), (n for n in range(9))
+class Solver:
+    name, known = "default", {}
+    def __init_subclass__(cls): cls.known[cls.name] = cls
+    @classmethod
+    @functools.cache
+    def only(cls): return cls()
+class Exact(Solver): pass
 class Base:
     def rate(self): return 1
 class Model(Base):
@@ -491,7 +508,7 @@ same(lambda: own.settings.heat)""",
     "database": """own.db.execute("insert into hits values (1)")
 same(lambda: own.db.execute("select * from hits").fetchall())""",
     "input written on import": 'Path("best.json").write_text("[1]"); same(Path("best.json").read_text)',
-    "linked folder": 'Path("shared/w").write_text("2"); same(Path("data/model/w").read_text)',
+    "linked folder": 'Path("common/w").write_text("2"); same(Path("data/model/w").read_text)',
     "mapped file": """mapped = mmap.mmap(os.open("data/m", os.O_RDWR), 0)
 for mapped[0] in b"23": same(Path("data/m").read_text)""",
     "nested input": 'same(lambda: len(glob.glob("**/a", recursive=True)))',
@@ -507,6 +524,41 @@ same(lambda: own.Model().rate())""",
         return self
 assert type(pool.submit(Fit().open).result()) is Fit""",
     "time zone": 'os.environ["TZ"] = "JST-9"; time.tzset(); same(lambda: time.ctime(0))',
+    "held by a library": """log = own.logging.getLogger("own")
+said = lambda _=0: log.warning("said") or own.logged.getvalue()
+same(said)
+assert set(pool.map(said, range(20))) == {"said\\n" * 2}""",
+    "deleted beside a log": """own.settings.log = open("log", "w"); del own.settings.heat
+same(lambda: hasattr(own.settings, "heat"))""",
+    "other holders of logs": """own.slim.heat, own.slim.log, own.row[0] = 3, open("log", "w"), 4
+own.many.update({n: open("log", "w") for n in range(30)}, heat=5)
+own.scale.set(6); own.local.heat = 7
+same(lambda: (own.slim.heat, own.row[0], own.many["heat"], own.scale.get(), own.local.heat))""",
+    "generator": """next(own.ids)
+assert "generator that has begun" in str(pool.submit(lambda: next(own.ids)).exception())""",
+    "edited bases": """Path("own.py").write_text(Path("own.py").read_text().replace("(Base)", ""))
+same(lambda: hasattr(own.Model, "rate"))""",
+    "module loaded by path": """exec("def rate(): return BETA", vars(sir := type(own)("sir")))
+same(lambda: setattr(sir, "BETA", 2) or sir.rate())""",
+    "cached method": "own.Solver.only().heat = 3; same(lambda: own.Solver.only().heat)",
+    "registered subclass": """class Fast(own.Solver): name = "fast"
+assert pool.submit(lambda: (Fast, own.Solver.known["default"])).result() == (Fast, own.Exact)
+assert own.Solver.known["default"] is own.Exact""",
+    "class of an argument": """PARAMS = {"beta": 1}
+class Agent: params = PARAMS
+assert pool.submit(lambda agent: PARAMS.update(beta=2) or agent.params, Agent()).result() == {"beta": 2}""",
+    "late import": """Path("common/late.py").write_text("from own import table")
+def run(n):
+    from common import late
+    own.table["n"] = n
+    return late.table["n"]
+pool.submit(run, 0).result()
+assert list(pool.map(run, range(40))) == list(range(40))""",
+    "late import that works once": """Path("late.py").write_text("from own import table; open('once', 'x')")
+pool.submit(run := lambda _: __import__("late").table["n"], 0).result()
+assert set(pool.map(run, range(3))) == {1}""",
+    "input written by a generator": """written = (Path("deep/raw/a").write_text(n) for n in "12")
+assert list(pool.map(lambda _: Path("raw/a").read_text(), written)) == ["1", "2"]""",
 }
 BESIDE_THE_SCRIPT = pytest.param(
     'same((Path(__file__).resolve().parent / "data/m").read_text)',
@@ -514,20 +566,33 @@ BESIDE_THE_SCRIPT = pytest.param(
     marks=pytest.mark.xfail(strict=True, reason="7610: a job's inputs are not at the caller's paths"),
 )
 HELD_BY_A_LIBRARY = pytest.param(
-    'same(lambda: own.logging.getLogger("own").warning("said") or own.logged.getvalue())',
-    id="held by a library",
+    'own.table["n"] = 2; same(lambda: own.csv.table)',
+    id="held by another library",
     marks=pytest.mark.xfail(strict=True, reason="7614: the library keeps what the import made"),
 )
 AS_ON_IMPORT = pytest.param(
-    'own.settings.log = open("log", "w"); del own.settings.heat; same(lambda: hasattr(own.settings, "heat"))',
-    id="deleted beside a log",
-    marks=pytest.mark.xfail(strict=True, reason="7603: the job's own holder only gains parts"),
+    'own.store.get(); own.store.is_exact = True; same(lambda: hasattr(own.store, "is_exact"))',
+    id="flag beside a connection",
+    marks=pytest.mark.xfail(strict=True, reason="7603: it may say that the connection is open"),
 )
 EDITED_EARLY = pytest.param(
-    'Path("own.py").write_text(Path("own.py").read_text().replace("(Base)", ""))\n'
-    'same(lambda: hasattr(own.Model, "rate"))',
-    id="edited bases",
+    'Path("own.py").write_text(Path("own.py").read_text() + "csv.field_size_limit(5)")\n'
+    "same(lambda: own.csv.field_size_limit())",
+    id="edited statement",
     marks=pytest.mark.xfail(strict=True, reason="7606: the imported text is gone"),
+)
+RENAMED = pytest.param(
+    'Path("data/sub").mkdir(); Path("data/sub/0").touch()\n'
+    'moved = (os.rename(f"data/sub/{n}", f"data/sub/{n + 1}") for n in (0, 1))\n'
+    'assert list(pool.map(lambda _: os.listdir("data/sub"), moved)) == [["1"], ["2"]]',
+    id="input renamed by a generator",
+    marks=pytest.mark.xfail(strict=True, reason="8505: a rename leaves no trace in the process"),
+)
+COUNTED_AGAIN = pytest.param(
+    "own.Solver.__init_subclass__ = classmethod(lambda _: own.table.update(n=own.table['n'] + 1))\n"
+    "class Fast(own.Solver): pass\nsame(lambda: Fast and own.table)",
+    id="counted subclass",
+    marks=pytest.mark.xfail(strict=True, reason="8504: the job makes the class again"),
 )
 COMPARING = """import functools, glob, mmap, os, threading, time, own, tidepool.client
 from pathlib import Path
@@ -544,11 +609,40 @@ def same(call): assert (got := pool.submit(call).result()) == call(), got
         HELD_BY_A_LIBRARY,
         AS_ON_IMPORT,
         EDITED_EARLY,
+        RENAMED,
+        COUNTED_AGAIN,
     ],
 )
 def test_a_call_gives_what_it_would_at_home(python, tmp_path, case):
-    write(tmp_path, {"own.py": STATEFUL, "shared/w": b"1", "data/m": b"1", "deep/raw/a": b""})
-    (tmp_path / "data/model").symlink_to("../shared")
+    write(tmp_path, {"own.py": STATEFUL, "common/w": b"1", "data/m": b"1", "deep/raw/a": b""})
+    (tmp_path / "data/model").symlink_to("../common")
     (tmp_path / "main.py").write_text(COMPARING + case)
     (script := python("main.py")).communicate()
     assert script.returncode == 0
+
+
+def test_numpys_options_leave_a_modules_formatter():
+    with numpy.printoptions(formatter={"float": lambda _: "own"}):
+        arrival.apply_settings([each for each in library_settings() if each[0] == "numpy"], 0)
+        assert str(numpy.zeros(1)) == "[own]"
+
+
+def test_parts_that_cannot_travel_are_not_each_tried_with_the_whole():
+    class Counted:
+        def __reduce__(self):
+            tries.append(1)
+            raise TypeError
+
+    tries, whole = [], {}
+    whole |= {number: {"own": Counted(), "whole": whole} for number in range(500)}
+    assert Packing(OwnModules(None), None)._state_of(SimpleNamespace(whole=whole))[1]["whole"].parts
+    assert 0 < len(tries) < 50
+
+
+def test_an_input_that_the_import_leaves_open_is_not_put_back(python, tmp_path):
+    script = """import os, tidepool.client.sent_files as it
+with it.SentFiles(os.getcwd()).kept("/home"): log = open("log", "a")
+log.write("2"), log.close()"""
+    (tmp_path / "log").write_text("1")
+    python("-c", script).communicate()
+    assert (tmp_path / "log").read_text() == "12"

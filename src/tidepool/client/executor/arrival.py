@@ -7,25 +7,32 @@ import __future__
 
 import ast
 import functools
+import gc
 import io
 import os
 import pickle
 import sys
+import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from contextvars import ContextVar
 from importlib import import_module
 from importlib.machinery import ModuleSpec
 from importlib.util import find_spec
 from pathlib import PurePath
-from types import FunctionType, MappingProxyType, ModuleType
+from types import FunctionType, GeneratorType, MappingProxyType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 _NAME_AT_HOME = "tidepool.client.executor.arrival"
 REGISTERED = "_abc_impl"  # in the state of an abstract class, its virtual subclasses
+MAKES_A_CLASS = "cloudpickle.cloudpickle", "_make_skeleton_class"
+_DEEPEST_HOLDER = 4
 _SQLITE_HEADER_BYTES = 100
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _USES = """call getitem setitem iter len bool contains eq lt gt le ge str format int float index fspath enter
-add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck"""
+add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck next"""
+
+Name = tuple[str, str]  # a module, and a name in it
 
 
 class Source(NamedTuple):
@@ -42,6 +49,8 @@ class Parcel(NamedTuple):
     states: bytes  # a pickle for each module and class
     value: bytes
     home: str  # the caller's folder
+    bases: dict[Name, list[Name]]  # of the modules' classes
+    in_logging: list[Name]  # the variables whose values a logger holds too
 
 
 class Unsent(NamedTuple):
@@ -50,6 +59,7 @@ class Unsent(NamedTuple):
     kind: str
     parts: dict[object, object]
     database: bytes  # if it is SQLite's, and in memory
+    keys: list[object] | None  # all that are texts or numbers, if it was looked into
 
 
 class Lacking(ImportError):
@@ -92,7 +102,16 @@ class _Unpickler(pickle.Unpickler):
             return globals()[name]
         if module == (sets := import_module("_tidepool_sets")).NAME_AT_HOME:
             return getattr(sets, name)
+        if (module, name) == MAKES_A_CLASS:
+            return class_once
         return _if_possible(functools.partial(super().find_class, module, name))
+
+
+def class_once(*arguments: Any) -> object:
+    """cloudpickle would make a bare twin of one that it knows, which `__init_subclass__` may register."""
+    theirs = import_module(MAKES_A_CLASS[0])
+    known = theirs._DYNAMIC_CLASS_TRACKER_BY_ID.get(arguments[4])
+    return getattr(theirs, MAKES_A_CLASS[1])(*arguments) if known is None else known
 
 
 def _if_possible(get: Callable[[], object]) -> Any:
@@ -183,7 +202,10 @@ class Modules:
     def __init__(self) -> None:
         self._sources: dict[str, Source] = {}
         self._imported: dict[str, dict[str, bytes]] = {}
+        self._bases: dict[Name, list[Name]] = {}
         self._home = os.getcwd()
+        self._late: dict[str, list[tuple[Any, object]]] = {}  # imported by calls, with what loggers gained
+        self._last_states: list[dict[int, Any]] = []
         self._files = import_module("_tidepool_sent_files").SentFiles(os.getcwd())
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
@@ -204,8 +226,10 @@ class Modules:
         self._home = parcel.home
         self._sources |= parcel.sources
         self._imported |= parcel.imported
+        self._bases |= parcel.bases
         for name in parcel.imported:
             import_module(name)
+        replaced = {name: globals_of(name[0]).get(name[1]) for name in parcel.in_logging}
         states = _Unpickler(file := io.BytesIO(parcel.states), earlier)
         while file.tell() < len(parcel.states):
             _Loading.is_on = True
@@ -214,11 +238,33 @@ class Modules:
             finally:
                 _Loading.is_on = False
             _set_state(*state)
+        _give_to_logging(replaced)
         earlier.append(states.memo.copy())
+        if earlier is not self._last_states:
+            self._forget_stale_modules(earlier[0])
+            self._last_states = earlier
         values = _Unpickler(io.BytesIO(parcel.value), earlier)
         value = values.load()
         vars(main).update(values.load())
         return value
+
+    def _forget_stale_modules(self, states: dict[int, Any]) -> None:
+        """Those that an earlier call imported are imported anew, if they hold objects of its state."""
+        if not (late := [name for name in self._late if name in sys.modules and name not in self._imported]):
+            return
+        old = (each for memo in self._last_states for each in memo.values())
+        stale = {
+            id(each) for each in old if not isinstance(each, str | bytes | tuple | PurePath | FunctionType)
+        }
+        stale -= set(map(id, states.values()))
+        if stale.isdisjoint(_held_by([sys.modules[name] for name in late])):
+            return
+        for name in late:
+            parent, _, last = name.rpartition(".")
+            if getattr(sys.modules.get(parent), "__dict__", {}).get(last) is sys.modules.pop(name):
+                delattr(sys.modules[parent], last)
+            for holder, part in self._late[name]:
+                holder[:] = [each for each in holder if each is not part]
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
@@ -237,12 +283,33 @@ class Modules:
         tree = ast.parse(text, file or name)
         whole = compile(tree, file or name, "exec")
         if name not in self._imported:
-            exec(whole, vars(module))
+            before = {id(part): part for _, _, part in held_by_logging()}
+            with _again() if name in self._late else nullcontext():
+                exec(whole, vars(module))
+            added = ((holder, part) for holder, _, part in held_by_logging() if id(part) not in before)
+            self._late[name] = [(holder, part) for holder, part in added if isinstance(holder, list)]
             return
+        flags = whole.co_flags & __future__.annotations.compiler_flag
         with _silence(), self._files.kept(self._home):  # the caller has had what it prints and writes
             for statement in tree.body:
-                self._run(statement, module, whole.co_flags & __future__.annotations.compiler_flag)
+                self._run(statement, module, flags)
+                if isinstance(statement, ast.ClassDef) and self._mend_bases(statement, module, tree):
+                    del vars(module)[statement.name]
+                    self._run(statement, module, flags)
         module.__doc__ = ast.get_docstring(tree, clean=False)
+
+    def _mend_bases(self, statement: ast.ClassDef, module: ModuleType, tree: ast.Module) -> bool:
+        """Gives it the caller's, if the file has been edited to others since she imported it."""
+        theirs = self._bases.get((module.__name__, statement.name))
+        ours = [each.__qualname__ for each in getattr(vars(module).get(statement.name), "__bases__", ())]
+        if not theirs or ours == [name for _, name in theirs]:
+            return False
+        can_have = all(each in self._sources or each in sys.modules for each, _ in theirs)
+        if not can_have or sum(statement.name in _bound_by(each) for each in tree.body) > 1:
+            return False
+        texts = (f"__import__('importlib').import_module({each!r}).{name}" for each, name in theirs)
+        statement.bases = [ast.parse(text, mode="eval").body for text in texts]
+        return True
 
     def _run(self, statement: ast.stmt, module: ModuleType, flags: int) -> None:
         """One may fail for want of a file or a package. What it made arrives with the module's state."""
@@ -282,6 +349,25 @@ class Modules:
         )
 
 
+def _held_by(modules: list[ModuleType]) -> set[int]:
+    """The ids of their variables, and of what those hold near by."""
+    names = {module.__name__ for module in modules}
+    level = {id(each): each for module in modules for name, each in vars(module).items() if name[:2] != "__"}
+    found = set(level)
+    for _ in range(_DEEPEST_HOLDER):
+        parts: list[object] = []
+        for each in level.values():
+            if type(each) is FunctionType:
+                parts += each.__defaults__, each.__kwdefaults__, each.__closure__
+            elif issubclass(type(each), type):
+                parts += vars(each).values() if each.__module__ in names else ()
+            elif not issubclass(type(each), ModuleType):
+                parts += gc.get_referents(each)
+        level = {id(each): each for each in parts if id(each) not in found}
+        found.update(level)
+    return found
+
+
 def _subject_of(statement: ast.stmt) -> str:
     """The `a` of `a.b(...)` or `a.b().c = ...`."""
     node: ast.AST = statement.targets[0] if isinstance(statement, ast.Assign) else statement
@@ -318,20 +404,92 @@ def _set_state(owner: Any, values: dict[str, Any], unsent: dict[str, Unsent], na
 
 
 def _bring_up_to_date(own: Any, theirs: Unsent) -> bool:
-    if type(own).__name__ != theirs.kind:
+    if kind_of(own) != theirs.kind:
         return False
     if theirs.database:
         _fill_database(own, theirs.database)
-    whole = own if isinstance(own, dict) else getattr(own, "__dict__", {})
+    if isinstance(own, ContextVar) and theirs.parts and not isinstance(theirs.parts[0], Unsent):
+        own.set(theirs.parts[0])
+    if theirs.keys is None:
+        return True
+    whole = parts_of(own)
     unsent = {key: part for key, part in theirs.parts.items() if isinstance(part, Unsent)}
     is_unopened = False in [_bring_up_to_date(whole.get(key), part) for key, part in unsent.items()]
+    if is_unopened and type(own) is threading.local:  # a new thread would find it empty too
+        return True
     has_methods = any(isinstance(v, FunctionType) and k[:2] != "__" for k, v in vars(type(own)).items())
     for key, part in theirs.parts.items():
         may_say_opened = is_unopened and has_methods and isinstance(part, bool)
         is_a_place_at_home = _is_here(whole.get(key)) and _is_here(part) is False
         if not (key in unsent or may_say_opened or is_a_place_at_home):
             whole[key] = part
+    if not (is_unopened and has_methods):  # or its flags could speak of what has gone
+        for key in {key for key in whole if type(key) in (str, int)}.difference(theirs.keys):
+            del whole[key]
+    if type(own) is list and not is_unopened:
+        own[:] = [whole[key] for key in theirs.keys]
+    elif not isinstance(own, dict) and _slots_of(own):
+        _fill_slots(own, whole)
     return True
+
+
+def kind_of(value: object) -> str:
+    """A generator that the job's import has not begun would start over."""
+    has_begun = type(value) is GeneratorType and value.gi_suspended
+    return type(value).__name__ + " that has begun" * has_begun
+
+
+def parts_of(value: Any) -> dict[Any, Any]:
+    """Its own dictionary, or a copy if it keeps parts in another way."""
+    if isinstance(value, dict):
+        return value
+    if type(value) is list:
+        return dict(enumerate(value))
+    if isinstance(value, ContextVar):
+        return {0: value.get()} if value.get(value) is not value else {}
+    parts: dict[Any, Any] = getattr(value, "__dict__", {})
+    for name, slot in _slots_of(value).items():
+        with suppress(AttributeError):  # it is empty
+            parts = parts | {name: slot.__get__(value)}
+    return parts
+
+
+def _slots_of(value: object) -> dict[str, Any]:
+    scopes = (vars(kind) for kind in reversed(type(value).__mro__) if "__slots__" in vars(kind))
+    return {name: each for own in scopes for name, each in own.items() if type(each) is MemberDescriptorType}
+
+
+def _fill_slots(own: object, parts: dict[str, object]) -> None:
+    for name in parts_of(own).keys() - parts.keys():
+        object.__delattr__(own, name)
+    for name, part in list(parts.items()):
+        object.__setattr__(own, name, part)
+
+
+def held_by_logging() -> Iterator[tuple[Any, Any, object]]:
+    """Each handler and filter and their attributes, after the list or dictionary and the key that have it."""
+    if not (logging := sys.modules.get("logging")):
+        return
+    loggers = (logging.root, *list(logging.root.manager.loggerDict.values()))
+    holders: list[Any] = [getattr(each, name, []) for each in loggers for name in ("handlers", "filters")]
+    for holder in holders:
+        for key, part in list(parts_of(holder).items()):
+            if isinstance(holder, list):
+                attributes = getattr(part, "__dict__", {})
+                if {"baseFilename", "queue", "target"} & attributes.keys():
+                    continue  # a copy would lack the job's own file or listening thread
+                holders += [attributes] * isinstance(attributes, dict)
+            elif key == "filters" and type(part) is list:
+                holders.append(part)
+            yield holder, key, part
+
+
+def _give_to_logging(replaced: dict[Name, object]) -> None:
+    """Or a handler would go on writing to the buffer that the job's import made."""
+    new = {id(old): globals_of(module).get(name) for (module, name), old in replaced.items()}
+    for holder, key, old in list(held_by_logging()) if new else ():
+        if id(old) in new and type(new[id(old)]) is type(old):
+            holder[key] = new[id(old)]
 
 
 def _is_here(value: object) -> bool | None:
@@ -348,6 +506,16 @@ def _fill_database(own: Any, content: bytes) -> None:
     own.commit()
     (source := sqlite.connect(":memory:")).deserialize(content)
     source.backup(own)
+
+
+@contextmanager
+def _again() -> Iterator[None]:
+    """If an import works only once in a process, the batch fails, and so is split."""
+    try:
+        with _silence():
+            yield
+    except Exception:
+        os._exit(1)
 
 
 @contextmanager

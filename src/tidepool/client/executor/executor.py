@@ -65,13 +65,13 @@ class Executor(futures.Executor):
         self._dispatcher.require_open()
         function = fn if isinstance(fn, _Function) else _Function(fn, self._software)
         try:
-            arguments = Packing(function.packing.own, (args, kwargs), function.packing)
+            arguments = function.pack((args, kwargs))
             call = Call(function.kind, function.name, function.packing.packed, arguments.packed)
         except Exception as error:
             (failed := futures.Future[Result]()).set_exception(error)
             return failed
         with self._adding:  # or its inputs could be dropped as old before it is added
-            if not function.has_inputs:
+            if not function.has_inputs or self._inputs.may_have_changed():  # by what `map` iterates over
                 self._inputs.send_if_changed(self._session)
             call.session, function.has_inputs = self._inputs.latest, True
             self._dispatcher.add(call)
@@ -119,6 +119,7 @@ class _Function:
     def __init__(self, function: Callable[..., Any], software: Path | None) -> None:
         self._function, self._software = function, software
         self.has_inputs = False
+        self._defined: dict[str, object] = {}
         inner = function.func if isinstance(function, partial) else function
         self.name: str = getattr(inner, "__name__", type(inner).__name__)
         self.kind = self.name, getattr(inner, "__code__", None)
@@ -128,7 +129,16 @@ class _Function:
 
     @cached_property
     def packing(self) -> Packing:
-        return Packing(OwnModules(self._software), (self._function, library_settings()))
+        return Packing(OwnModules(self._software), (self._function, library_settings(), self._defined))
+
+    def pack(self, arguments: object) -> Packing:
+        """The script's code among them goes with the function, so that both share its variables."""
+        packed = Packing(self.packing.own, arguments, self.packing)
+        if all(self._defined.get(name) is each for name, each in packed.defined.items()):
+            return packed
+        self._defined |= packed.defined
+        del self.packing
+        return Packing(self.packing.own, arguments, self.packing)
 
 
 def _finish_before_exit() -> None:

@@ -1,6 +1,7 @@
 """Gives each call the `inputs` as they are when it is made."""
 
 import os
+import resource
 import stat
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -12,6 +13,8 @@ from tidepool.client.inputs import Inputs, listed, results_named
 from tidepool.client.session import Session
 from tidepool.files.stillness import own_output
 from tidepool.process_tree import read
+
+_MOST_WATCHED, _QUICK_LOOK = 8, 200
 
 
 def from_here(inputs: Inputs) -> Inputs:
@@ -29,16 +32,30 @@ def from_here(inputs: Inputs) -> Inputs:
 class CurrentInputs:
     def __init__(self, inputs: Inputs) -> None:
         self._inputs = inputs
+        given = inputs.values() if isinstance(inputs, Mapping) else inputs
+        self._paths = [os.fspath(each) for each in given if isinstance(each, str | os.PathLike)]
         self._sent = list(self._look())
+        self._traces_then = self._traces()
         self.latest: Session | None = None  # once they have changed
 
     def send_if_changed(self, first: Session) -> None:
         if (now := list(self._look())) != self._sent:
             self.latest, self._sent = first.with_inputs(self._inputs), now
+        self._traces_then = self._traces()
+
+    def may_have_changed(self) -> bool:
+        """By this thread's doing. A look at every file for each call of a `map` takes quadratic time."""
+        return bool(self._paths) and self._traces() != self._traces_then
+
+    def _traces(self) -> object:
+        # The second counts what is only printed too, and the first misses a tmpfs.
+        counts = ("write_bytes", "wchar") if len(self._sent) < _QUICK_LOOK else ("write_bytes",)
+        written = [line for line in read("/proc/thread-self/io").split("\n") if line.startswith(counts)]
+        changed = [os.stat(path).st_ctime_ns for path in self._paths[:_MOST_WATCHED] if os.path.exists(path)]
+        return written, changed, resource.getrusage(resource.RUSAGE_CHILDREN)
 
     def _look(self) -> Iterator[tuple[object, ...]]:
-        given = self._inputs.values() if isinstance(self._inputs, Mapping) else self._inputs
-        paths = [os.fspath(each) for each in given if isinstance(each, str | os.PathLike)]
+        paths = list(self._paths)
         seen, mapped = set(own_output()), _mapped_for_writing() if paths else set()  # a log always changes
         for path in paths:
             with suppress(OSError):  # such as another job's results

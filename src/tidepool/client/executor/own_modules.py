@@ -72,7 +72,12 @@ class OwnModules:
 @functools.cache
 def imports_in(code: CodeType) -> tuple[str, ...]:
     """With its texts and all that is imported if it imports by name, as `import_module` does."""
-    names = [each.argval for each in dis.get_instructions(code) if each.opname == "IMPORT_NAME"]
+    names, module = [], ""
+    for step in dis.get_instructions(code):
+        if step.opname == "IMPORT_NAME":
+            names.append(module := step.argval)
+        elif step.opname == "IMPORT_FROM":
+            names.append(f"{module}.{step.argval}")
     for each in code.co_consts:
         if isinstance(each, CodeType):
             names += imports_in(each)

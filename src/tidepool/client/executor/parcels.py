@@ -18,6 +18,7 @@ import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from contextvars import ContextVar
 from enum import EnumMeta
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -31,11 +32,13 @@ from tidepool.client.executor.caches import entries_of
 from tidepool.client.executor.own_modules import OwnModules, imports_in, imports_of_file, names_in, texts_in
 
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
-_MOST_UNSENT = 20  # within one value. Each costs a failed pickling, perhaps of the whole.
+_MOST_UNSENT = 20  # within one value that are tried. Each costs a failed pickling, perhaps of the whole.
 _SMALL_ARRAY_BYTES = 1 << 20
 _CACHED = type(functools.cache(print))
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
+_HOLDERS = (list, threading.local, ContextVar)
+_ATOMS = (str, bytes, int, float, bool, type(None))
 _UNCHANGING = (str, bytes, tuple, type, CodeType, FunctionType, ModuleType)
 _VIEWS = {type(arrival.view_of({}, kind)): kind for kind in ("proxy", "keys", "values", "items")}
 _BY_NAME = {"globals", "eval", "exec"}  # which reach any of the script's variables
@@ -67,9 +70,16 @@ class Packing:
             (*set_up, *(name for name in reversed(list(sys.modules)) if name in sources)) if sources else ()
         )
         imported = {name: self._small.get(name, {}) for name in order}
+        modules = {name: dict(vars(sys.modules[name])) for name in imported if sys.modules[name]}
+        facts = os.getcwd(), _bases_in(modules), _in_logging(modules)
         self.packed = pickle.dumps(
-            arrival.Parcel(sources, imported, states, self._values.file.getvalue(), os.getcwd())
+            arrival.Parcel(sources, imported, states, self._values.file.getvalue(), *facts)
         )
+
+    @property
+    def defined(self) -> dict[str, object]:
+        """The script's classes and functions that it brings."""
+        return {name: each for name, each in self._values.defined.items() if each not in self._values._had}
 
     def _pickled(self, value: object) -> "_Pickler":
         """Arguments are copies, as with other executors, but a function's globals are never."""
@@ -116,7 +126,7 @@ class Packing:
             if is_class and name == arrival.REGISTERED:
                 values[name] = [kind() for kind in abc._get_dump(owner)[0]]  # type: ignore[attr-defined]
                 continue
-            if is_machinery and not isinstance(getattr(value, "__func__", value), FunctionType | property):
+            if is_machinery and not _is_code_with_state(getattr(value, "__func__", value)):
                 continue
             try:
                 (trial := _Pickler(self.own, None, is_state=True)).dump(value)
@@ -128,20 +138,53 @@ class Packing:
                 self._small.setdefault(module, {})[name] = trial.file.getvalue()
         return values, kinds, list(vars(owner))
 
-    def _unsent(self, value: Any, seen: set[int]) -> arrival.Unsent:
+    def _unsent(self, value: Any, seen: set[int], depth: int = 0) -> arrival.Unsent:
         kind, parts = type(value), dict[object, object]()
         is_plain = kind.__module__ in ("types", "argparse", "__main__") or kind.__module__ in self.own
-        whole = value if isinstance(value, dict) else getattr(value, "__dict__", {}) if is_plain else {}
-        if id(value) not in seen and not isinstance(value, type):
-            seen.add(id(value))
-            for key, part in list(whole.items()):
-                if len(seen) > _MOST_UNSENT:
-                    break
-                if (trial := _Pickler(self.own, None, is_state=True))._can_send((key, part)):
-                    parts[key] = part
-                elif trial._can_send(key):
-                    parts[key] = self._unsent(part, seen)
-        return arrival.Unsent(kind.__name__, parts, _database_in(value))
+        is_plain = (is_plain or kind in _HOLDERS or isinstance(value, dict)) and not isinstance(value, type)
+        is_new = id(value) not in seen
+        seen.add(id(value))
+        if not (is_plain and is_new) or depth > _MOST_UNSENT:
+            return arrival.Unsent(arrival.kind_of(value), parts, _database_in(value) if is_new else b"", None)
+        whole = list(arrival.parts_of(value).items())
+        for key, part in whole:
+            if type(key) in _ATOMS and type(part) in _ATOMS:
+                parts[key] = part
+            elif len(seen) > _MOST_UNSENT:
+                if type(key) in _ATOMS:
+                    parts[key] = self._unsent(part, seen, depth + 1)
+            elif (trial := _Pickler(self.own, None, is_state=True))._can_send((key, part)):
+                parts[key] = part
+            elif trial._can_send(key):
+                parts[key] = self._unsent(part, seen, depth + 1)
+        keys = [key for key, _ in whole if type(key) in (str, int)]
+        return arrival.Unsent(arrival.kind_of(value), parts, _database_in(value), keys)
+
+
+def _is_code_with_state(value: Any) -> bool:
+    return isinstance(value, FunctionType | property) or (
+        type(value) is _CACHED and value.cache_info().currsize > 0
+    )
+
+
+def _bases_in(modules: dict[str, dict[str, Any]]) -> dict[arrival.Name, list[arrival.Name]]:
+    return {
+        (module, name): [(base.__module__, base.__qualname__) for base in kind.__bases__]
+        for module, scope in modules.items()
+        for name, kind in scope.items()
+        if issubclass(type(kind), type) and (kind.__module__, kind.__qualname__) == (module, name)
+        if all(map(_has_its_name, kind.__bases__))
+    }
+
+
+def _in_logging(modules: dict[str, dict[str, Any]]) -> list[arrival.Name]:
+    held = {id(part) for _, _, part in arrival.held_by_logging()} if modules else ()
+    return [
+        (module, name)
+        for module, scope in modules.items()
+        for name, value in scope.items()
+        if id(value) in held and type(value) not in _ATOMS
+    ]
 
 
 def _database_in(value: Any) -> bytes:
@@ -199,6 +242,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._had: set[object] = before._sent if before else set()
         self._sent: set[object] = set()  # the script's classes, and the names of its globals
         self._shared: dict[type, dict[int, tuple[str, str]]] = {}
+        self._unlisted: dict[int, ModuleType] = {}  # by the ids of their dictionaries
         self.modules: dict[str, None] = {}
         self.sets: dict[int, sets.InOrder] = {}
         self.classes: list[object] = []  # and members of enums
@@ -221,6 +265,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(value, ModuleType) and value.__name__ in sys.modules:
             self.modules[value.__name__] = None
             return arrival.module_named, (value.__name__,)
+        if type(value) is ModuleType:  # it was loaded by its path
+            self._unlisted[id(vars(value))] = value
+            state = {name: each for name, each in vars(value).items() if name != "__builtins__"}
+            return ModuleType, (value.__name__,), state, None, None, arrival.adopt
         if isinstance(value, type | FunctionType | _CACHED):
             return self._code(value)
         if (kind := _VIEWS.get(type(value))) and type(viewed := gc.get_referents(value)[0]) is dict:
@@ -345,6 +393,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             elif module in self._own:
                 self.modules[module] = None
                 scope, slots["__globals__"] = _Call(arrival.globals_of, (module,)), {}
+        elif unlisted := self._unlisted.get(id(function.__globals__)):
+            scope, slots["__globals__"] = _Call(vars, (unlisted,)), {}
         if "__subclasses__" in names_in(function.__code__):  # nothing need name those that the script defines
             script = list(vars(sys.modules["__main__"]).values())
             kinds = (each for each in script if isinstance(each, type) and each.__module__ == "__main__")

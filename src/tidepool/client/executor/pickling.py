@@ -69,6 +69,8 @@ def outcomes_in(content: bytes) -> list[Outcome]:
 class _Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         """cloudpickle would replace the methods of a class that comes back with the job's copies."""
+        if (module, name) == arrival.MAKES_A_CLASS:
+            return arrival.class_once
         found: Callable[..., Any] = super().find_class(module, name)
         if module.startswith("cloudpickle") and name == "_class_setstate":
             return lambda kind, state: kind if kind in sent_classes else found(kind, state)

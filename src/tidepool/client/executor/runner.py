@@ -38,7 +38,7 @@ def unpacked(modules: "Any", function: bytes, arguments: bytes, number: int) -> 
     # A worker that `multiprocessing` spawns runs the module that this names.
     vars(arrival.main).update(__name__="__main__", __spec__=ModuleSpec(FOR_WORKERS, None))
     states: list[object] = []
-    call, settings = modules.unpack(function, states)
+    call, settings, _ = modules.unpack(function, states)
     args, kwargs = modules.unpack(arguments, states)
     arrival.apply_settings(settings, number)
     return partial(call, *args, **kwargs)
