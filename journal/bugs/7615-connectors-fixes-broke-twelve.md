@@ -8,6 +8,8 @@ State: partly fixed. Found by independent testing of those fixes.
 
 **Stalls.** `deserialize` crashed a live cursor. Parts that could not travel took quadratic time. The script's own forked child passed for a writer. A mapped input was hashed slowly.
 
-**Kept.** A rule that takes an absolute path from `config` only as a label fails aloud, and a relative folder that it only prints is sent. A mapped input is still hashed for each `submit`, with BLAKE3.
+**Labels.** A `run` block or Python script that is given an absent absolute path now fails only when it opens, lists or looks for that path or its kin, or passes it to a program (`looks.py`). Catching the error does not save the job. A compiled library's own look is not seen.
 
-**Tests.** New cases of `test_a_call_gives_what_it_would_at_home` and `test_what_the_snakefile_sets_up_is_as_at_home`. The formatter, the open file, the prefix, the fork and the quadratic case were checked only on a real pool.
+**Kept.** A shell command or a script in another language still fails for such a label, since its looks cannot be watched. A relative folder that a rule only prints is sent. A mapped input is still hashed for each `submit`, with BLAKE3.
+
+**Tests.** Cases of `test_a_call_gives_what_it_would_at_home` and `test_what_the_snakefile_sets_up_is_as_at_home`, the tests that follow each, and `test_a_scripts_own_fork_is_not_taken_for_a_writer`. The expected failure is `test_a_command_may_take_an_absolute_path_as_a_label`.

@@ -14,13 +14,15 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
-from stat import S_IRUSR
+from stat import S_IMODE, S_IRUSR
 from types import FunctionType
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
 PROGRAM, PLAN, CHANGES = ".tidepool-snakemake.py", ".tidepool-plan", ".tidepool-changes"
+LOOKS, COMPLAINT = ".tidepool-looks.py", ".tidepool-complaint"
 SNAKEFILE = ""  # among the names of modules
+_UNREADABLE, _END_BYTES = 0o200, 4096
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
 
 
@@ -31,6 +33,15 @@ class Seen(NamedTuple):
     changed_at: int = 0
     mode: int = 0
     inode: int = 0
+
+
+class Change(NamedTuple):
+    """What a job did to a path. The last two are for a placeholder that still has some of its zeros."""
+
+    is_in_place: bool = False
+    is_only_mode: bool = False
+    added_from: int = 0
+    is_torn: bool = False
 
 
 def survey(top: str) -> dict[str, Seen]:
@@ -80,6 +91,7 @@ class _Submitter:
         self._outside: list[str] = plan["outside"]
         self._settings: list[str] = plan["settings"]
         self._scope: dict[str, Any] = {}
+        self._made: dict[tuple[int, bytes], tuple[object, object]] = {}
         self._sets: dict[str, Any] = {}
         exec(plan["sets"], self._sets)
         self._theirs, self._ours = plan["root"], root
@@ -105,18 +117,13 @@ class _Submitter:
             _fill(own, [known.get(name) or IOFile(name, rule=job.rule) for name in names], places)
         scope = (body := job.rule.run_func).__globals__
         self._scope = scope
-        made: dict[
-            tuple[int, bytes], tuple[object, object]
-        ] = {}  # so that names which share a value still do
         for module, variables in told["variables"].items():
             mine = scope if module == SNAKEFILE else getattr(sys.modules.get(module), "__dict__", {})
             for name, pickled in variables.items():
                 if isinstance(pickled, dict):
                     self._loaded(mine.get(name), pickled)
-                    continue
-                if (key := (id(mine.get(name)), pickled)) not in made:
-                    made[key] = mine.get(name), self._loaded(mine.get(name), pickled)
-                mine[name] = made[key][1]
+                else:
+                    mine[name] = self._loaded_once(mine.get(name), pickled)
         if job.threads == told["threads"]:
             job._resources = type(job.resources)(fromdict=dict(job.resources.items()) | told["resources"])
         job._params = None  # they may follow from all those
@@ -132,21 +139,48 @@ class _Submitter:
             scope = scope | {"shell": partial(shell, command)}  # which looks at its caller's frame
             job.rule.shellcmd = command
             job.rule.run_func = FunctionType(body.__code__, scope, argdefs=body.__defaults__)
+        self._require_none_absent(job)
+
+    def _require_none_absent(self, job: Any) -> None:
+        """Python may take a path as a mere label, and fails when it uses one. Others cannot be watched."""
+        from snakemake.script import PythonScript
+        from snakemake_interface_common.exceptions import WorkflowError
+
+        absent = {}
         for path in self._outside:
             ours = self._settled(None, path)
             is_used = path in self._settings or ours in f"{job.shellcmd} {list(job.params)}"
             is_made = re.search(rf"""(?<!>)>\s*["']?{re.escape(ours)}""", job.shellcmd or "")
             if is_used and not is_made and not os.path.exists(ours):
-                raise WorkflowError(
+                absent[ours] = (
                     f"The rule {job.rule.name} names {path}, which its job does not have. "
                     "Name it by a relative path, which may be a link."
                 )
+        if not absent:
+            return
+        program, record = (os.path.join(self._root, name) for name in (LOOKS, COMPLAINT))
+        watch = f"{Path(program).read_text()}\nforbid({absent!r}, {record!r})"
+        if job.is_run:
+            exec(watch, {})
+        elif str(job.rule.script).endswith(".py"):
+            preamble = PythonScript.get_preamble
+            PythonScript.get_preamble = lambda script: f"{preamble(script)}exec({watch!r}, {{}})\n"
+        else:
+            raise WorkflowError(next(iter(absent.values())))
+
+    def _loaded_once(self, own: Any, pickled: bytes) -> object:
+        """So that names which share a value still do."""
+        if (key := (id(own), pickled)) not in self._made:
+            self._made[key] = own, self._loaded(own, pickled)
+        return self._made[key][1]
 
     def _loaded(self, own: Any, pickled: bytes | dict[Any, Any] | None) -> object:
         if not isinstance(pickled, bytes):
             for key, part in pickled.items() if pickled and own is not None else ():
-                mine = own.get(key) if isinstance(own, dict) else getattr(own, key, None)
-                if (loaded := self._loaded(mine, part)) is not mine:
+                parts = bound_values(own) if isinstance(own, FunctionType | partial) else own
+                mine = parts.get(key) if isinstance(parts, dict) else getattr(own, str(key), None)
+                load = self._loaded_once if isinstance(key, tuple) and type(part) is bytes else self._loaded
+                if (loaded := load(mine, part)) is not mine:
                     _set_part(own, key, loaded)
                 if isinstance(own, dict) and key in own:  # for the submitter's order
                     own[key] = own.pop(key)
@@ -200,8 +234,37 @@ class _Submitter:
         return "".join(parts)
 
 
+def bound_values(code: Any) -> dict[tuple[str, Any], object]:
+    """What a function or a `partial` was given when it was made, by attribute and place."""
+    found: dict[tuple[str, Any], object] = {}
+    for name in ("args", "keywords") if isinstance(code, partial) else ("__defaults__", "__kwdefaults__"):
+        given = getattr(code, name) or ()
+        found |= {
+            (name, at): each for at, each in (given.items() if isinstance(given, dict) else enumerate(given))
+        }
+    for at, cell in enumerate(getattr(code, "__closure__", None) or ()):
+        with suppress(ValueError):  # it is empty
+            found["__closure__", at] = cell.cell_contents
+    return found
+
+
+def _bind(code: Any, name: str, at: Any, value: object) -> None:
+    given = getattr(code, name)
+    if name == "__closure__":
+        given[at].cell_contents = value
+    elif isinstance(given, dict):
+        given[at] = value
+    elif name == "args":
+        code.__setstate__((code.func, (*given[:at], value, *given[at + 1 :]), code.keywords, vars(code)))
+    else:
+        code.__defaults__ = (*given[:at], value, *given[at + 1 :])
+
+
 def _set_part(whole: Any, key: Any, part: object) -> None:
-    if isinstance(whole, type):
+    if isinstance(key, tuple):
+        if isinstance(whole, FunctionType | partial) and key in bound_values(whole):
+            _bind(whole, key[0], key[1], part)
+    elif isinstance(whole, type):
         setattr(whole, key, part)
     else:
         (whole if isinstance(whole, dict) else vars(whole))[key] = part
@@ -225,7 +288,7 @@ def _make_placeholders(root: str, names: list[tuple[str, int, float]], unlisted:
             with open(path, "wb") as file:
                 file.truncate(size)
             os.utime(path, (changed_at, changed_at))
-            os.chmod(path, 0o200)
+            os.chmod(path, _UNREADABLE)
     for name in unlisted:
         os.chmod(os.path.join(root, name), 0o300)
 
@@ -241,6 +304,28 @@ def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], af
             was_read = now.mode & S_IRUSR and status.st_atime_ns != status.st_mtime_ns
             if is_blank and (path != os.path.join(root, name) or was_read):
                 sys.exit(f"The job used {name}, which was not sent. Declare it as an input.")
+
+
+def _change_of(path: str, old: Seen, now: Seen, blank: Seen | None, mode: int) -> Change:
+    """`blank` is the placeholder that it was. One that was written afresh gets that `mode`, as a new file."""
+    is_in_place = old.inode == now.inode != 0
+    change = Change(is_in_place, is_only_mode=is_in_place and old[:2] == now[:2])
+    if not blank or now.mode != blank.mode or now.changed_at == blank.changed_at:
+        return change
+    os.chmod(path, mode)
+    if not 0 < blank.size <= now.size:
+        return change
+    with open(path, "rb") as file:
+        count = min(blank.size, _END_BYTES)
+        has_head, has_tail = (any(os.pread(file.fileno(), count, at)) for at in (0, blank.size - count))
+        if has_head and (has_tail or os.lseek(file.fileno(), 0, os.SEEK_HOLE) >= blank.size):
+            return change
+    if has_head or has_tail:
+        return change._replace(is_torn=True)
+    if now.size == blank.size:  # it was only touched
+        os.chmod(path, _UNREADABLE)
+        return change
+    return change._replace(added_from=blank.size)
 
 
 def targets_as_words(specs: list[Any]) -> list[str]:
@@ -270,6 +355,7 @@ def main() -> None:
 
     root, arguments = os.path.dirname(program := os.path.abspath(sys.argv[0])), sys.argv[3:]
     plan = pickle.loads(Path(root, PLAN).read_bytes())
+    os.umask(plan["umask"])
     submitter, run = _Submitter(plan, root), Executor.run_single_job
 
     def run_as_told(executor: Any, job: Any) -> Any:
@@ -301,12 +387,19 @@ def main() -> None:
         cli.main()
     finally:
         after = survey(root)
-        is_in_place = {
-            os.path.relpath(path, root): before.get(path, Seen()).inode == after.get(path, Seen()).inode != 0
-            for path, _ in before.items() ^ after.items()
-        }
-        changes.write_text(json.dumps(is_in_place))
         _require_none_taken(root, [name for name, *_ in plan["names"]], before, after)
+        blanks = {each.inode: each for each in before.values() if S_IMODE(each.mode) == _UNREADABLE}
+        found, mode = {}, 0o666 & ~plan["umask"]
+        for path in {path for path, _ in before.items() ^ after.items()}:
+            old, now = before.get(path, Seen()), after.get(path, Seen())
+            found[os.path.relpath(path, root)] = _change_of(path, old, now, blanks.get(now.inode), mode)
+        changes.write_text(json.dumps(found))
+        logs = tuple(os.path.join(root, name, "") for name in plan["logs"])
+        for path, now in after.items():
+            if path.startswith(logs) and blanks.get(now.inode) == now:  # or it would count among the results
+                os.remove(path)
+        if (complaint := Path(root, COMPLAINT)).exists():
+            sys.exit(complaint.read_text())
 
 
 if __name__ == "__main__":

@@ -1,14 +1,16 @@
 """Brings a Snakemake job's files home. They are fetched aside, and nothing but its own work is replaced."""
 
+import filecmp
 import json
 import os
 import shutil
 import stat
 import tempfile
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from snakemake_executor_plugin_tidepool.in_job import CHANGES, survey
+from snakemake_executor_plugin_tidepool.in_job import CHANGES, Change, Seen, survey
 from snakemake_executor_plugin_tidepool.paths import is_in, outermost
 from tidepool import durable
 from tidepool.client import Code, TidepoolError
@@ -20,11 +22,14 @@ Fetch = Callable[[Path, Sequence[str]], object]
 
 
 class Outputs:
-    """`updated` are those that the job was sent, to change in place."""
+    """`updated` are those of the `sent` that the job is to change in place."""
 
-    def __init__(self, root: Path, declared: set[Path], logs: set[Path], updated: set[Path]) -> None:
+    def __init__(
+        self, root: Path, declared: set[Path], logs: set[Path], updated: set[Path], sent: set[Path]
+    ) -> None:
         self._root, self._declared, self._logs = root, declared, logs
-        self._updated = {path: survey(os.path.realpath(path)) for path in updated}
+        self._updated = updated
+        self._sent = _survey_through_links(sent | updated)
         self.patterns = self._patterns(declared)
 
     def bring_logs(self, fetch: Fetch) -> None:
@@ -42,35 +47,81 @@ class Outputs:
             with tempfile.TemporaryDirectory(prefix="tidepool-", dir=".snakemake") as folder:
                 fetch(aside := Path(folder).absolute(), self._patterns(declared))
                 changes = json.loads((aside / CHANGES).read_text()) if (aside / CHANGES).exists() else {}
-                is_in_place = {self._root / name: each for name, each in changes.items()}
-                for path in sorted(self._to_place(aside, declared, set(is_in_place))):
+                changed = {self._root / name: Change(*each) for name, each in changes.items()}
+                for path in sorted(self._to_place(aside, declared, changed)):
+                    if (change := changed.get(path, Change())).added_from:
+                        _append(path, aside / path.relative_to(self._root), change.added_from)
+                        continue
                     # A program writes through a link, where Snakemake or a rename removes one.
-                    goal = Path(os.path.realpath(path)) if is_in_place.get(path) else path
+                    goal = Path(os.path.realpath(path)) if change.is_in_place else path
                     _replace(goal, aside / path.relative_to(self._root))
                     _sync(goal.parent, aside)
         except OSError as error:
             raise cannot_write(self._root, error) from error
 
-    def _to_place(self, aside: Path, declared: set[Path], changed: set[Path]) -> set[Path]:
+    def _to_place(self, aside: Path, declared: set[Path], changed: dict[Path, Change]) -> set[Path]:
         """With the declared files come what the job changed in `updated` ones, or made behind a link."""
         came = {self._root / os.path.relpath(path, aside): each for path, each in survey(str(aside)).items()}
-        updated = declared & self._updated.keys()
+        updated = declared & self._updated
         added_to = set(filter(Path.is_dir, self._logs))  # Snakemake does not empty a folder of logs
         placed = (declared - updated - added_to) & came.keys()
-        for path in changed:
+        for path, change in changed.items():
             if is_in(path, updated):
                 self._require_as_sent(path)
+                _require_behind_no_link(path, updated, changed)
                 placed.add(path)
             elif path in came and came[path].mode & stat.S_IRUSR:  # no folder, and no placeholder
+                if change.is_torn or (change.added_from and not change.is_in_place):
+                    raise TidepoolError(Code.CONFLICT, f"The job made {path} from a file that was not sent.")
+                is_input = change.is_in_place and os.path.realpath(path) in self._sent and path.is_file()
+                new = aside / path.relative_to(self._root)
+                if (
+                    is_input
+                    and stat.S_ISREG(came[path].mode)
+                    and (change.is_only_mode or filecmp.cmp(path, new, shallow=False))
+                ):
+                    with suppress(PermissionError):  # it is another user's
+                        path.chmod(came[path].mode)
+                    continue
+                self._require_as_sent(path)
                 placed.add(path)
         return outermost(placed)
 
     def _require_as_sent(self, path: Path) -> None:
         real = os.path.realpath(path)
-        for top, sent in self._updated.items():
-            is_known = is_in(real, {Path(os.path.realpath(top))})
-            if is_known and path.name != ".snakemake_timestamp" and survey(real).items() - sent.items():
-                raise TidepoolError(Code.CONFLICT, f"{path} was changed here while the job was updating it.")
+        is_known = real in self._sent or is_in(path, self._updated)
+        is_judged = is_known and path.name != ".snakemake_timestamp"
+        if is_judged and any(self._sent.get(each) != now for each, now in survey(real).items()):
+            raise TidepoolError(Code.CONFLICT, f"{path} was changed here while the job was updating it.")
+
+
+def _survey_through_links(tops: set[Path]) -> dict[str, Seen]:
+    found, waiting = dict[str, Seen](), list(map(os.path.realpath, tops))
+    for top in waiting:
+        if top not in found:
+            found |= (below := survey(top))
+            targets = ((path, os.path.realpath(path)) for path in below if stat.S_ISLNK(below[path].mode))
+            waiting += (target for path, target in targets if not Path(path).is_relative_to(target))
+    return found
+
+
+def _require_behind_no_link(path: Path, updated: set[Path], changed: dict[Path, Change]) -> None:
+    """The job had a plain folder for it, which `find` or `rm -r` enters, as they would not here."""
+    for link in path.parents if os.path.lexists(path) else ():
+        if link not in changed and is_in(link.parent, updated) and link.is_symlink():
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"The job changed {path}, which is behind the link {link}. "
+                "If it should, name the link's target in update().",
+            )
+
+
+def _append(path: Path, new: Path, start: int) -> None:
+    with new.open("rb") as source, path.open("ab") as goal:
+        source.seek(start)
+        shutil.copyfileobj(source, goal)
+        goal.flush()
+        os.fsync(goal.fileno())
 
 
 def _replace(path: Path, new: Path) -> None:
@@ -83,6 +134,8 @@ def _replace(path: Path, new: Path) -> None:
         if mode:
             _keep_targets(new, path)
             shutil.move(new, new := Path(scratch, "new"))
+            _give_group(new, path.parent.stat())
+            mode = new.lstat().st_mode & stat.S_ISGID | mode
         is_folder = path.is_dir() and not path.is_symlink()
         if os.path.lexists(path) and (is_folder or stat.S_ISDIR(mode) or not mode):
             path.rename(Path(scratch, "old"))
@@ -90,6 +143,15 @@ def _replace(path: Path, new: Path) -> None:
             new.replace(path)
         if stat.S_ISDIR(mode):
             path.chmod(mode)
+
+
+def _give_group(new: Path, folder: os.stat_result) -> None:
+    """As a lab's shared folder gives it to all that is made there."""
+    for path, seen in survey(str(new)).items() if folder.st_mode & stat.S_ISGID else ():
+        with suppress(OSError):  # the user is not of that group, or the disk has none
+            os.lchown(path, -1, folder.st_gid)
+            if not seen.mode:
+                os.chmod(path, os.stat(path).st_mode | stat.S_ISGID)
 
 
 def _sync(folder: Path, aside: Path) -> None:

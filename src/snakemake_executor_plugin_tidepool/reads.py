@@ -10,8 +10,9 @@ from importlib.util import source_from_cache
 from traceback import walk_stack
 from typing import Any
 
+from snakemake_executor_plugin_tidepool.looks import on_looks
+
 _LISTINGS = ("os.scandir", "os.listdir")
-_WITHOUT_EVENTS = ("stat", "lstat", "access")
 
 
 class SnakefileReads:
@@ -25,21 +26,12 @@ class SnakefileReads:
         if not self._project:
             self._project = os.getcwd()
             sys.addaudithook(self._on_event)
-            for name in _WITHOUT_EVENTS:
-                self._watch(name)
+            on_looks(self._look)
 
-    def _watch(self, name: str) -> None:
-        real = getattr(os, name)
-
-        def look(path: Any, *more: Any, **options: Any) -> Any:
-            answer = real(path, *more, **options)
-            self._note(path, self.names)
-            return answer
-
-        for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
-            if real in functions:
-                functions.add(look)
-        setattr(os, name, look)
+    def _look(self, real: Any, path: Any, *more: Any, **options: Any) -> Any:
+        answer = real(path, *more, **options)
+        self._note(path, self.names)
+        return answer
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in _LISTINGS:

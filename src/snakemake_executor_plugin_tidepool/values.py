@@ -10,13 +10,13 @@ import sysconfig
 from argparse import Namespace
 from collections.abc import Iterator
 from enum import EnumMeta
-from functools import cache
+from functools import cache, partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
-from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, fixed_facts
+from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, bound_values, fixed_facts
 from snakemake_executor_plugin_tidepool.paths import is_in
 from tidepool.client import sets
 
@@ -63,6 +63,15 @@ def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int]) -> obj
     """Of a class, or of what holds code, the job's own gets the parts that can travel."""
     if not callable(value) and (pickled := _pickled(value, scope)):
         return pickled
+    is_own_code = isinstance(value, FunctionType) and (
+        value.__globals__ is scope or _is_own(value.__globals__)
+    )
+    if (is_own_code or type(value) is partial) and id(value) not in seen:
+        bound = bound_values(value)
+        sent = {key: _whole_or_in_parts(each, scope, seen | {id(value)}) for key, each in bound.items()}
+        # A flag in a closure may say that a connection there is open.
+        is_whole = all(part is not None or inspect.isroutine(bound[key]) for key, part in sent.items())
+        return {key: part for key, part in sent.items() if part and (is_whole or key[0] != "__closure__")}
     kind = value if isinstance(value, type) else type(value)
     is_own = _is_own(getattr(sys.modules.get(kind.__module__), "__dict__", {}))
     is_own |= kind in (SimpleNamespace, Namespace) or (

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -284,6 +285,10 @@ rule simulate:
     input: "params.txt"
     output: directory("run")
     shell: "mkdir run; ln -s ../{input} run/"
+rule stage:
+    input: "params.txt"
+    output: protected("staged")
+    shell: "ln -s {input} {output}"
 rule append:
     output: update("notes.txt")
     shell: "echo more >>{output}"
@@ -293,8 +298,8 @@ rule append:
     try:
         for lab in labs:
             client.admin.drain(lab)
-        process = snakemake(tmp_path, "--keep-going", "--force", "run", "notes.txt")
-        while not {"simulate", "append"} <= {view.name for view in client.jobs(state="queued")}:
+        process = snakemake(tmp_path, "--keep-going", "--force", "run", "staged", "notes.txt")
+        while not {"simulate", "stage", "append"} <= {view.name for view in client.jobs(state="queued")}:
             assert process.poll() is None, process.stderr.read()
             time.sleep(0.1)
         write(tmp_path, {"params.txt": b"edited", "notes.txt": b"edited"})
@@ -302,7 +307,9 @@ rule append:
         for lab in labs:
             client.admin.undrain(lab)
     assert "was changed here while the job was updating it" in ends(process, code=1)
-    assert [(tmp_path / name).read_text() for name in ("run/params.txt", "notes.txt")] == ["edited"] * 2
+    assert [(tmp_path / name).read_text() for name in ("run/params.txt", "staged", "notes.txt")] == [
+        "edited"
+    ] * 3
 
 
 FROM_THE_ENVIRONMENT = b"""
@@ -356,7 +363,9 @@ rule last:
     log: "runs"
     resources: chunk=int(os.environ.get("CUT", 1))
     group: "g"
-    shell: "echo '{params.lines}' {resources.chunk} >{output}; mkdir -p {log}; echo new >{log}/new"
+    shell:
+        "echo '{params.lines}' {resources.chunk} >{output}; mkdir -p {log}; echo new >{log}/new;"
+        "echo more >>{log}/old; n=$(ls {log} | wc -l); echo >{log}/$n"
 rule first:
     input: "table"
     output: "mid"
@@ -469,6 +478,11 @@ SET_UP_AND_USE = {
     "holder of code": ('G = defaultdict(lambda: []); G["a"].append(os.getenv("K"))', 'G["a"]'),
     "class": ('class S:\n    k = os.getenv("K")', "S.k"),
     "prefix": ('shell.prefix(f"B={K}; ")', 'shell("echo $B", read=True)'),
+    "bound values": (
+        "from functools import partial\ndef f(a=K, *, b=K): return a + b\n"
+        "g, h = partial(max, K), (lambda k: lambda: k)(K)",
+        'f() + g("") + h()',
+    ),
     "set of paths": ('P = {Path("in").resolve(), Path("x")}', 'Path("in").resolve() in P'),
     "keys of paths": ('P = {os.path.abspath("in"): 1}', 'P.get(os.path.abspath("in"))'),
     "folder in config": ('config["panel"] = "../" + "normals"', 'glob.glob(config["panel"] + "/*")'),
@@ -509,8 +523,76 @@ def test_an_absolute_path_in_an_output_is_that_of_home(snakemake, tmp_path):
     assert (tmp_path / "o").read_text() == f"{tmp_path}/o\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7615: a label looks like a file that is read")
 def test_an_absolute_path_may_be_a_mere_label(snakemake, tmp_path):
     case = f'config["ref"] = "{tmp_path}/ref"', 'os.path.basename(config["ref"])'
     write(tmp_path, {"project/Snakefile": (USING % case).encode(), "project/in": b"", "ref": b"1"})
     ends(snakemake(tmp_path / "project"))
+
+
+LABELS = """config["ref"] = "%s/ref.fa"
+rule label:
+    output: "label"
+    script: "label.py"
+rule look:
+    output: "look"
+    script: "look.py"
+"""
+
+
+def test_a_script_may_take_such_a_path_as_a_label_but_not_look_for_its_index(snakemake, tmp_path):
+    script = (
+        'import os\nout = open(snakemake.output[0], "w")\ntry: print(%s, file=out)\nexcept Exception: pass'
+    )
+    files = {
+        "Snakefile": LABELS % tmp_path,
+        "label.py": script % 'os.path.basename(snakemake.config["ref"])',
+        "look.py": script % 'os.path.exists(snakemake.config["ref"] + ".fai")',
+    }
+    write(tmp_path, {f"project/{name}": text.encode() for name, text in files.items()} | {"ref.fa": b"1"})
+    said = ends(snakemake(project := tmp_path / "project", "--keep-going", "label", "look"), 1)
+    assert "ref.fa, which its job does not have" in said
+    assert ((project / "label").read_text(), (project / "look").exists()) == ("ref.fa\n", False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7615: a shell's use of a path cannot be seen")
+def test_a_command_may_take_an_absolute_path_as_a_label(snakemake, tmp_path):
+    rule = f'rule a:\n output: "o"\n shell: "basename {tmp_path}/ref >o"'
+    ends(snakemake(write(tmp_path, {"project/Snakefile": rule.encode(), "ref": b"1"}) / "project"))
+
+
+WRITTEN_AGAIN = b"""
+shell.prefix(f"source {os.getenv('SET_UP', '/dev/null')} || exit 1; ")
+rule a:
+    output: "lab/best", directory("lab/more")
+    shell: "n=$(echo la)st; echo new >lab/$n; ln -s $n {output[0]}; mkdir {output[1]}"
+"""
+
+
+def test_a_second_runs_files_replace_the_firsts_with_homes_umask_and_group_and_no_prefix_of_its_tools(
+    snakemake, monkeypatch, request, tmp_path
+):
+    write(tmp_path, {"project/Snakefile": WRITTEN_AGAIN, "project/lab/last": b"old\n", "set-up": b""})
+    monkeypatch.setenv("SET_UP", str(tmp_path / "set-up"))
+    request.addfinalizer(partial(os.umask, os.umask(0o007)))
+    os.chown(lab := tmp_path / "project/lab", -1, group := os.getgid() if os.getuid() else 100)
+    lab.chmod(0o2770)
+    ends(snakemake(lab.parent))
+    assert (lab / "best").read_text() == "new\n"
+    made = [(lab / name).stat() for name in ("best", "more")]
+    assert [(each.st_mode & 0o7777, each.st_gid) for each in made] == [(0o660, group), (0o2770, group)]
+
+
+def test_nothing_is_deleted_behind_a_link_in_an_updated_folder(snakemake, tmp_path):
+    rule = b'rule a:\n output: update(directory("db"))\n shell: "find db -name *.csv -delete"'
+    write(tmp_path, {"Snakefile": rule, "db/own": b"", "raw/only.csv": b"1"})
+    (tmp_path / "db/source").symlink_to("../raw")
+    assert "behind the link" in ends(snakemake(tmp_path, "--force"), 1)
+    assert (tmp_path / "raw/only.csv").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8510: neither job sees the other's file")
+def test_jobs_that_run_at_once_both_add_to_a_new_log(snakemake, tmp_path):
+    rule = b'rule a:\n output: "o%d"\n log: "logs"\n shell: "echo 1 >>logs/all; touch {output}"\n'
+    write(tmp_path, {"Snakefile": rule % 1 + rule.replace(b" a:", b" b:") % 2, "logs/old": b""})
+    ends(snakemake(tmp_path, "--force", "o1", "o2"))
+    assert (tmp_path / "logs/all").read_text() == "1\n1\n"
