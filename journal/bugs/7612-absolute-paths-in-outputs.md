@@ -6,4 +6,6 @@ State: open. Found by independent testing of connectors.
 
 **Weighed.** Rewriting outputs would corrupt any that says `/work` for its own reasons, and cannot reach compressed ones. A link at the home's path does not change `realpath`. A job cannot mount, so hosts would have to offer another working folder, which is a feature.
 
+**Attempt, undone.** The job replaced `/work` with home's folder in the texts that it had made. The test passed, and two plain workflows broke. A rule that copied a file which said `/work/lab/run1` delivered other bytes, and the next rule could not open the files that a manifest listed.
+
 **Test.** The expected failure `test_an_absolute_path_in_an_output_is_that_of_home`.
