@@ -5,7 +5,7 @@ import pytest
 from tests.broker_core import test_core_cancellations as cancellations
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_lost_ends import restore, salvage, save
-from tests.broker_core.test_core_trust import Witnessed
+from tests.broker_core.test_core_trust import Witnessed, give_back
 from tidepool.broker.backup.old_ledgers import learn_from, ledgers_after
 from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.ledger.checksum import with_checksum
@@ -104,3 +104,13 @@ def test_an_arrays_cancellation_comes_back_only_for_the_jobs_that_it_stopped(had
     cancellations.restore(pool, backup)
     assert pool.status(pool.array).counts == {"queued": 1, "cancelled": 2}
     assert pool.record(jobs[0]).state == "queued"
+
+
+def test_an_old_copy_does_not_stand_for_a_job_that_the_salvaged_ledger_saw_end():
+    pool = Pool()
+    job = pool.running()
+    backup, outlived = list(pool.ledger.items()), save(pool, job)
+    assert not pool.save(job) and not pool.end(job)
+    salvage(pool, backup)
+    record = give_back(pool, job, outlived)
+    assert (record.state, record.saved) == ("queued", None)

@@ -64,6 +64,7 @@ JOBS = {
     "listed_in has_lost_end": ("set by the controllers' lists", WITH_ITS_JOB),
     "salvaged_end": ("dropped for a later save", WITH_ITS_JOB),
     "ended_epoch": ("set by the hosts' notes", WITH_ITS_JOB),
+    "outlived_epoch": ("set by a salvaged ledger", WITH_ITS_JOB),
     "twin_of": (KEPT, "set in the new job that has the other ledger's output"),
     "lost_reads_epoch": (KEPT, "set if it read results that the pool lacks"),
 }
@@ -97,7 +98,7 @@ UPGRADE = {
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch salvaged_end twin_of ended_epoch": AS_STORED,
+        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch": AS_STORED,
     },
 }
 SALVAGE = {
@@ -118,7 +119,7 @@ SALVAGE = {
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
         "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
         "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
-        "twin_of ended_epoch": NOT_READ,
+        "twin_of ended_epoch outlived_epoch": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",
         "state output": "a job that has ended is held, with all its output",
     },

@@ -249,3 +249,14 @@ def test_a_held_readers_controller_hears_of_the_results_that_were_made_again():
     succeed(pool, parent)
     [spec] = [news.spec for _, news in pool.take_mail(site.JobNews) if news.record.id != parent]
     assert spec.gathered[parent].size >= RESULTS.size
+
+
+def test_a_reader_of_results_that_the_backup_has_goes_on():
+    pool = Pool()
+    gate, parent = pool.running(), pool.submit()
+    succeed(pool, start(pool, parent))
+    child, save = restore_to_before_a_childs_start(pool, after=(gate,), **reading(parent))
+    pool.mail.clear()
+    assert give_back(pool, child, save).state == "restoring"
+    specs = [news.spec for _, news in pool.take_mail(site.JobNews) if news.record.id == child and news.spec]
+    assert specs and all(each.gathered[parent].size >= RESULTS.size for each in specs)

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -23,7 +24,11 @@ from tidepool.broker.backup.files import Reader
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import restore_backup, verify_backup
 from tidepool.broker.backup.take import take_backup
-from tidepool.broker.core.schema import Table
+from tidepool.broker.core.labels import Label
+from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.broker.ledger.spare import sound_records
+from tidepool.broker.replication.storage import SQLITE
+from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
 from tidepool.broker.vault.pack import Pack
@@ -324,3 +329,23 @@ def test_root_leaves_nothing_of_its_own_even_if_it_is_killed(broker, tmp_path, e
     command = ["env", "--default-signal", sys.executable, "-c", DIES_AT_WORK, str(int(end)), backup.path]
     subprocess.run(command, check=False)
     assert (backup.vault / "mended").stat().st_uid == 4321
+
+
+@pytest.mark.parametrize("witness", ["ledger", "label"])
+def test_a_restore_from_a_copy_follows_the_restore_that_it_salvages(broker, tmp_path, witness):
+    pool, old, new = Pool(), tmp_path / "old", tmp_path / "new"
+    job = pool.running()
+    first, copy = (back_up(pool, broker, tmp_path / name) for name in ("backup", "copy"))
+    assert not pool.save(job)
+    save = pool.record(job).committed(pool.record(job).saved)
+    asyncio.run(restore_backup(first, old))
+    floors = Snapshot(sound_records(old / "data" / SQLITE)).floors()
+    if witness == "label":
+        shutil.rmtree(old / "data/ledger")
+        saved = replace(save.saved, checkpoint=replace(save.saved.checkpoint, epoch=floors.epoch + 1))
+        mac = Signer(broker.pool_keys().secret).save(job, saved.checkpoint, None, save.output, saved.platform)
+        label = Label(job, "north", replace(save, saved=replace(saved, mac=mac)), Bundle("a" * 64, 1))
+        upload = Namespace.of_inputs("ada", label.bundle.digest, 7)
+        Disk(old / "data/vault").put(upload, *blobs.encode(msgspec.msgpack.encode(label)))
+    asyncio.run(restore_backup(copy, new, [old]))
+    assert Snapshot(sound_records(new / "data" / SQLITE)).floors().epoch > floors.epoch

@@ -333,6 +333,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     salvaged_end: tuple[Output, tuple[Gap, ...]] | None = None  # from its release until an instance starts
     ended_epoch: int = 0  # it ended by this one, in writes that the ledger has lost
     twin_of: JobId = ""  # the job that this was in a ledger that has been merged
+    outlived_epoch: int = 0  # a salvaged ledger has it end by this one, so it runs again from its start
 
     @property
     def files_under(self) -> JobId:

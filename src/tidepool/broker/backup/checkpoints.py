@@ -1,5 +1,6 @@
 """Salvages the checkpoints that were exported since a backup, from old brokers' vaults, by their labels."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
 
@@ -29,17 +30,9 @@ class SalvagedCheckpoints:
         return LedgerEditor(self._records, self._signer)
 
     def copy_from(self, old: Disk) -> None:
-        for namespace in old.namespaces():
-            if namespace.section is not Section.INPUTS:
-                continue
-            digests = set(old.in_sight(namespace)[0])
-            # Without its manifest, any blob may be a label.
-            others = digests - (_blobs_of(namespace, old) or _blobs_of(namespace, self._vault))
-            labels = filter(None, (self._label(old, namespace, digest) for digest in sorted(others)))
-            if wanted := [
-                each for each in labels if self._editor.core.labels.is_wanted(each, namespace.user)
-            ]:
-                self._labels.setdefault(namespace, {}).update(dict.fromkeys(wanted))
+        for namespace, label in labels_in(old, self._signer):
+            if self._editor.core.labels.is_wanted(label, namespace.user):
+                self._labels.setdefault(namespace, {})[label] = None
         for namespace in self._labels:
             for digest in self._vault.lacking(namespace, old.in_sight(namespace)[0]):
                 if blob := _blob(old, namespace, digest):
@@ -59,12 +52,23 @@ class SalvagedCheckpoints:
                 self._editor.core.labels.take_back(label, namespace.upload[1])
         return self._editor.finish(), missed
 
-    def _label(self, old: Disk, namespace: Namespace, digest: Digest) -> Label | None:
-        with suppress(TidepoolError, msgspec.DecodeError, UnicodeError, RecursionError):
-            label = msgspec.msgpack.decode(blobs.decode(digest, _blob(old, namespace, digest)), type=Label)
-            if label.bundle.digest == namespace.upload[0] and self._signer.made_save(label.job, label.save):
-                return label
-        return None
+
+def labels_in(disk: Disk, signer: Signer) -> Iterator[tuple[Namespace, Label]]:
+    for namespace in disk.namespaces():
+        if namespace.section is not Section.INPUTS:
+            continue
+        # Without its manifest, any blob may be a label.
+        for digest in sorted(set(disk.in_sight(namespace)[0]) - _blobs_of(namespace, disk)):
+            if label := _label(disk, namespace, digest, signer):
+                yield namespace, label
+
+
+def _label(disk: Disk, namespace: Namespace, digest: Digest, signer: Signer) -> Label | None:
+    with suppress(TidepoolError, msgspec.DecodeError, UnicodeError, RecursionError):
+        label = msgspec.msgpack.decode(blobs.decode(digest, _blob(disk, namespace, digest)), type=Label)
+        if label.bundle.digest == namespace.upload[0] and signer.made_save(label.job, label.save):
+            return label
+    return None
 
 
 def _blob(disk: Disk, namespace: Namespace, digest: Digest) -> bytes:

@@ -16,7 +16,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from tidepool.broker.backup.checkpoints import SalvagedCheckpoints
+from tidepool.broker.backup.checkpoints import SalvagedCheckpoints, labels_in
 from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
@@ -43,7 +43,7 @@ from tidepool.config.reader import read_toml
 from tidepool.durable import write_file
 from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import FINAL_STATES
+from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA
 from tidepool.model.views import Member, Role
 from tidepool.net.addresses import split_address
 from tidepool.node.create import complete, has_files, write_key
@@ -117,14 +117,16 @@ async def _restore(
     await _read_whole(source, backup, inventory)
     brokers = inventory.core.members.of_role(Role.BROKER)
     others = [broker for broker in brokers if broker.name != backup.broker.name]
-    records = _with_skip(_recovered(backup.records, others, source.restored_sequence()))
-    source.note_restored(Snapshot(records).floors().sequence)
-
-    layout = Layout(path)
+    layout, signer = Layout(path), Signer(backup.pool_keys.secret)
     write_key(path, backup.key)
     vault = Disk(layout.data / "vault")
+    later = await ledgers_after(backup.records, salvage, layout.data)
+    salvaged = await asyncio.to_thread(_last_sequence_of, later, salvage, signer)
+    records = _with_skip(_recovered(backup.records, others, max(salvaged, source.restored_sequence())))
+    source.note_restored(Snapshot(records).floors().sequence)
+
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
-    checkpoints = SalvagedCheckpoints(records, Signer(backup.pool_keys.secret), vault)
+    checkpoints = SalvagedCheckpoints(records, signer, vault)
     for old in salvage:
         with opened_vault(Layout(old).data) as disk:
             missed = await asyncio.to_thread(_salvage, disk, vault, inventory, summary.lost)
@@ -134,8 +136,7 @@ async def _restore(
     summary.unsalvaged.extend(map(str, missed))
     if salvage and summary.lost:
         summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
-    later = await ledgers_after(backup.records, salvage, layout.data)
-    records, token = _with_new_token(records, Signer(backup.pool_keys.secret), revokes_tokens, later)
+    records, token = _with_new_token(records, signer, revokes_tokens, later)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
@@ -144,6 +145,16 @@ async def _restore(
     enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
     complete(path, read_toml(layout.settings, NodeFile), keys.authority, enrolled)
     return summary
+
+
+def _last_sequence_of(ledgers: Sequence[Snapshot], folders: Sequence[Path], signer: Signer) -> int:
+    """Only an earlier era's saves are taken back, and a copy of a backup lacks the note of a restore."""
+    sequences = [each.floors().sequence for each in ledgers]
+    for folder in folders:
+        with opened_vault(Layout(folder).data) as disk:
+            epochs = (label.save.saved.checkpoint.epoch for _, label in labels_in(disk, signer))
+            sequences += (each // EPOCHS_PER_ERA * SEQUENCES_PER_ERA for each in epochs)
+    return max(sequences, default=0)
 
 
 async def _read_whole(

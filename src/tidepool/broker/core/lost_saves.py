@@ -15,6 +15,7 @@ from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
 from tidepool.broker.core.jobs import Jobs
 from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.parents import Parent
 from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.signer import Signer, with_its_platform
 from tidepool.model.campuses import allows
@@ -32,7 +33,7 @@ from tidepool.model.job import (
 )
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import Resources
+from tidepool.model.spec import Bundle, Resources
 from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
@@ -140,7 +141,11 @@ class LostSaves:
         has_ended = later.state in (JobState.SUCCEEDED, JobState.FAILED)
         if not ((found := self._jobs.find(later.id)) and later.saved and later.campus):
             return
-        if found[1].state in FINAL_STATES or (has_ended and not found[1].saved):  # that runs again
+        if found[1].state in FINAL_STATES:
+            return
+        if has_ended and not found[1].saved:
+            if later.saved.checkpoint.number > 1 or not later.saved.end:  # or any copy has all its output
+                self._run_again(*found, later.saved.checkpoint.epoch)
             return
         save = later.committed(saved := later.saved)
         if not saved.mac:  # 0.3.0 signed none, but this is a ledger's own word
@@ -158,6 +163,11 @@ class LostSaves:
             if not is_oversized(new):
                 self._outbox.boundary()
                 self._jobs.put(family, old, new)
+
+    def _run_again(self, family: Family, old: JobRecord, epoch: int) -> None:
+        if epoch > old.outlived_epoch:
+            self._outbox.boundary()
+            self._jobs.put(family, old, replace(old, version=old.version + 1, outlived_epoch=epoch))
 
     def take_limits(self, number: int, limits: ReleaseRequest) -> None:
         """A later ledger's, for the jobs that have no record of their own."""
@@ -191,7 +201,9 @@ class LostSaves:
         if save.needs and self._outbox.doubt.review:  # a release may have followed the save
             self._raise_limits(job, save.needs, save.time_limit)
         family, old = self._jobs.find(job) or (None, None)
-        if not (family and old):
+        if not (family and old) or (
+            not old.saved and _epoch(save) <= old.outlived_epoch and self._is_unlisted(old)
+        ):
             return
         submission = family.submission
         names = tuple(each.name for each in holders)
@@ -208,6 +220,9 @@ class LostSaves:
         if save.needs:  # or the work that it saved may be past its old limits
             new = _with_limits(new, save.needs, save.time_limit)
         read = submission.spec.read_jobs
+        gathered = self._read_in_era_of(save, read) if submission.is_waiting else None
+        if gathered is not None:
+            submission = replace(submission, is_waiting=False, gathered=gathered)
         has_ended = _epoch(save) <= old.ended_epoch or self._would_be_listed(
             save, campus, old.campus or campus
         )
@@ -230,12 +245,24 @@ class LostSaves:
         if not is_oversized(new):
             self._made.update(set(gaps).difference(old.gaps))
             self._outbox.boundary()
+            if gathered:  # first, or its controller would hear of a job with no data
+                self._jobs.amend(family, replace(family.submission, gathered=gathered))
             self._jobs.put(family, old, new)
             self._histories.follow(old, replace(new, saved=old.saved), REASON)
-            if submission.is_waiting and not read:
-                self._stop_waiting(family)
+            if gathered is not None:
+                self._stop_waiting(family, gathered, _epoch(save))
 
-    def _stop_waiting(self, family: Family) -> None:
+    def _read_in_era_of(self, save: CommittedSave, read: Collection[JobId]) -> dict[JobId, Bundle] | None:
+        """None unless this ledger has the very results. In another era, a parent may have run again."""
+        parents, era = [Parent(self._jobs, name) for name in read], _epoch(save) // EPOCHS_PER_ERA
+        if not all(each.has_succeeded() for each in parents):
+            return None
+        runs = filter(None, (self._jobs.find(job) for each in parents for job in each.runs().values()))
+        if any(record.last_epoch // EPOCHS_PER_ERA != era for _, record in runs):
+            return None
+        return {each.name: each.gathered for each in parents}
+
+    def _stop_waiting(self, family: Family, gathered: dict[JobId, Bundle], epoch: int) -> None:
         """A save proves that its parents had succeeded."""
         for old in [each for each in family.records.values() if isinstance(each, JobRecord)]:
             if old.reason_code == Reason.DEPENDENCY_FAILED:
@@ -243,7 +270,9 @@ class LostSaves:
                 self._jobs.put(family, old, transitions.released(old, ReleaseRequest()))
         rest = JobState.QUEUED if family.submission.held_for else family.submission.rest
         family.awaited = ""
-        self._jobs.amend(family, replace(family.submission, is_waiting=False, held_for=None, rest=rest))
+        since = epoch // EPOCHS_PER_ERA * EPOCHS_PER_ERA if gathered else 0
+        started = replace(family.submission, is_waiting=False, gathered=gathered, since_epoch=since)
+        self._jobs.amend(family, replace(started, held_for=None, rest=rest))
 
 
 def _with_limits(record: JobRecord, needs: Resources, time_limit: float | None) -> JobRecord:
