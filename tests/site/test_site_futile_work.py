@@ -1,5 +1,6 @@
 """Nothing that is of no use keeps a link or a slot from a job that waits."""
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
@@ -127,3 +128,27 @@ def test_shares_hold_where_disk_runs_out_first():
         pool.run(20)
         running += [each.user for each in pool.oracle.records.values() if each.runner]
     assert running.count("bob") > 3 * running.count("ada")
+
+
+ONLY_SILENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="8302: the runner may yet return")
+
+
+@pytest.mark.parametrize("is_revoked", [True, pytest.param(False, marks=ONLY_SILENT)])
+def test_a_first_save_that_was_never_completed_does_not_keep_its_job_from_the_last_host(is_revoked):
+    small = Desktop("small", "north", "north-b", spare_disk=80 * MIB)
+    store = Desktop("store", "north", "north-c", architecture="none")
+    pool = Pool((*grid("north", 1, 2), small, store))
+    pool.cut(["store"], ["small", "north-a1", "north-a2"])
+    pool.machines["small"].lend(False)
+    pool.run(5)
+    jobs = [pool.submit(replace(LONG, size=60 * MIB)) for _ in range(2)]
+    pool.until(lambda: all(map(pool.starts, jobs)))
+    pool.machines["small"].lend(True)
+    there = north(pool).state.fleet.hosts["small"]
+    pool.until(lambda: sum(bool(each.copies) for each in there.holdings.values()) == 2)
+    for name in ("north-a1", "north-a2"):
+        pool.machines[name].power_off()
+        if is_revoked:
+            pool.call(lambda core, name=name: core.members.revoke(name))
+    pool.machines["store"].power_off()
+    pool.finish(*jobs)

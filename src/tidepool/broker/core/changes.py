@@ -133,8 +133,8 @@ class Changes:
                 record = replace(record, failed_restores=())  # its release tries those hosts again
                 return transitions.held(record, action.reason, code=action.code[:MAX_CODE])
             case HandBack():
-                if record.runner or record.saved:
-                    raise RefusedError("a job with a runner or a saved checkpoint cannot be handed back")
+                if record.saved or (record.runner and record.lost_at is None):
+                    raise RefusedError("a job with a live runner or a saved checkpoint cannot be handed back")
                 return replace(transitions.closed(record, JobState.QUEUED, ""), campus=None)
             case Exported():
                 if record.export is None:
@@ -434,4 +434,6 @@ def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outco
     """What became of the old runner, for the history."""
     if isinstance(action, End) and new.reason != UPLOADS_LOST:
         return endings.describe(action.ending.outcome, old), action.ending.outcome
+    if isinstance(action, HandBack):
+        return "its host was lost", None
     return (action.why if isinstance(action, Claim) else new.reason), None

@@ -82,7 +82,7 @@ class Restoring:
             self._prepare(job, holders, lost, is_dead)
         else:
             self.enter(job, RunPhase.WAITING)
-            self._wait(job)
+            self._wait(job, is_dead)
 
     def move(self, job: Job, runner: Host, move: Move) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
@@ -111,7 +111,7 @@ class Restoring:
         elif self._may_take_over(job, lost, ready[0], lost.since):
             self._claim(job, *ready, lost)
 
-    def _wait(self, job: Job) -> None:
+    def _wait(self, job: Job, is_dead: bool) -> None:
         state, tuning = self._state, self._state.tuning
         if job.is_restore and not self._queue.has(job):
             self._candidates.free_a_berth_for(job)
@@ -126,8 +126,17 @@ class Restoring:
             state.note(job, JobState.QUEUED, *reasons.making_room(state))
         elif not job.is_restore and state.clock.reached(since + stay):
             state.change(job, HandBack())
+        elif is_dead and self._is_in_the_way(job) and state.clock.reached(since + tuning.stay_seconds):
+            state.change(job, HandBack())  # which closes its epoch, and so lets that copy go (rule 5)
         elif job.is_restore or has_failed:
             state.note(job, _shown(job), *reasons.why_no_slot(job, state))
+
+    def _is_in_the_way(self, job: Job) -> bool:
+        """A first save that its lost runner never completed takes disk for which some job waits."""
+        if job.record.saved or job.record.lost_at is None:
+            return False
+        hosts = self._state.present.get(job.id, ())
+        return any(host.cleared_for and host.holdings[job.id].copies for host in hosts)
 
     def _strand(self, job: Job, checkpoint: Checkpoint, lost: Host | None) -> None:
         state = self._state

@@ -1,0 +1,17 @@
+# 8302: first saves that were never completed kept every job from the last host
+
+State: fixed, unless their runner is only silent.
+
+**Found by** seed 146010611 of the fault simulation, with `--networks --snapshots --streams --crowd --ill-timed`.
+
+**Cause.** Two jobs lost their runner when one holder had their first saves. Those copies might still be committed, so they stayed until a takeover closed the epoch (rule 5). They took the disk of the only host that could take over.
+
+**Fix.** A job with nothing saved goes back to the queue if its runner is known to be gone, it has waited a minute, and a copy of it lies on a disk for which some job waits. That closes its epoch.
+
+**Cost.** Such a job no longer goes before other users' new jobs.
+
+**Left.** A silent runner may still have the work, so its job waits until that host returns or is revoked, or another has room. No fix was built for that.
+
+**Not shown on a real pool.** In two local pools with a nearly full host, the job started again without the fix too.
+
+**Test.** `test_a_first_save_that_was_never_completed_does_not_keep_its_job_from_the_last_host` in `tests/site/test_site_futile_work.py`, with an expected failure for a silent runner.
