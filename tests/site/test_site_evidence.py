@@ -292,13 +292,13 @@ def test_nor_is_it_work_at_risk_after_the_next_save():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="8601: the ledger knows nothing of the pause")
 def test_nor_before_it():
     pool = Pool((*grid("north", 1, 1), *STORES))
-    job = pool.saved_job(checkpoint_every=1000.0)
-    pool.until(lambda: pool.status(job).at_risk_seconds > 100, 2000)
+    job = pool.saved_job()
+    pool.until(lambda: pool.status(job).at_risk_seconds > 25)
     (runner := pool.runner(job)).pause(clock_too=True)
-    pool.run(25)
+    pool.run(12)
     runner.resume()
-    pool.run(5)
-    assert pool.status(job).at_risk_seconds < 110
+    pool.run(2)
+    assert pool.status(job).at_risk_seconds < 25 + 2 + 5
 
 
 def test_nor_after_a_save_that_comes_as_the_host_wakes():
