@@ -561,7 +561,8 @@ def test_a_command_may_take_an_absolute_path_as_a_label(snakemake, tmp_path):
 
 
 WRITTEN_AGAIN = b"""
-shell.prefix(f"source {os.getenv('SET_UP', '/dev/null')} || exit 1; ")
+if "SET_UP" in os.environ:
+    shell.prefix(f"source {os.getenv('SET_UP')} || exit 1; ")
 rule a:
     output: "lab/best", directory("lab/more")
     shell: "n=$(echo la)st; echo new >lab/$n; ln -s $n {output[0]}; mkdir {output[1]}"
