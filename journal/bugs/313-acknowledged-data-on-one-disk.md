@@ -1,6 +1,6 @@
 # 313: acknowledged data could rest on one disk
 
-State: fixed.
+State: fixed, except for files while only one broker runs.
 
 **Found by** the journal (looking-after.md, ledger.md). It had three parts.
 

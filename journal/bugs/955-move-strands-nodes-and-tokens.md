@@ -1,6 +1,6 @@
 # 955: after the only broker was moved, reinstalled hosts, absent controllers and labs' tokens never found the pool
 
-State: fixed. The manual names every server by DNS, and a name is looked up at each connection.
+State: fixed, except for a node or token that knows only an old IP address. The manual names every server by DNS, and a name is looked up at each connection.
 
 **Found by** independent testing of the operator's tools.
 

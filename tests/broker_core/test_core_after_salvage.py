@@ -114,3 +114,17 @@ def test_an_old_copy_does_not_stand_for_a_job_that_the_salvaged_ledger_saw_end()
     salvage(pool, backup)
     record = give_back(pool, job, outlived)
     assert (record.state, record.saved) == ("queued", None)
+
+
+@pytest.mark.parametrize("is_salvaged", [True, False])
+def test_every_instance_since_the_backup_counts_against_the_time_limit(is_salvaged):
+    pool = Pool()
+    job = pool.running()
+    backup = list(pool.ledger.items())
+    save(pool, job)
+    pool.core.control.hold("ada", job)
+    pool.core.control.release("ada", job)
+    assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+    copy = save(pool, job)
+    salvage(pool, backup) if is_salvaged else restore(pool, backup, site.KnownSave(job, copy, ("north-b1",)))
+    assert pool.record(job).ran_seconds == 2 * copy.saved.ran_seconds

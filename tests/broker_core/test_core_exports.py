@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.vault.questions import OpenCheckpoint
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
@@ -257,3 +258,21 @@ def test_an_export_needs_no_room_beside_the_one_that_it_replaces(pool):
         OpenCheckpoint("north-b1", job, files).put_to(pool.core)
         export(pool, job, files)
         assert pool.core.storage.used("ada") == files.size
+
+
+def test_a_backup_can_name_the_stopped_jobs_whose_checkpoints_it_lacks(pool):
+    pool.core.control.cancel("ada", job := saved(pool))
+    assert pool.core.exports.of_stopped_jobs() == [job]
+    export(pool, job)
+    assert not pool.core.exports.of_stopped_jobs()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8405: only the lost vault has it")
+def test_a_checkpoint_that_was_exported_after_the_backup_outlasts_a_restore(pool):
+    pool.core.control.cancel("ada", job := saved(pool))
+    pool.flush()
+    backup = list(pool.ledger.items())
+    export(pool, job)
+    has_holders, pool.ledger = not may_delete(pool, job), dict(_recovered(backup, [], 0))
+    pool.restart()
+    assert has_holders or view(pool, job).files

@@ -155,6 +155,11 @@ def _run(work: Coroutine[Any, Any, "Summary"]) -> "Summary":
     ):
         for name in names:
             note(f"Warning: {what} {name}.")
+    if jobs := summary.unexported:
+        note(
+            f"Warning: The backup lacks the checkpoints of {counted(len(jobs), 'failed or cancelled job')}, "
+            f"which were still on hosts: {', '.join(jobs[:5])}{' and others' * bool(jobs[5:])}."
+        )
     return summary
 
 

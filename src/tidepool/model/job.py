@@ -261,6 +261,7 @@ class CommittedSave(Struct, frozen=True):
     # A release may have raised these. Earlier releases do not say.
     needs: Resources | None = None
     time_limit: float | None = None
+    ran_seconds: float = 0.0  # by all the job's instances
 
 
 class Placement(Struct, frozen=True, array_like=True):
@@ -379,7 +380,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
     def committed(self, saved: Saved) -> CommittedSave:
         output = saved.output or self.output
-        return CommittedSave(replace(saved, output=None), output, self.needs, self.time_limit)
+        is_runners = self.runner is not None and self.runner.epoch == saved.checkpoint.epoch
+        ran = self.ran_seconds + (saved.ran_seconds if is_runners else 0.0)
+        return CommittedSave(replace(saved, output=None), output, self.needs, self.time_limit, ran)
 
     @property
     def checkpoint(self) -> Checkpoint | None:

@@ -12,6 +12,7 @@ class Summary(Struct, frozen=True):
     lost: list[str]  # namespaces with a blob that no broker had
     with_gaps: list[str]  # and those that lack output since an earlier restore
     unsalvaged: list[str] = []  # and those of which an old folder could not give everything
+    unexported: list[str] = []  # jobs that are over, whose checkpoints were still only on hosts
 
 
 def summarise(backup: Backup, inventory: Inventory, reader: Reader) -> Summary:
@@ -24,4 +25,5 @@ def summarise(backup: Backup, inventory: Inventory, reader: Reader) -> Summary:
         sum(each.size for _, each in found),
         sorted({name for name, each in found if each.lost}),
         sorted({name for name, each in found if each.in_gaps}),
+        unexported=inventory.core.exports.of_stopped_jobs(),
     )

@@ -123,6 +123,11 @@ class Exports:
         kept = self._kept.get(job)
         return kept.origin.bundle if kept and kept.origin else None
 
+    def of_stopped_jobs(self) -> list[JobId]:
+        """Those that the vault still waits for."""
+        records = (self._storage.record(job) for job, kept in self._kept.items() if not kept.origin)
+        return [each.id for each in records if each and each.export and each.state in _STOPPED]
+
     def resumed(self, subject: JobId) -> None:
         self._resumes.end(subject)
 

@@ -237,7 +237,7 @@ class LostSaves:
                 new, transitions.waiting_state(new), REASON, code=Reason.LEDGER_RECOVERED
             )
         counted = old.saved.ran_seconds if old.saved and old.saved.checkpoint.epoch == _epoch(save) else 0.0
-        ran = old.ran_seconds + save.saved.ran_seconds - counted
+        ran = max(save.ran_seconds, old.ran_seconds + save.saved.ran_seconds - counted)
         campus = old.campus or (holders[0].campus if holders else campus)
         if not allows(submission.spec.campuses, campus):  # the home of a controller that stood in
             campus = submission.spec.campuses[0]
