@@ -292,7 +292,7 @@ def test_nor_is_it_work_at_risk_after_the_next_save():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="8601: the ledger knows nothing of the pause")
 def test_nor_before_it():
     pool = Pool((*grid("north", 1, 1), *STORES))
-    job = pool.saved_job()
+    job = pool.saved_job(checkpoint_every=1000.0, seconds=2000)
     pool.until(lambda: pool.status(job).at_risk_seconds > 25)
     (runner := pool.runner(job)).pause(clock_too=True)
     pool.run(12)
