@@ -17,3 +17,6 @@ The engine seeks too, for a listing that was under way at the move. That failed 
 **The host's proof** briefly held a half-read folder. Under the imitation of Linux 6.8 its restore did fail, and the host then took no snapshots at all. So that state is left to each job's rehearsal.
 
 **Cost and limits.** Seeks past 2 TiB go through the shim. On such a file system, `seekdir`, or a listing that was half read on another, lands one name early if those two neighbours share 30 bits: once in 350,000 times for 3,000 names. Processes that 0.5.0 restored keep their old shim.
+
+**An attempt at those neighbours.** Before it narrowed a position, the engine hashed the folder's names, and failed the restore if an earlier one shared its 30 bits. The expected failure's job was then refused, and other half-read listings were restored as before.
+It was undone. A job that has only such hosts would be held for good, as the refusal comes after the save. And the engine knows only the positions of names made since a restore, not those from an indexed ext4, which is the usual case.

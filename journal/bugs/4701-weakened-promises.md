@@ -44,6 +44,20 @@ An attribute of 9,000 bytes was saved on tmpfs, and ext4 had no room for it. So 
 
 A job with a ring was declined, as the engine knows none. Nor could it learn to: of a read that was under way, Linux showed only its kind, and not its descriptor, buffer or length. A program that is refused a ring can do without, and one that got it would never be saved. So that refusal stays.
 
+## Attempt: leases, `F_NOTIFY` and more options of sockets
+
+Their refusals were lifted, and the options listed as kept. Each job ran undisturbed, through a capture with its rehearsal, and through a restore.
+
+| State | Result |
+|---|---|
+| A lease for writing | The capture failed and broke it: the running job got SIGIO. A plain copy waited 45 s. |
+| `F_NOTIFY` | The restored job silently heard of no new file. `fdinfo` shows nothing of the request. |
+| `SO_ZEROCOPY` | The numbers of its completions began again at 0. |
+| `TCP_MD5SIG` | Linux does not give the key back, and the restored listener let in a client without it. |
+| A lease for reading; `IP_LOCAL_PORT_RANGE`, `TCP_SAVE_SYN` and `TCP_TX_DELAY` on an unconnected socket | They came back. |
+
+The first four give wrong answers or harm the job, so they stay refused. So does the last row, which needs more first: leases that are being broken or are on files that jobs share were not tried, nor a connection's saved SYN. A host of an earlier release would also drop an option that it does not list.
+
 ## Still weaker than 0.4.0
 
 - Under snapshots, `io_uring`, leases, `F_NOTIFY` and unlisted options of sockets fail. They work with `checkpoint = "files"`.

@@ -8,4 +8,11 @@ State: open.
 
 ## Attempt
 
-The freezer leaves a thread alone that it finds asleep in such a call. That misses one that enters it between the look and the hold, which the expected failure in `tests/runtime/test_timed_waits.py` forces. Nothing further was built.
+The freezer leaves a thread alone that it finds asleep in such a call. That misses one that enters it between the look and the hold, which the expected failure in `tests/runtime/test_timed_waits.py` forces.
+
+## A second attempt
+
+The hold itself read the buffer's size just before its interrupt, as the engine does for snapshots. The expected failure then passed, but only because its thread sleeps.
+A loop of such calls was frozen every 5 ms for up to 3 s. It was ended in 11 of 12 runs with messages of two bytes, and in 12 of 12 with 1 MiB, **both with the change and without it**. No run missed a descriptor.
+
+Linux shows no call for a thread that runs or waits for a core, and a tracer can catch a call's start only after it has interrupted the thread once. The change was undone.

@@ -9,4 +9,6 @@ With another signal it was saved, to come back as an ordinary child.
 
 **Fix.** Both are declined until the parent waits, and `status` says so.
 
+**Attempt.** Process 1 recorded each zombie's signal, and the engine made it with that. The expected failure then passed. But the engine first had to stop taking such a zombie for a leak check's helper, and one that has just been refused its trace looks the same. That would bring back part of 7200, a wrong answer, so it was undone.
+
 **Tests.** `tests/snapshot/test_leak_checks.py`, with an expected failure.
