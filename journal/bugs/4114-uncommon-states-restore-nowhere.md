@@ -17,4 +17,7 @@ Found by independent testing of snapshots and programs, and with outside program
 
 A reservation of addresses may cover the shim's. Stored snapshots fix that place, and the job may write to any page that it has reserved. So the shim is built a second time, for 256 GiB, and such a job gets that one from its first restore on. A job that covers both is declined. The second place is in AddressSanitizer's shadow, so by reading, such a job could no longer start a program that was built with it.
 
+**An attempt at another process's `fdinfo`.** In [a patch](../../experiments/closed_numbers.patch), process 1 lists those numbers, and their owner holds them until every process has opened its files.
+Three such files then came back through two rehearsals and restores, in 16 of 16 runs, and the tests of released snapshots and random states passed. It changes the engine's every restore, and was ready too late to be tested independently, so 0.5.1 lacks it.
+
 Tests: tests/snapshot/test_once_unrestorable.py.
