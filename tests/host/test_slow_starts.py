@@ -2,6 +2,8 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from tests.host.test_host_core import FIRST, Script
 from tidepool.host.core import doubted_ends, events
 from tidepool.host.instance.cost import CostMeter
@@ -40,3 +42,8 @@ def test_the_start_that_it_repeats_does_not_fail_its_time_limit():
     host = Script(spec=SPEC, signal_after=4 * HOUR, time_limit=2.1 * HOUR).run()
     assert "Kill" not in host.wait(4 * HOUR)
     assert "Kill" in host.wait(HOUR)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8602: it looks like one that has left off")
+def test_one_that_finishes_straight_after_a_save_does_not_go_back():
+    assert end_after_answering(60.0, False, 0.0).cause is Cause.EXITED
