@@ -540,6 +540,16 @@ assert "generator that has begun" in str(pool.submit(lambda: next(own.ids)).exce
 same(lambda: hasattr(own.Model, "rate"))""",
     "module loaded by path": """exec("def rate(): return BETA", vars(sir := type(own)("sir")))
 same(lambda: setattr(sir, "BETA", 2) or sir.rate())""",
+    "late import that seeds and registers": """Path("late.py").write_text(
+    "import random\\nfrom own import table\\nrng, table['late'] = random.Random(1), 1")
+def run(_):
+    import late
+    return late.rng.random() * late.table["late"]
+pool.submit(run, 0).result()
+assert len(set(pool.map(run, range(200)))) > 1""",
+    "returned slots": """class Hit: __slots__ = ("n",)
+(hit := Hit()).n = 3
+assert pool.submit(lambda: hit).result().n == 3""",
     "cached method": "own.Solver.only().heat = 3; same(lambda: own.Solver.only().heat)",
     "registered subclass": """class Fast(own.Solver): name = "fast"
 assert pool.submit(lambda: (Fast, own.Solver.known["default"])).result() == (Fast, own.Exact)
@@ -553,7 +563,8 @@ def run(n):
     own.table["n"] = n
     return late.table["n"]
 pool.submit(run, 0).result()
-assert list(pool.map(run, range(40))) == list(range(40))""",
+with pool._dispatcher._lock: got = pool.map(run, range(40))
+assert list(got) == list(range(40))""",
     "late import that works once": """Path("late.py").write_text("from own import table; open('once', 'x')")
 pool.submit(run := lambda _: __import__("late").table["n"], 0).result()
 assert set(pool.map(run, range(3))) == {1}""",
@@ -594,6 +605,11 @@ COUNTED_AGAIN = pytest.param(
     id="counted subclass",
     marks=pytest.mark.xfail(strict=True, reason="8504: the job makes the class again"),
 )
+KEPT_LATE = pytest.param(
+    AS_AT_HOME["late import"].replace("from own import table", "import own; table = own.table"),
+    id="kept by a late import",
+    marks=pytest.mark.xfail(strict=True, reason="8501: only what it imports by name is renewed"),
+)
 COMPARING = """import functools, glob, mmap, os, threading, time, own, tidepool.client
 from pathlib import Path
 pool = tidepool.client.Executor(inputs=["best.json", "data", "deep/raw"])
@@ -610,6 +626,7 @@ def same(call): assert (got := pool.submit(call).result()) == call(), got
         AS_ON_IMPORT,
         EDITED_EARLY,
         RENAMED,
+        KEPT_LATE,
         COUNTED_AGAIN,
     ],
 )

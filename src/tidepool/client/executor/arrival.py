@@ -7,18 +7,17 @@ import __future__
 
 import ast
 import functools
-import gc
 import io
 import os
 import pickle
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from importlib import import_module
 from importlib.machinery import ModuleSpec
-from importlib.util import find_spec
+from importlib.util import find_spec, resolve_name
 from pathlib import PurePath
 from types import FunctionType, GeneratorType, MappingProxyType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
@@ -204,8 +203,7 @@ class Modules:
         self._imported: dict[str, dict[str, bytes]] = {}
         self._bases: dict[Name, list[Name]] = {}
         self._home = os.getcwd()
-        self._late: dict[str, list[tuple[Any, object]]] = {}  # imported by calls, with what loggers gained
-        self._last_states: list[dict[int, Any]] = []
+        self._taken: dict[Name, tuple[Name, object]] = {}  # by modules that calls imported, and from where
         self._files = import_module("_tidepool_sent_files").SentFiles(os.getcwd())
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
@@ -240,31 +238,36 @@ class Modules:
             _set_state(*state)
         _give_to_logging(replaced)
         earlier.append(states.memo.copy())
-        if earlier is not self._last_states:
-            self._forget_stale_modules(earlier[0])
-            self._last_states = earlier
+        self._renew_taken()
         values = _Unpickler(io.BytesIO(parcel.value), earlier)
         value = values.load()
         vars(main).update(values.load())
         return value
 
-    def _forget_stale_modules(self, states: dict[int, Any]) -> None:
-        """Those that an earlier call imported are imported anew, if they hold objects of its state."""
-        if not (late := [name for name in self._late if name in sys.modules and name not in self._imported]):
-            return
-        old = (each for memo in self._last_states for each in memo.values())
-        stale = {
-            id(each) for each in old if not isinstance(each, str | bytes | tuple | PurePath | FunctionType)
-        }
-        stale -= set(map(id, states.values()))
-        if stale.isdisjoint(_held_by([sys.modules[name] for name in late])):
-            return
-        for name in late:
-            parent, _, last = name.rpartition(".")
-            if getattr(sys.modules.get(parent), "__dict__", {}).get(last) is sys.modules.pop(name):
-                delattr(sys.modules[parent], last)
-            for holder, part in self._late[name]:
-                holder[:] = [each for each in holder if each is not part]
+    def _renew_taken(self) -> None:
+        """Or a module that an earlier call imported would keep that call's objects."""
+        for (module, name), (source, old) in list(self._taken.items()):
+            scope, new = (
+                getattr(sys.modules.get(module), "__dict__", {}),
+                globals_of(source[0]).get(source[1]),
+            )
+            if scope.get(name) is old and type(new) is type(old):
+                scope[name], self._taken[module, name] = new, (source, new)
+
+    @contextmanager
+    def _noting_taken(self, module: ModuleType, tree: ast.Module) -> Iterator[None]:
+        """Of the caller's objects. One that its import changes stays its own, or the change would be lost."""
+        offered = {}
+        for node in (each for each in tree.body if isinstance(each, ast.ImportFrom)):
+            source = resolve_name("." * node.level + (node.module or ""), module.__package__)
+            names = {alias.name for alias in node.names}
+            for name, value in list(globals_of(source).items()) if source in self._imported else ():
+                if names & {name, "*"} and name[:2] != "__" and (digest := _digest_of(value)):
+                    offered[id(value)] = (source, name), value, digest
+        yield
+        for name, value in list(vars(module).items()):
+            if (known := offered.get(id(value))) and known[2] == _digest_of(value):
+                self._taken[module.__name__, name] = known[:2]
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
@@ -283,11 +286,8 @@ class Modules:
         tree = ast.parse(text, file or name)
         whole = compile(tree, file or name, "exec")
         if name not in self._imported:
-            before = {id(part): part for _, _, part in held_by_logging()}
-            with _again() if name in self._late else nullcontext():
+            with self._noting_taken(module, tree):
                 exec(whole, vars(module))
-            added = ((holder, part) for holder, _, part in held_by_logging() if id(part) not in before)
-            self._late[name] = [(holder, part) for holder, part in added if isinstance(holder, list)]
             return
         flags = whole.co_flags & __future__.annotations.compiler_flag
         with _silence(), self._files.kept(self._home):  # the caller has had what it prints and writes
@@ -349,23 +349,12 @@ class Modules:
         )
 
 
-def _held_by(modules: list[ModuleType]) -> set[int]:
-    """The ids of their variables, and of what those hold near by."""
-    names = {module.__name__ for module in modules}
-    level = {id(each): each for module in modules for name, each in vars(module).items() if name[:2] != "__"}
-    found = set(level)
-    for _ in range(_DEEPEST_HOLDER):
-        parts: list[object] = []
-        for each in level.values():
-            if type(each) is FunctionType:
-                parts += each.__defaults__, each.__kwdefaults__, each.__closure__
-            elif issubclass(type(each), type):
-                parts += vars(each).values() if each.__module__ in names else ()
-            elif not issubclass(type(each), ModuleType):
-                parts += gc.get_referents(each)
-        level = {id(each): each for each in parts if id(each) not in found}
-        found.update(level)
-    return found
+def _digest_of(value: object) -> int | None:
+    """None for code, for what cannot change, and for what cannot be pickled."""
+    if not isinstance(value, str | bytes | int | float | type | FunctionType | ModuleType | None):
+        with suppress(Exception):
+            return hash(import_module("cloudpickle").dumps(value))
+    return None
 
 
 def _subject_of(statement: ast.stmt) -> str:
@@ -506,16 +495,6 @@ def _fill_database(own: Any, content: bytes) -> None:
     own.commit()
     (source := sqlite.connect(":memory:")).deserialize(content)
     source.backup(own)
-
-
-@contextmanager
-def _again() -> Iterator[None]:
-    """If an import works only once in a process, the batch fails, and so is split."""
-    try:
-        with _silence():
-            yield
-    except Exception:
-        os._exit(1)
 
 
 @contextmanager

@@ -415,11 +415,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if (reduced := super().reducer_override(kind)) is NotImplemented or len(reduced) == 2:
             return reduced
         make, arguments, state, _, _, finish = reduced
+        slots = vars(kind).get("__slots__")
+        if slots and type(kind) in (type, abc.ABCMeta) and not {"__dict__", "__weakref__"} & set(slots):
+            # Without them its instances would come back with a dictionary, which the caller's cannot take.
+            arguments = (*arguments[:3], arguments[3] | {"__slots__": slots}, *arguments[4:])
         if kind in self._had:
             return make, arguments
         self._sent.add(kind)
         if not isinstance(kind, EnumMeta):
-            return reduced
+            return make, arguments, *reduced[2:]
         members: dict[str, Any] = dict(kind.__members__)
         state = finish, state, {name: vars(member) for name, member in members.items()}
         return make, arguments, state, None, None, arrival.finish_enum
