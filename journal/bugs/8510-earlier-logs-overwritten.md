@@ -6,10 +6,10 @@ State: partly fixed. Found by independent testing of connectors.
 
 **Cause.** The job found the folder empty.
 
-**Fix.** It has placeholders there, and what it adds to one is appended at home (8500).
+**Attempt, undone.** The job got placeholders there, and both cases were right. Independent testing then found three regressions. After `chmod -R`, zeros replaced her logs. A link `latest` was a folder in the job, so the new run was written over the old. A rule could not read a log that it had just written afresh.
 
-**Cost.** A tool that reads its earlier logs now fails, where it found none.
+**Fix.** Only of the loss: a file that is replaced there is first copied into `.snakemake`, and named.
 
-**Left.** By reading: jobs that run at once can pick the same new name.
+**Cost.** Those copies stay until she deletes them.
 
-**Test.** `test_a_workflows_own_classes_sets_modules_and_logs_are_as_at_home`.
+**Test.** The expected failure `test_a_job_adds_to_an_earlier_log`, which fails outright if the earlier log is gone.

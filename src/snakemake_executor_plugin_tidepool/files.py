@@ -72,7 +72,6 @@ class JobFiles:
         kept = (f for f in products if f not in self.dropped and not {"pipe", "service"} & f.flags.keys())
         logs = absolute(file for each in members for file in each.log) & made
         self.outputs = Outputs(Path(self.root), absolute(kept), logs, updated, self._sent)
-        self._logs = set(filter(Path.is_dir, logs)) - absolute(f for each in members for f in each.output)
 
     def inputs(self) -> dict[str, Path | bytes]:
         for file in self._absolute:
@@ -86,9 +85,7 @@ class JobFiles:
             with suppress(OSError):  # a temporary output has gone since
                 status = path.stat()
                 names.append((self._name(path) + "/" * path.is_dir(), status.st_size, status.st_mtime))
-                unlisted += [self._name(path)] * (
-                    path.is_dir() and path not in listed and not is_in(path, self._logs)
-                )
+                unlisted += [self._name(path)] * (path.is_dir() and path not in listed)
         plan: dict[str, object] = {
             "jobs": self._values,
             "root": self.root,
@@ -97,7 +94,6 @@ class JobFiles:
         }
         plan |= {
             "folders": list(map(self._name, self._folders)),
-            "logs": list(map(self._name, self._logs)),
             "umask": int(Path("/proc/self/status").read_text().partition("Umask:")[2].split()[0], 8),
             "settings": sorted(self._settings & {*self._outside}),
         }
@@ -111,13 +107,8 @@ class JobFiles:
 
     def _placeholders(self) -> tuple[set[Path], set[Path]]:
         """The names that the job sees and is not sent, and the folders of which it sees all."""
-        here, own = Path.cwd(), self._sent | (self._made - self._logs)
-        used = (
-            self._listed
-            | self._logs
-            | {here}
-            | {f for path in own for f in path.parents if f.is_relative_to(here)}
-        )
+        here, own = Path.cwd(), self._sent | self._made
+        used = self._listed | {here} | {f for path in own for f in path.parents if f.is_relative_to(here)}
         names, listed, waiting, others = set(self._looked_for), set[Path](), sorted(used), 0
         for folder in waiting:
             if folder in listed or is_in(folder, own):

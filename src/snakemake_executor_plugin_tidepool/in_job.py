@@ -14,7 +14,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
-from stat import S_IMODE, S_IRUSR
+from stat import S_IMODE, S_IRUSR, S_ISREG
 from types import FunctionType
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
@@ -310,22 +310,34 @@ def _change_of(path: str, old: Seen, now: Seen, blank: Seen | None, mode: int) -
     """`blank` is the placeholder that it was. One that was written afresh gets that `mode`, as a new file."""
     is_in_place = old.inode == now.inode != 0
     change = Change(is_in_place, is_only_mode=is_in_place and old[:2] == now[:2])
-    if not blank or now.mode != blank.mode or now.changed_at == blank.changed_at:
+    if not blank or not S_ISREG(now.mode):
         return change
-    os.chmod(path, mode)
+    if now[:2] == blank[:2]:
+        os.chmod(path, _UNREADABLE)  # again, after a `chmod -R`
+        return change
+    if not now.mode & S_IRUSR:
+        os.chmod(path, S_IMODE(now.mode) | mode)
     if not 0 < blank.size <= now.size:
         return change
     with open(path, "rb") as file:
-        count = min(blank.size, _END_BYTES)
-        has_head, has_tail = (any(os.pread(file.fileno(), count, at)) for at in (0, blank.size - count))
-        if has_head and (has_tail or os.lseek(file.fileno(), 0, os.SEEK_HOLE) >= blank.size):
-            return change
-    if has_head or has_tail:
-        return change._replace(is_torn=True)
+        if _has_data(file.fileno(), 0, blank.size):
+            count = min(blank.size, _END_BYTES)
+            has_ends = all(_has_data(file.fileno(), at, at + count) for at in (0, blank.size - count))
+            has_holes = os.lseek(file.fileno(), 0, os.SEEK_HOLE) < blank.size
+            return change._replace(is_torn=has_holes and not has_ends)
     if now.size == blank.size:  # it was only touched
         os.chmod(path, _UNREADABLE)
         return change
     return change._replace(added_from=blank.size)
+
+
+def _has_data(descriptor: int, start: int, end: int) -> bool:
+    try:
+        start = os.lseek(descriptor, start, os.SEEK_DATA)
+    except OSError:  # the rest is a hole
+        return False
+    pieces = (os.pread(descriptor, min(_END_BYTES, end - at), at) for at in range(start, end, _END_BYTES))
+    return any(piece.strip(b"\0") for piece in pieces)
 
 
 def targets_as_words(specs: list[Any]) -> list[str]:
@@ -392,12 +404,10 @@ def main() -> None:
         found, mode = {}, 0o666 & ~plan["umask"]
         for path in {path for path, _ in before.items() ^ after.items()}:
             old, now = before.get(path, Seen()), after.get(path, Seen())
-            found[os.path.relpath(path, root)] = _change_of(path, old, now, blanks.get(now.inode), mode)
+            # A readable file under another name may only have a deleted one's number.
+            blank = blanks.get(old.inode if now.mode & S_IRUSR else now.inode)
+            found[os.path.relpath(path, root)] = _change_of(path, old, now, blank, mode)
         changes.write_text(json.dumps(found))
-        logs = tuple(os.path.join(root, name, "") for name in plan["logs"])
-        for path, now in after.items():
-            if path.startswith(logs) and blanks.get(now.inode) == now:  # or it would count among the results
-                os.remove(path)
         if (complaint := Path(root, COMPLAINT)).exists():
             sys.exit(complaint.read_text())
 

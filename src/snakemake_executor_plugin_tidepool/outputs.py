@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import stat
+import sys
 import tempfile
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -52,6 +53,8 @@ class Outputs:
                     if (change := changed.get(path, Change())).added_from:
                         _append(path, aside / path.relative_to(self._root), change.added_from)
                         continue
+                    if is_in(path.parent, self._logs) and path not in declared and path.is_file():
+                        _keep_earlier_log(path, Path(f"{folder}-replaced", path.relative_to(self._root)))
                     # A program writes through a link, where Snakemake or a rename removes one.
                     goal = Path(os.path.realpath(path)) if change.is_in_place else path
                     _replace(goal, aside / path.relative_to(self._root))
@@ -114,6 +117,13 @@ def _require_behind_no_link(path: Path, updated: set[Path], changed: dict[Path, 
                 f"The job changed {path}, which is behind the link {link}. "
                 "If it should, name the link's target in update().",
             )
+
+
+def _keep_earlier_log(path: Path, copy: Path) -> None:
+    """The job did not see it, and might have added to it or taken another name."""
+    copy.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copy2(path, copy)
+    print(f"A job's file replaces {path}. The earlier one is kept as {copy}.", file=sys.stderr)
 
 
 def _append(path: Path, new: Path, start: int) -> None:

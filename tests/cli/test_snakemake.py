@@ -363,9 +363,7 @@ rule last:
     log: "runs"
     resources: chunk=int(os.environ.get("CUT", 1))
     group: "g"
-    shell:
-        "echo '{params.lines}' {resources.chunk} >{output}; mkdir -p {log}; echo new >{log}/new;"
-        "echo more >>{log}/old; n=$(ls {log} | wc -l); echo >{log}/$n"
+    shell: "echo '{params.lines}' {resources.chunk} >{output}; mkdir -p {log}; echo new >{log}/new"
 rule first:
     input: "table"
     output: "mid"
@@ -565,7 +563,10 @@ if "SET_UP" in os.environ:
     shell.prefix(f"source {os.getenv('SET_UP')} || exit 1; ")
 rule a:
     output: "lab/best", directory("lab/more")
-    shell: "n=$(echo la)st; echo new >lab/$n; ln -s $n {output[0]}; mkdir {output[1]}"
+    shell:
+        "n=$(echo la)st; cd lab; echo new >$n; ln -s $n best; mkdir more; ln -s ../$n.{{1,2,3}} more;"
+        "echo new >>$n.1; chmod ug+rw $n.1 $n.2;"
+        "(head -c5000 /dev/zero; echo; head -c9000 /dev/zero) >$n.3"
 """
 
 
@@ -573,12 +574,15 @@ def test_a_second_runs_files_replace_the_firsts_with_homes_umask_and_group_and_n
     snakemake, monkeypatch, request, tmp_path
 ):
     write(tmp_path, {"project/Snakefile": WRITTEN_AGAIN, "project/lab/last": b"old\n", "set-up": b""})
+    write(tmp_path / "project/lab", {"last.1": b"old\n", "last.2": b"old\n", "last.3": b"x" * 12_000})
     monkeypatch.setenv("SET_UP", str(tmp_path / "set-up"))
     request.addfinalizer(partial(os.umask, os.umask(0o007)))
     os.chown(lab := tmp_path / "project/lab", -1, group := os.getgid() if os.getuid() else 100)
     lab.chmod(0o2770)
     ends(snakemake(lab.parent))
     assert (lab / "best").read_text() == "new\n"
+    mask = bytes(5000) + b"\n" + bytes(9000)
+    assert [(lab / f"last.{n}").read_bytes() for n in "123"] == [b"old\nnew\n", b"old\n", mask]
     made = [(lab / name).stat() for name in ("best", "more")]
     assert [(each.st_mode & 0o7777, each.st_gid) for each in made] == [(0o660, group), (0o2770, group)]
 
@@ -591,9 +595,10 @@ def test_nothing_is_deleted_behind_a_link_in_an_updated_folder(snakemake, tmp_pa
     assert (tmp_path / "raw/only.csv").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8510: neither job sees the other's file")
-def test_jobs_that_run_at_once_both_add_to_a_new_log(snakemake, tmp_path):
-    rule = b'rule a:\n output: "o%d"\n log: "logs"\n shell: "echo 1 >>logs/all; touch {output}"\n'
-    write(tmp_path, {"Snakefile": rule % 1 + rule.replace(b" a:", b" b:") % 2, "logs/old": b""})
-    ends(snakemake(tmp_path, "--force", "o1", "o2"))
-    assert (tmp_path / "logs/all").read_text() == "1\n1\n"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8510: a job finds its folder of logs empty")
+def test_a_job_adds_to_an_earlier_log(snakemake, tmp_path):
+    rule = b'rule a:\n output: "o"\n log: "logs"\n shell: "mkdir -p logs; echo 2 >>logs/all; touch o"'
+    snakemake(write(tmp_path, {"Snakefile": rule, "logs/all": b"1\n"})).communicate(timeout=240)
+    if sorted(line for each in tmp_path.rglob("all") for line in each.read_text().split()) != ["1", "2"]:
+        pytest.fail("A line is gone.")
+    assert (tmp_path / "logs/all").read_text() == "1\n2\n"
