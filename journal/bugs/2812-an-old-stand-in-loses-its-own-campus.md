@@ -9,5 +9,6 @@ That one could not read the job, and dropped its link each time that it was told
 
 **A campus's own controller** of 0.4.0 was not spared at first. The same rule now holds for it, so a newer stand-in keeps the campus until those jobs are over.
 On a real pool, such a job went on saving for 70 s after that controller's return, and the campus went home once the job was cancelled.
+An independent reading showed that with no stand-in, the campus stayed unserved after such a job had gone. It is now announced again.
 
 **Test.** `tests/broker_core/test_core_assignments.py`.

@@ -18,5 +18,6 @@ gave that user all of root's files there, across mounts. Independent testing of 
 **Signals.** SIGTERM and SIGHUP end the command as Ctrl-C does. Nothing runs after SIGKILL or a power cut, so root now makes the backup's files with the owner's file-system ids, and keeps its own capabilities.
 They count against the owner's quota from the start, and `backup merge` reads the backup twice. `test_root_leaves_nothing_of_its_own_even_if_it_is_killed` has all three signals. A real `take` that was killed in mid-copy left only the owner's files.
 A salvaged folder is still given back at the end, by the restore that has to be repeated.
+Independent testing of that found salvaged files in the new broker's vault with the backup's owner, as a thread had kept those ids. Such threads are now dropped.
 
 **Tests.** `test_root_leaves_nothing_of_its_own_in_another_users_backup` and the two after it in `tests/server/test_backup_losses.py`.

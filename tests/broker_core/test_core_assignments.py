@@ -155,3 +155,15 @@ def test_its_own_controller_of_0_4_has_a_campus_only_while_it_can_read_the_jobs(
         pool.wait(120)
         assert {each.name: each.controller for each in pool.core.reports.pool().campuses}["north"] == expected
         pool.core.control.cancel("ada", job)
+
+
+def test_a_controller_of_0_4_with_no_stand_in_serves_again_once_it_can():
+    pool = Pool()
+    pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
+    job = pool.running(campuses=("north",))
+    pool.use_controllers_of_0_4()
+    pool.wait(60)
+    assert "north" not in pool.core._outbox.routes
+    pool.core.control.cancel("ada", job)
+    pool.wait(1)
+    assert "north" in pool.core._outbox.routes

@@ -349,3 +349,16 @@ def test_a_restore_from_a_copy_follows_the_restore_that_it_salvages(broker, tmp_
         Disk(old / "data/vault").put(upload, *blobs.encode(msgspec.msgpack.encode(label)))
     asyncio.run(restore_backup(copy, new, [old]))
     assert Snapshot(sound_records(new / "data" / SQLITE)).floors().epoch > floors.epoch
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")
+def test_root_makes_its_own_files_again_once_it_has_read_another_users_backup(broker, tmp_path):
+    backup = back_up(Pool(), broker, tmp_path / "backup")
+    os.chown(backup.path / "pool", 4321, 4321)
+
+    async def read_and_write():
+        await verify_backup(backup)
+        await asyncio.to_thread((tmp_path / "later").touch)
+
+    asyncio.run(read_and_write())
+    assert (tmp_path / "later").stat().st_uid == 0

@@ -4,14 +4,13 @@ import asyncio
 import random
 import secrets
 import shutil
-from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
 from tidepool.broker.backup.take import _read_ledger
 from tidepool.broker.cold_files import VaultStore
-from tidepool.broker.core.schema import FORMAT_WITH_TWINS, Snapshot
+from tidepool.broker.core.schema import Snapshot
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.interface import TermLost, read_all
 from tidepool.broker.peers import BrokerPeers, Roster
@@ -204,18 +203,3 @@ def test_a_pool_that_has_lost_a_cold_file_says_so_and_goes_on_once_it_is_back(br
     (tmp_path / "broker2").rename(files_of("broker2"))
     pool.wait_until_ready()
     pool.check_nothing_is_lost()
-
-
-async def test_cold_files_keep_the_mark_of_a_ledger_with_twins(small_files):
-    world = World(0)
-    world.model["format"] = FORMAT_WITH_TWINS
-    await world.stage(world.model)
-    while not cold.files_in(list(world.records.items())):
-        await world.lead()
-        with suppress(TermLost):
-            await world.change()
-            await world.term.tend(world)
-    for _ in range(2):
-        await world.lead()
-        assert world.records["format"] == b"4"
-        await world.term.stage({"format": FORMAT_WITH_TWINS})

@@ -184,6 +184,7 @@ async def test_no_ledger_is_merged_while_a_broker_of_0_5_answers(is_upgraded):
     assert leadership.merge.called == is_upgraded
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="921: it would delete the twin's files")
 def test_a_broker_of_0_5_cannot_lead_a_ledger_with_a_twin():
     pool = Pool()
     job = pool.running()

@@ -6,7 +6,7 @@ from tidepool.model.errors import Code, TidepoolError
 
 
 class Format(Enum):
-    LEDGER = ("ledger", 1)  # 2 to 4 are taken: they mark one with cold files, twins or both
+    LEDGER = ("ledger", 1)  # 2 is taken: it marks one with cold files (broker/ledger/cold.py)
     VAULT = ("vault", 3, 1)
     BUNDLE = ("bundle", 1)
     COPY_STORE = ("copy store", 2, 1)

@@ -15,7 +15,6 @@ class Withdrawn(StrEnum):
     # Any one, by its hash; or who has joined by one: a controller's CAMPUS/NAME, or a host's NAME CAMPUS LAB.
     TOKEN = "join"
     USER_TOKENS = "tokens"
-    # USER; or raised limits, as in `broker/core/raises.py`, which earlier brokers take for an unknown user.
     ADMIN_ROLE = "admin"
 
 

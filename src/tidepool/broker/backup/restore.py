@@ -8,8 +8,9 @@ import asyncio
 import os
 import secrets
 import time
-from collections.abc import Sequence
-from contextlib import aclosing, nullcontext, suppress
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import aclosing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import aiohttp
@@ -162,12 +163,21 @@ async def _read_whole(
 ) -> Summary:
     """Read it first without `copy_to`, so that whatever reading mends is its owner's."""
     try:
-        with nullcontext() if copy_to else source.written_as_its_owner():
+        with nullcontext() if copy_to else _as_its_owner(source):
             return await _read_files(source, backup, inventory, copy_to)
     except TidepoolError:
         if source.read() == backup:
             raise
     raise _TakenAgain(Code.CONFLICT, f"{source.path} was taken again while it was being read. Try again.")
+
+
+@contextmanager
+def _as_its_owner(source: BackupFolder) -> Iterator[None]:
+    try:
+        with source.written_as_its_owner():
+            yield
+    finally:  # a thread that began meanwhile keeps the owner's ids
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor())
 
 
 async def _read_files(

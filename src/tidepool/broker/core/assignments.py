@@ -153,6 +153,9 @@ class Assignments:
             if controller := self._successor(campus):
                 self._appoint(campus, controller)
                 announce = True
+            elif campus not in self._outbox.routes and (appointment := self.appointments.get(campus)):
+                current = self.connected.get(appointment.controller)
+                announce |= current is not None and self._can_serve(current, campus)
         if not self._awaited:  # or each controller's return to a new leader would move thousands of hosts
             announce |= self._name_deputies()
         if announce:

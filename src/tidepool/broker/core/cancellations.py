@@ -56,7 +56,7 @@ def names_of(
         outputs = {each.id: each.output for each in records[start:end]}
         saves = {each.id: _last_save(each, each.saved) for each in records[start:end] if each.saved}
         account = Account(outputs, count - start, end >= len(records), saves, by_admin)
-        for part in _sparing(account, as_ranges(spared)) if account.is_last else [account]:
+        for part in _sparing(account, _as_ranges(spared)) if account.is_last else [account]:
             yield f"{user}/{job} {msgspec.json.encode(part).decode()}"
 
 
@@ -74,7 +74,7 @@ def _sparing(last: Account, ranges: tuple[tuple[int, int], ...]) -> Iterator[Acc
         first = end
 
 
-def as_ranges(tasks: Iterable[int]) -> tuple[tuple[int, int], ...]:
+def _as_ranges(tasks: Iterable[int]) -> tuple[tuple[int, int], ...]:
     known = set(tasks)
     starts = sorted(task for task in known if task - 1 not in known)
     return tuple(zip(starts, sorted(task + 1 for task in known if task + 1 not in known), strict=True))

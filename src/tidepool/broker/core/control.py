@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from tidepool.broker.core import cancellations, raises, transitions
+from tidepool.broker.core import cancellations, transitions
 from tidepool.broker.core.admission import require_offered
 from tidepool.broker.core.assignments import Assignments
 from tidepool.broker.core.dependencies import Dependencies
@@ -98,9 +98,11 @@ class Control:
             spared = (
                 task for task in (() if record else family.records) if family.state_of(task) in _OWN_ENDS
             )
-            self._log(
-                Withdrawn.JOB, list(cancellations.names_of(user, job, stopped, count, by_admin, spared))
-            )
+            names = list(cancellations.names_of(user, job, stopped, count, by_admin, spared))
+            for number, name in enumerate(names):
+                if number:
+                    self._outbox.boundary()
+                self._outbox.withdraw(Withdrawn.JOB, name)
 
         return self._apply(family, record, Sweep(JobState.CANCELLED, by_admin=by_admin), log)
 
@@ -177,16 +179,13 @@ class Control:
             raise TidepoolError(
                 Code.CONFLICT, f"{job} cannot be released: {transitions.dependency_failed(failed)}"
             )
-        names = []
         if request != _NO_LARGER:
             if any(each.pending_hold for each in _records(family, record)):
                 raise TidepoolError(
                     Code.CONFLICT, f"{job} is still being saved. Raise its limits once it is held."
                 )
             self._check_limits(family, record, request)
-            names = _names_of_raise(family, record, request)
-        sweep = Sweep(JobState.QUEUED, request)
-        return self._apply(family, record, sweep, lambda _: self._log(Withdrawn.ADMIN_ROLE, names))
+        return self._apply(family, record, Sweep(JobState.QUEUED, request))
 
     def remove(self, user: UserName, job: JobId) -> Affected:
         """Forgets jobs that are over, with their output, results, checkpoints and history."""
@@ -223,12 +222,6 @@ class Control:
         for family in self._jobs.families.values():
             if family.submission.sweep:
                 self._sweep_records(family, family.submission.sweep)
-
-    def _log(self, kind: Withdrawn, names: list[str]) -> None:
-        for number, name in enumerate(names):
-            if number:
-                self._outbox.boundary()
-            self._outbox.withdraw(kind, name)
 
     def _check_limits(self, family: Family, record: JobRecord | None, request: ReleaseRequest) -> None:
         spec = family.submission.spec
@@ -321,18 +314,6 @@ class Control:
 def _records(family: Family, only: JobRecord | None) -> list[JobRecord]:
     """Without those that are packed, or have never left the queue."""
     return [only] if only else [each for each in family.records.values() if isinstance(each, JobRecord)]
-
-
-def _names_of_raise(family: Family, only: JobRecord | None, request: ReleaseRequest) -> list[str]:
-    tasks = (
-        task_of(each.id)
-        for each in _records(family, only)
-        if each.state is JobState.HELD
-        if raised(each.needs, each.time_limit, request) != (each.needs, each.time_limit)
-    )
-    is_rest_held = not only and family.rest_count > 0 and family.submission.rest is JobState.HELD
-    has_rest = is_rest_held and raised(*family.rest_limits, request) != family.rest_limits
-    return list(raises.names_of(family.submission.user, family.number, request, tasks, has_rest=has_rest))
 
 
 def _applies(sweep: Sweep, record: JobRecord) -> bool:

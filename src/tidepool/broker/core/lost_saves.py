@@ -9,7 +9,7 @@ from math import ceil
 
 from msgspec.structs import replace
 
-from tidepool.broker.core import raises, transitions
+from tidepool.broker.core import transitions
 from tidepool.broker.core.directory import Directory
 from tidepool.broker.core.family import Family, raised
 from tidepool.broker.core.history import Histories
@@ -177,16 +177,6 @@ class LostSaves:
             limits = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
             self._outbox.boundary()
             self._jobs.amend(family, replace(family.submission, limits=limits))
-
-    def raise_again(self, name: str) -> None:
-        """From the withdrawal of a release that the ledger has lost."""
-        user, number, logged = raises.parse(name)
-        family, _ = self._jobs.owned(user, str(number))
-        if logged.has_rest:
-            self.take_limits(number, logged.limits)
-        for job in (family.job_id(task) for each in logged.tasks for task in range(*each)):
-            if found := self._jobs.find(job):
-                self._raise_limits(job, *raised(found[1].needs, found[1].time_limit, logged.limits))
 
     def _raise_limits(self, job: JobId, needs: Resources, time_limit: float | None) -> None:
         family, old = self._jobs.find(job) or (None, None)

@@ -24,7 +24,6 @@ T = TypeVar("T")
 MAX_REPORTED_BYTES = 32 << 10  # of a job record or an offer, which hold text from hosts
 LEAST_SKIP = 10**6  # of a counter whose next numbers may have been used in lost writes
 FORMAT_KEY = "format"
-FORMAT_WITH_TWINS = b"3"  # which 0.5.0 refuses, as it would delete their files
 ONLY = "pool"  # the name of the row in a table that has just one
 
 
@@ -328,7 +327,7 @@ class Snapshot:
             table, _, name = key.partition("/")
             self._tables[table][name] = value
         self.is_empty = not self._tables
-        if not self.is_empty and version != FORMAT_WITH_TWINS:
+        if not self.is_empty:
             Format.LEDGER.require(version.decode(errors="replace"))
 
     def raw(self, table: Table) -> dict[str, bytes]:

@@ -455,8 +455,6 @@ class LedgerTrust:
                     self._revoke_all_tokens()
             case Withdrawn.USER_TOKENS:
                 self._accounts.revoke(name)
-            case Withdrawn.ADMIN_ROLE if " " in name:
-                self._lost_saves.raise_again(name)
             case Withdrawn.ADMIN_ROLE:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core import transitions
 from tidepool.broker.core.family import Family, to_bitmap
-from tidepool.broker.core.schema import FORMAT_KEY, FORMAT_WITH_TWINS, Submission, Table
+from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import JobId
 from tidepool.model.job import FINAL_STATES, Head, JobRecord, JobState, Stream
 from tidepool.model.reasons import Reason
@@ -78,7 +78,6 @@ def rows_of_twin(
         if kept := keep(record, job):
             new = replace(new, saved=record.saved)
         yield kept | {
-            FORMAT_KEY: FORMAT_WITH_TWINS,
             Table.JOB.key(job): _encode(new),
             Table.HISTORY.key(job): rows.get(Table.HISTORY.key(record.id)),
             Table.TWIN.key(name_of(record)): _encode(job),

@@ -32,9 +32,7 @@ LIVE_KEYS_A_SECOND = 2_000  # looking at them again is mostly in vain, so rounds
 READS_AT_ONCE = 8
 
 _POINTER, _VOID = "cold/", "void/"
-_FORMAT = "format"
-_WITH_FILES = {b"1": b"2", b"3": b"4"}  # so that nothing takes a part of the ledger for all
-_PLAIN = {marked: plain for plain, marked in _WITH_FILES.items()}
+_FORMAT, _PLAIN, _WITH_FILES = "format", b"1", b"2"  # so that nothing takes a part of the ledger for all
 
 Read: TypeAlias = Callable[[str], Awaitable[bytes]]  # a file's blob, by the file's name
 _decode = msgspec.msgpack.Decoder(list[Record]).decode
@@ -75,7 +73,7 @@ class Leader(Protocol):
 def without_files(records: Iterable[Record]) -> list[Record]:
     """The records that are in the ledger itself."""
     return [
-        (key, _PLAIN.get(value, value) if key == _FORMAT else value)
+        (key, _PLAIN if (key, value) == (_FORMAT, _WITH_FILES) else value)
         for key, value in records
         if not key.startswith((_POINTER, _VOID))
     ]
@@ -99,7 +97,6 @@ class ColdTerm:
         self._term = term
         self._store = store
         self._is_wanted = store.is_wanted()
-        self._format = b"1"
         self._hot: dict[str, bytes] = {}
         self._file_of: dict[str, str] = {}
         self._sizes: Counter[str] = Counter()  # of each file, in records
@@ -117,8 +114,6 @@ class ColdTerm:
         except TidepoolError as error:
             raise FileUnreadable(f"Part of the ledger cannot be read from the vault. {error}") from None
         self._hot = dict(without_files(records)) if self._is_wanted else {}
-        stored = next((value for key, value in records if key == _FORMAT), self._format)
-        self._format = _PLAIN.get(stored, stored)
         self._void = set(_named(records, _VOID))
         self._file_of = {key: name for name, file in files.items() for key, _ in file}
         self._sizes = Counter(self._file_of.values())
@@ -186,9 +181,6 @@ class ColdTerm:
     def _translated(self, writes: Writes) -> Writes:
         step, self._step = self._step, None
         translated = {**(step() if step else {}), **writes}
-        if version := writes.get(_FORMAT):
-            self._format = version
-            translated[_FORMAT] = _WITH_FILES[version] if self._sizes else version
         for key, value in writes.items():
             if value is None:
                 self._hot.pop(key, None)
@@ -200,7 +192,7 @@ class ColdTerm:
         return translated
 
     def _freeze(self, name: str, records: list[Record]) -> Writes:
-        writes: dict[str, bytes | None] = {_POINTER + name: b"1", _FORMAT: _WITH_FILES[self._format]}
+        writes: dict[str, bytes | None] = {_POINTER + name: b"1", _FORMAT: _WITH_FILES}
         self._sizes[name] = len(records)
         for key, value in records:
             self._file_of[key] = name
