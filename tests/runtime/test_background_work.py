@@ -39,7 +39,7 @@ async def test_so_it_does_if_it_is_no_longer_made_to_give_way(start, monkeypatch
 
 def test_process_1_ends_with_the_thread_that_answers_calls():
     source = "from tidepool.host.runtime.init import seccomp as s; s.install = lambda _: 0; s._serve = None"
-    source += "; s.listen([], None); s.time.sleep(30)"
+    source += '; s.listen([], type("Doubter", (), {})); s.time.sleep(30)'
     done = subprocess.run([sys.executable, "-c", source], capture_output=True)
     assert (done.returncode, done.stderr) == (1, b"")
 
