@@ -34,6 +34,24 @@ async def test_output_that_a_filter_may_hold_declines_the_offer(start, monkeypat
         await job.sandbox.freeze()
 
 
+REDIRECTED = f"{{ {OFFER}; }} >&$TIDEPOOL_FD <&$TIDEPOOL_FD"  # as a freeze may find any shell's offer
+
+
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+async def test_also_while_the_shell_has_put_its_stdout_aside(start, monkeypatch, shell):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 0.1)
+    job = await start(f"exec {shell} -c '(echo line; sleep 0.3; {REDIRECTED}; echo) | sed s/a/b/'")
+    await job.reach_safe_point()
+    with pytest.raises(Declined, match="goes through sed"):
+        await job.sandbox.freeze()
+
+
+async def test_input_that_it_has_put_aside_is_no_output(start):
+    job = await start(f"seq 9 | (echo line; sleep 0.3; {REDIRECTED}; cat) | cat")
+    await job.reach_safe_point()
+    assert (await job.sandbox.freeze()).stdout == len("line\n")
+
+
 async def test_so_does_an_unfinished_line_in_grep(start, monkeypatch):
     monkeypatch.setattr(sandbox, "REST_SECONDS", 0.1)
     job = await start(f"(printf 'line\\nhalf'; sleep 0.3; {OFFER}) | grep --line-buffered l")

@@ -7,8 +7,11 @@ import termios
 from contextlib import suppress
 
 from tidepool import linux, process_tree
+from tidepool.host.runtime.init.scripts import SHELLS
 from tidepool.host.runtime.safe_points.filters import has_passed_all_on
 from tidepool.model.job_paths import OFFER_PATH
+
+_ASIDE = range(10, 20)  # descriptors
 
 
 def readers_of_the_path(pids: list[int]) -> set[int]:
@@ -19,7 +22,8 @@ def readers_of_the_path(pids: list[int]) -> set[int]:
 def outputs_of(offerers: set[int], pids: list[int]) -> list[str]:
     """The descriptors, as paths in /proc, through which their output passes."""
     held = {pid: _descriptors(pid) for pid in pids}
-    found = [(pid, number) for pid in _with_ancestors(offerers, pids) for number in ("1", "2")]
+    printers = _with_ancestors(offerers, pids)
+    found = [(pid, number) for pid in printers for number in ("1", "2", *_put_aside(pid, held[pid]))]
     for pid, number in found:
         for reader in _filters(held[pid].get(number, ""), held):
             numbers = held[reader].keys() - {"0"} if _name(reader) == "tee" else {"1"}
@@ -106,6 +110,15 @@ def _with_ancestors(some: set[int], pids: list[int]) -> set[int]:
         parent = int(process_tree.read_fields(f"/proc/{pid}/status").get("PPid", 0))
         found += [parent] * (parent in pids and parent not in found)
     return set(found)
+
+
+def _put_aside(pid: int, descriptors: dict[str, str]) -> list[str]:
+    """A shell keeps its own output there while it redirects a command's, as it does to offer."""
+    pipes = {at: each for at, each in descriptors.items() if int(at) in _ASIDE and each.startswith("pipe:")}
+    with suppress(OSError):
+        if pipes and os.path.basename(os.readlink(f"/proc/{pid}/exe")) in SHELLS:
+            return [at for at, pipe in pipes.items() if _holders(pipe, {pid: {at: pipe}}, stat.S_IWUSR)]
+    return []
 
 
 def _filters(pipe: str, held: dict[int, dict[str, str]]) -> list[int]:
