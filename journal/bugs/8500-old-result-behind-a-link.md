@@ -8,7 +8,7 @@ State: fixed. Found by independent testing of connectors.
 
 **Fix.** The job tells from its content whether a placeholder was written afresh, added to or only touched (`in_job._change_of`). What was added is appended at home. One with both new bytes and holes fails the rule, unless it has new bytes at both ends.
 
-**Wrong at first.** We looked only at its ends, and not at all if its mode had changed. Independent testing got zeros after `chmod`, and old data for a mask with empty edges.
+**Wrong at first.** We looked only at its ends, and not at all if its mode had changed. Independent testing got zeros after `chmod`, and old data for a mask with empty edges. The repair then took a new file that was renamed over a placeholder for that placeholder. It must now have the same inode.
 
 **Left.** A program that patches a placeholder without reading or emptying it, as `dd conv=notrunc` does, can be misjudged.
 

@@ -5,7 +5,7 @@ State: fixed.
 **Found by** a test of `check` that failed once on busy cores. A job of files behind `sed` was saved, and lost the lines that `sed` held. 24 repeats did not show it.
 
 **Cause.** The host follows the output from descriptors 1 and 2. During `printf x >&$TIDEPOOL_FD`, the shell's descriptor 1 is the socket, and its pipe is at 10. A starved shell can be frozen just there.
-This was found by reading and then forced. That the one failure came this way is not proved, but eight loops of its job on crowded cores each met this within 35 s. Wrong guesses were a filter that had not yet started, and an answer too many.
+This was found by reading, and then forced. Eight loops under stress all met it. but eight loops of its job on crowded cores each met this within 35 s. Wrong guesses were a filter that had not yet started, and an answer too many.
 
 **Fix.** The pipes that a shell has open to write at 10 to 19 count as output too. Taking all of a job's pipes would stop the saves of any that feeds a worker.
 

@@ -40,6 +40,7 @@ class Change(NamedTuple):
 
     is_in_place: bool = False
     is_only_mode: bool = False
+    mode_bits: int = 0  # that it set or cleared. The others need not be as at home.
     added_from: int = 0
     is_torn: bool = False
 
@@ -309,7 +310,9 @@ def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], af
 def _change_of(path: str, old: Seen, now: Seen, blank: Seen | None, mode: int) -> Change:
     """`blank` is the placeholder that it was. One that was written afresh gets that `mode`, as a new file."""
     is_in_place = old.inode == now.inode != 0
-    change = Change(is_in_place, is_only_mode=is_in_place and old[:2] == now[:2])
+    change = Change(
+        is_in_place, is_only_mode=is_in_place and old[:2] == now[:2], mode_bits=old.mode ^ now.mode
+    )
     if not blank or not S_ISREG(now.mode):
         return change
     if now[:2] == blank[:2]:
@@ -405,7 +408,7 @@ def main() -> None:
         for path in {path for path, _ in before.items() ^ after.items()}:
             old, now = before.get(path, Seen()), after.get(path, Seen())
             # A readable file under another name may only have a deleted one's number.
-            blank = blanks.get(old.inode if now.mode & S_IRUSR else now.inode)
+            blank = blanks.get(now.inode) if old.inode == now.inode or not now.mode & S_IRUSR else None
             found[os.path.relpath(path, root)] = _change_of(path, old, now, blank, mode)
         changes.write_text(json.dumps(found))
         if (complaint := Path(root, COMPLAINT)).exists():

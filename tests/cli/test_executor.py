@@ -557,12 +557,9 @@ assert own.Solver.known["default"] is own.Exact""",
     "class of an argument": """PARAMS = {"beta": 1}
 class Agent: params = PARAMS
 assert pool.submit(lambda agent: PARAMS.update(beta=2) or agent.params, Agent()).result() == {"beta": 2}""",
-    "late import": """Path("common/late.py").write_text("from own import table")
-def run(n):
-    from common import late
-    own.table["n"] = n
-    return late.table["n"]
-pool.submit(run, 0).result()
+    "late import with objects of its own": """Path("late.py").write_text(
+    "from own import table\nmodel = [table]\ndef run(n): table['n'] = n; return model[0]['n']")
+pool.submit(run := lambda n: __import__("late").run(n), 0).result()
 with pool._dispatcher._lock: got = pool.map(run, range(40))
 assert list(got) == list(range(40))""",
     "late import that works once": """Path("late.py").write_text("from own import table; open('once', 'x')")
@@ -606,9 +603,16 @@ COUNTED_AGAIN = pytest.param(
     marks=pytest.mark.xfail(strict=True, reason="8504: the job makes the class again"),
 )
 KEPT_LATE = pytest.param(
-    AS_AT_HOME["late import"].replace("from own import table", "import own; table = own.table"),
+    """Path("common/late.py").write_text("from own import table")
+def run(n):
+    from common import late
+    own.table["n"] = n
+    return late.table["n"]
+pool.submit(run, 0).result()
+with pool._dispatcher._lock: got = pool.map(run, range(40))
+assert list(got) == list(range(40))""",
     id="kept by a late import",
-    marks=pytest.mark.xfail(strict=True, reason="8501: only what it imports by name is renewed"),
+    marks=pytest.mark.xfail(strict=True, reason="8501: it keeps the first call's objects"),
 )
 COMPARING = """import functools, glob, mmap, os, threading, time, own, tidepool.client
 from pathlib import Path

@@ -564,7 +564,8 @@ if "SET_UP" in os.environ:
 rule a:
     output: "lab/best", directory("lab/more")
     shell:
-        "n=$(echo la)st; cd lab; echo new >$n; ln -s $n best; mkdir more; ln -s ../$n.{{1,2,3}} more;"
+        "n=$(echo la)st; cd lab; echo new >$n; ln -s $n best; mkdir more; ln -s ../$n.{{1,2,3,4}} more;"
+        "head -c3 /dev/zero >new; mv new $n.4;"
         "echo new >>$n.1; chmod ug+rw $n.1 $n.2;"
         "(head -c5000 /dev/zero; echo; head -c9000 /dev/zero) >$n.3"
 """
@@ -575,6 +576,7 @@ def test_a_second_runs_files_replace_the_firsts_with_homes_umask_and_group_and_n
 ):
     write(tmp_path, {"project/Snakefile": WRITTEN_AGAIN, "project/lab/last": b"old\n", "set-up": b""})
     write(tmp_path / "project/lab", {"last.1": b"old\n", "last.2": b"old\n", "last.3": b"x" * 12_000})
+    write(tmp_path / "project/lab", {"last.4": b"old"})
     monkeypatch.setenv("SET_UP", str(tmp_path / "set-up"))
     request.addfinalizer(partial(os.umask, os.umask(0o007)))
     os.chown(lab := tmp_path / "project/lab", -1, group := os.getgid() if os.getuid() else 100)
@@ -582,9 +584,16 @@ def test_a_second_runs_files_replace_the_firsts_with_homes_umask_and_group_and_n
     ends(snakemake(lab.parent))
     assert (lab / "best").read_text() == "new\n"
     mask = bytes(5000) + b"\n" + bytes(9000)
-    assert [(lab / f"last.{n}").read_bytes() for n in "123"] == [b"old\nnew\n", b"old\n", mask]
+    assert [(lab / f"last.{n}").read_bytes() for n in "1234"] == [b"old\nnew\n", b"old\n", mask, bytes(3)]
     made = [(lab / name).stat() for name in ("best", "more")]
     assert [(each.st_mode & 0o7777, each.st_gid) for each in made] == [(0o660, group), (0o2770, group)]
+
+
+def test_an_input_that_is_touched_through_a_link_stays_private(snakemake, tmp_path):
+    rule = b'rule a:\n input: "in"\n output: "o"\n shell: "ln -s in o; touch o"'
+    (write(tmp_path, {"Snakefile": rule, "in": b"1"}) / "in").chmod(0o600)
+    ends(snakemake(tmp_path))
+    assert (tmp_path / "in").stat().st_mode & 0o777 == 0o600
 
 
 def test_nothing_is_deleted_behind_a_link_in_an_updated_folder(snakemake, tmp_path):

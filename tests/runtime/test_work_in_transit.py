@@ -147,7 +147,6 @@ async def test_grep_remembers_that_it_has_matched(start, restored, monkeypatch):
     assert await restored(job) in (None, ("WARNING\n", True))
 
 
-@still_open("8202: only pipes are followed where a shell has put its stdout aside")
 async def test_a_log_is_noted_while_the_shell_has_its_stdout_on_the_offers_descriptor(start, restored):
     offer = "{ printf x; read _; } >&$TIDEPOOL_FD <&$TIDEPOOL_FD"
     job = await start(f"([ -e state ] || {{ echo 1; : >state; {offer}; }}; echo 2) >log; cat log")

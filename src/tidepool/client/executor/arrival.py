@@ -17,7 +17,7 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from importlib import import_module
 from importlib.machinery import ModuleSpec
-from importlib.util import find_spec, resolve_name
+from importlib.util import find_spec
 from pathlib import PurePath
 from types import FunctionType, GeneratorType, MappingProxyType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
@@ -25,7 +25,6 @@ from typing import Any, NamedTuple
 _NAME_AT_HOME = "tidepool.client.executor.arrival"
 REGISTERED = "_abc_impl"  # in the state of an abstract class, its virtual subclasses
 MAKES_A_CLASS = "cloudpickle.cloudpickle", "_make_skeleton_class"
-_DEEPEST_HOLDER = 4
 _SQLITE_HEADER_BYTES = 100
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _USES = """call getitem setitem iter len bool contains eq lt gt le ge str format int float index fspath enter
@@ -203,7 +202,6 @@ class Modules:
         self._imported: dict[str, dict[str, bytes]] = {}
         self._bases: dict[Name, list[Name]] = {}
         self._home = os.getcwd()
-        self._taken: dict[Name, tuple[Name, object]] = {}  # by modules that calls imported, and from where
         self._files = import_module("_tidepool_sent_files").SentFiles(os.getcwd())
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
@@ -238,36 +236,10 @@ class Modules:
             _set_state(*state)
         _give_to_logging(replaced)
         earlier.append(states.memo.copy())
-        self._renew_taken()
         values = _Unpickler(io.BytesIO(parcel.value), earlier)
         value = values.load()
         vars(main).update(values.load())
         return value
-
-    def _renew_taken(self) -> None:
-        """Or a module that an earlier call imported would keep that call's objects."""
-        for (module, name), (source, old) in list(self._taken.items()):
-            scope, new = (
-                getattr(sys.modules.get(module), "__dict__", {}),
-                globals_of(source[0]).get(source[1]),
-            )
-            if scope.get(name) is old and type(new) is type(old):
-                scope[name], self._taken[module, name] = new, (source, new)
-
-    @contextmanager
-    def _noting_taken(self, module: ModuleType, tree: ast.Module) -> Iterator[None]:
-        """Of the caller's objects. One that its import changes stays its own, or the change would be lost."""
-        offered = {}
-        for node in (each for each in tree.body if isinstance(each, ast.ImportFrom)):
-            source = resolve_name("." * node.level + (node.module or ""), module.__package__)
-            names = {alias.name for alias in node.names}
-            for name, value in list(globals_of(source).items()) if source in self._imported else ():
-                if names & {name, "*"} and name[:2] != "__" and (digest := _digest_of(value)):
-                    offered[id(value)] = (source, name), value, digest
-        yield
-        for name, value in list(vars(module).items()):
-            if (known := offered.get(id(value))) and known[2] == _digest_of(value):
-                self._taken[module.__name__, name] = known[:2]
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
@@ -286,8 +258,7 @@ class Modules:
         tree = ast.parse(text, file or name)
         whole = compile(tree, file or name, "exec")
         if name not in self._imported:
-            with self._noting_taken(module, tree):
-                exec(whole, vars(module))
+            exec(whole, vars(module))
             return
         flags = whole.co_flags & __future__.annotations.compiler_flag
         with _silence(), self._files.kept(self._home):  # the caller has had what it prints and writes
@@ -347,14 +318,6 @@ class Modules:
             for name in (module, module.partition(".")[0])
             for each in vars(sys.modules[name]).values()
         )
-
-
-def _digest_of(value: object) -> int | None:
-    """None for code, for what cannot change, and for what cannot be pickled."""
-    if not isinstance(value, str | bytes | int | float | type | FunctionType | ModuleType | None):
-        with suppress(Exception):
-            return hash(import_module("cloudpickle").dumps(value))
-    return None
 
 
 def _subject_of(statement: ast.stmt) -> str:

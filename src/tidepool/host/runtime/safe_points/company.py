@@ -114,10 +114,10 @@ def _with_ancestors(some: set[int], pids: list[int]) -> set[int]:
 
 def _put_aside(pid: int, descriptors: dict[str, str]) -> list[str]:
     """A shell keeps its own output there while it redirects a command's, as it does to offer."""
-    pipes = {at: each for at, each in descriptors.items() if int(at) in _ASIDE and each.startswith("pipe:")}
+    aside = {at: each for at, each in descriptors.items() if int(at) in _ASIDE}
     with suppress(OSError):
-        if pipes and os.path.basename(os.readlink(f"/proc/{pid}/exe")) in SHELLS:
-            return [at for at, pipe in pipes.items() if _holders(pipe, {pid: {at: pipe}}, stat.S_IWUSR)]
+        if aside and os.path.basename(os.readlink(f"/proc/{pid}/exe")) in SHELLS:
+            return [at for at, each in aside.items() if _holders(each, {pid: {at: each}}, stat.S_IWUSR)]
     return []
 
 
