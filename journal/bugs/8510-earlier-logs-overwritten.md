@@ -13,3 +13,5 @@ State: partly fixed. Found by independent testing of connectors.
 **Cost.** Those copies stay until she deletes them.
 
 **Test.** The expected failure `test_a_job_adds_to_an_earlier_log`, which fails outright if the earlier log is gone.
+
+Independent testing found that a folder which a link replaced was still deleted. It is now kept too.

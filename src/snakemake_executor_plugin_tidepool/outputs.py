@@ -53,7 +53,7 @@ class Outputs:
                     if (change := changed.get(path, Change())).added_from:
                         _append(path, aside / path.relative_to(self._root), change.added_from)
                         continue
-                    if is_in(path.parent, self._logs) and path not in declared and path.is_file():
+                    if is_in(path.parent, self._logs) and path not in declared and _has_content(path):
                         _keep_earlier_log(path, Path(f"{folder}-replaced", path.relative_to(self._root)))
                     # A program writes through a link, where Snakemake or a rename removes one.
                     goal = Path(os.path.realpath(path)) if change.is_in_place else path
@@ -121,10 +121,14 @@ def _require_behind_no_link(path: Path, updated: set[Path], changed: dict[Path, 
             )
 
 
+def _has_content(path: Path) -> bool:
+    return path.is_file() or (path.is_dir() and not path.is_symlink())
+
+
 def _keep_earlier_log(path: Path, copy: Path) -> None:
     """The job did not see it, and might have added to it or taken another name."""
     copy.parent.mkdir(parents=True, exist_ok=True)
-    shutil.copy2(path, copy)
+    shutil.copytree(path, copy, symlinks=True) if path.is_dir() else shutil.copy2(path, copy)
     print(f"A job's file replaces {path}. The earlier one is kept as {copy}.", file=sys.stderr)
 
 

@@ -604,6 +604,12 @@ def test_nothing_is_deleted_behind_a_link_in_an_updated_folder(snakemake, tmp_pa
     assert (tmp_path / "raw/only.csv").exists()
 
 
+def test_an_earlier_folder_of_logs_that_a_link_replaces_is_kept(snakemake, tmp_path):
+    rule = b'rule a:\n output: "o"\n log: "logs"\n shell: "mkdir -p logs; ln -s ../o logs/last; touch o"'
+    ends(snakemake(write(tmp_path, {"Snakefile": rule, "logs/last/metrics": b"1"})))
+    assert [each.read_text() for each in tmp_path.rglob("metrics")] == ["1"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="8510: a job finds its folder of logs empty")
 def test_a_job_adds_to_an_earlier_log(snakemake, tmp_path):
     rule = b'rule a:\n output: "o"\n log: "logs"\n shell: "mkdir -p logs; echo 2 >>logs/all; touch o"'

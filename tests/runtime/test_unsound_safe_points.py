@@ -46,6 +46,12 @@ async def test_also_while_the_shell_has_put_its_stdout_aside(start, monkeypatch,
         await job.sandbox.freeze()
 
 
+async def test_a_filter_that_its_redirected_output_does_not_reach_declines_nothing(start):
+    job = await start(f"({{ echo line; {OFFER}; }} >>log; echo summary) | sed s/a/b/")
+    await job.reach_safe_point()
+    assert await job.sandbox.freeze()
+
+
 async def test_input_that_it_has_put_aside_is_no_output(start):
     job = await start(f"seq 9 | (echo line; sleep 0.3; {REDIRECTED}; cat) | cat")
     await job.reach_safe_point()

@@ -113,7 +113,9 @@ def _with_ancestors(some: set[int], pids: list[int]) -> set[int]:
 
 
 def _put_aside(pid: int, descriptors: dict[str, str]) -> list[str]:
-    """A shell keeps its own output there while it redirects a command's, as it does to offer."""
+    """A shell keeps its own output there while its stdout is the socket on which it offers."""
+    if not descriptors.get("1", "").startswith("socket:"):
+        return []
     aside = {at: each for at, each in descriptors.items() if int(at) in _ASIDE}
     with suppress(OSError):
         if aside and os.path.basename(os.readlink(f"/proc/{pid}/exe")) in SHELLS:
