@@ -558,7 +558,7 @@ assert own.Solver.known["default"] is own.Exact""",
 class Agent: params = PARAMS
 assert pool.submit(lambda agent: PARAMS.update(beta=2) or agent.params, Agent()).result() == {"beta": 2}""",
     "late import with objects of its own": """Path("late.py").write_text(
-    "from own import table\nmodel = [table]\ndef run(n): table['n'] = n; return model[0]['n']")
+    "from own import table\\nmodel = [table]\\ndef run(n): table['n'] = n; return model[0]['n']")
 pool.submit(run := lambda n: __import__("late").run(n), 0).result()
 with pool._dispatcher._lock: got = pool.map(run, range(40))
 assert list(got) == list(range(40))""",
