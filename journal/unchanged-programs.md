@@ -196,3 +196,10 @@ At 417db6db, on three shared cores at a load of 65 to 180, with the scripts' mas
 | One of `ualarm.t` | It read the time 0.36 s into an alarm of 0.5 s, and its next statement found none of that left. A pause or starvation between the two is the likely cause, but was not isolated. |
 
 An earlier run caught [a wrong turn in the fix of 2931](bugs/2931-pause-uses-up-a-timeout.md), in the suites of futures and `multiprocessing`.
+
+## Before the release of 0.5.1
+
+At a load of 20 to 190, **35 of 36 programs** were identical, through 361 restores. The seven that had lacked time ran at cbf78b8f, and the rest at 0afd77b3.
+
+Dask's sums were right, but 3 s before its end a worker logged that its heartbeat had found the scheduler's connection closed. That was four minutes after its last restore, with snapshots still being taken.
+Dask's users report that message at shutdown too, but 49 brief runs with no pool did not show it, so the cause was not isolated.

@@ -1,6 +1,6 @@
 # 4102: A restore had no deadline, and was shown as running
 
-State: fixed, but a mapping of 70 TiB is declined, as an expected failure shows.
+State: partly fixed. A mapping of 70 TiB is declined, as an expected failure shows.
 
 **Found by** independent testing of snapshots: a group whose leader had left it hung a restore for 12 minutes, and a mapping of 50 TiB hung another. Nothing watched a sandbox before its start.
 

@@ -1,6 +1,6 @@
 # 4114: Uncommon states were called saved, and restored nowhere
 
-State: fixed, but for two narrow cases that are declined.
+State: partly fixed. Two narrow cases are declined.
 
 Found by independent testing of snapshots and programs, and with outside programs.
 

@@ -1,6 +1,6 @@
 # 4202: A restored job lists nothing where a folder's positions are limited
 
-State: fixed, but for neighbours whose positions begin alike, as an expected failure shows.
+State: partly fixed. Neighbours whose positions begin alike are left, as an expected failure shows.
 
 **Found by** independent testing with outside programs. A restored job made 3,000 files, its shell counted 0, and it succeeded. That was on ext4 without `dir_index`, and under an imitation of tmpfs in Linux 6.6 to 6.8.
 

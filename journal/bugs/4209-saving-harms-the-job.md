@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: fixed, but for a FIFO in use that takes the place of another.
+State: partly fixed. A FIFO in use can still take the place of another.
 
 **Found by** independent testing of snapshots.
 

@@ -1,6 +1,6 @@
 # 7200: a snapshot killed a program in its sanitizer's leak check
 
-State: fixed, but a snapshot during the check is declined, as an expected failure shows.
+State: partly fixed. A snapshot during the check is declined, as an expected failure shows.
 
 **Found by** independent testing of the core. A program built with `-fsanitize=address` died of "LeakSanitizer has encountered a fatal error", and a job of `make` succeeded without its output.
 
