@@ -24,5 +24,7 @@ With `TIDEPOOL_TEST_DISKS`, each snapshot and restore went to any of three disks
 | 30000 to 30999, after the fixes of 5104 and 5110 | 997 | 3 | 0 | 0 |
 | 40000 to 40999, at 209833e4 | 999 | 1 | 0 | 0 |
 | 50000 to 50999, at 7f9c0741 | 997 | 2, and 1 for 4201 | 0 | 0 |
+| 80000 to 80029, at 1e2a4690 | 29 | 1 for 4201 | 0 | 0 |
+| The 249 of 81000 to 81999 for which there was time, at 0867bc94 | 247 | 2, for a socket's error or urgent data | 0 | 0 |
 
 In the four that differed, the undisturbed twin ran beside the other, and took an flock on `/usr/bin/env` first (5302). The twins now run in turn, and the four are exact.

@@ -203,3 +203,5 @@ At a load of 20 to 190, **35 of 36 programs** were identical, through 361 restor
 
 Dask's sums were right, but 3 s before its end a worker logged that its heartbeat had found the scheduler's connection closed. That was four minutes after its last restore, with snapshots still being taken.
 Dask's users report that message at shutdown too, but 49 brief runs with no pool did not show it, so the cause was not isolated.
+
+At 0867bc94 and a load of about 400, only 3 of the 12 suites ended in 23 minutes. CPython's language, futures and files were identical, with their masks on.
