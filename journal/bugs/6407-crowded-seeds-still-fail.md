@@ -52,3 +52,20 @@ Since the fix of [7616](7616-queued-jobs-take-slots-that-guests-chose.md), 6427,
 
 At cbf78b8f, 98002603, 99000225 and 99006257 fail, and 99002804 passes. In the last two that fail, a whole copy of 96 MiB is still moving when the 130 s are over, with a first save's rank.
 Run and dropped: giving first saves the weight of repairs, 64 in place of 16. 99006257 passed, 99000225 failed at the same second, and 98002603 failed 34 s sooner, for another job.
+
+## The last seeds before 0.5.1
+
+Another 10,000 on one commit were meant to run, with the same options. A seed takes over 4 s of CPU, and the machine was too busy.
+
+| Commit | From seed | Seeds that ended | Failed |
+|---|---|--:|--:|
+| 24146426 | 146010000 | 1,656 | 2 |
+| fc3cccc4 | 146020000 | 2,139 | 4 |
+| 0867bc94 | 146030000 | 152 | 0 |
+
+| Seed | Cause |
+|---|---|
+| 146010396 | It passed the limit of 60 s of CPU, which showed as a controller's error. With that limit raised it ended in 45 s, and broke no promise. |
+| 146010611 | [8302](8302-unfinished-first-saves-block-a-host.md). It passes with that fix. |
+| 146020131, 146020853 | A save waited for a new holder's whole copy, on a full link. Open. |
+| 146021421, 146021559 | A restore of 96 MiB waited behind another for a thin uplink. Open. |
