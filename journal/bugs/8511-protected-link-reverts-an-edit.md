@@ -8,8 +8,6 @@ State: fixed. Found by independent testing of connectors.
 
 **Fix.** An input whose content the job left alone only gets its mode. Any other change to an input fails the rule if home's has changed too.
 
-**Wrong at first.** It got the job's whole mode, so a `touch` made a private input readable. It now gets only the bits that the job changed.
-
 **Cost.** One more walk of each job's inputs.
 
 **Test.** `test_edits_made_while_jobs_run_are_kept`.

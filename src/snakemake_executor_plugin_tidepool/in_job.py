@@ -40,7 +40,6 @@ class Change(NamedTuple):
 
     is_in_place: bool = False
     is_only_mode: bool = False
-    mode_bits: int = 0  # that it set or cleared. The others need not be as at home.
     added_from: int = 0
     is_torn: bool = False
 
@@ -310,9 +309,7 @@ def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], af
 def _change_of(path: str, old: Seen, now: Seen, blank: Seen | None, mode: int) -> Change:
     """`blank` is the placeholder that it was. One that was written afresh gets that `mode`, as a new file."""
     is_in_place = old.inode == now.inode != 0
-    change = Change(
-        is_in_place, is_only_mode=is_in_place and old[:2] == now[:2], mode_bits=old.mode ^ now.mode
-    )
+    change = Change(is_in_place, is_only_mode=is_in_place and old[:2] == now[:2])
     if not blank or not S_ISREG(now.mode):
         return change
     if now[:2] == blank[:2]:

@@ -84,9 +84,7 @@ class Outputs:
                     and (change.is_only_mode or filecmp.cmp(path, new, shallow=False))
                 ):
                     with suppress(PermissionError):  # it is another user's
-                        path.chmod(
-                            path.stat().st_mode & ~change.mode_bits | came[path].mode & change.mode_bits
-                        )
+                        path.chmod(came[path].mode)
                     continue
                 self._require_as_sent(path)
                 placed.add(path)

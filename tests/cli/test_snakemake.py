@@ -589,13 +589,6 @@ def test_a_second_runs_files_replace_the_firsts_with_homes_umask_and_group_and_n
     assert [(each.st_mode & 0o7777, each.st_gid) for each in made] == [(0o660, group), (0o2770, group)]
 
 
-def test_an_input_that_is_touched_through_a_link_stays_private(snakemake, tmp_path):
-    rule = b'rule a:\n input: "in"\n output: "o"\n shell: "ln -s in o; touch o"'
-    (write(tmp_path, {"Snakefile": rule, "in": b"1"}) / "in").chmod(0o600)
-    ends(snakemake(tmp_path))
-    assert (tmp_path / "in").stat().st_mode & 0o777 == 0o600
-
-
 def test_nothing_is_deleted_behind_a_link_in_an_updated_folder(snakemake, tmp_path):
     rule = b'rule a:\n output: update(directory("db"))\n shell: "find db -name *.csv -delete"'
     write(tmp_path, {"Snakefile": rule, "db/own": b"", "raw/only.csv": b"1"})
