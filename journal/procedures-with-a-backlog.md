@@ -14,3 +14,20 @@ From 0.5.0 on it also adds a snapshot with a draft, a sweep that a rerun has men
 The first draft took from one to nine minutes, so the drill in CI runs with `--no-backlog`. The draft is seen before the procedure starts, and may have been saved by the time of a fault.
 
 `tests/broker_core/test_core_kinds_of_record.py` wants a decision on an upgrade, a restore, a salvage and a merge for each table, section, withdrawal, and field of a submission or a job. It failed when the table `unvouched` was added.
+
+## On the code of 0.5.1
+
+On 0867bc94, with seed 51, up to 13 runs at once, and a load of up to 420 on 32 cores:
+
+| Run | Result |
+|---|---|
+| `grow`, `move-one`, `move-three`, `halt-and-put-back`, `halt-and-recover`, `restore`, `restore-0.5.0`, `upgrade-0.5.0`, `upgrade-f0639de` | Passed |
+| `restore-f0639de` | Failed: two new brokers' vaults had not caught up after 240 s. Not traced. |
+| `restore-unsalvaged` | Failed before the procedure, for want of a draft |
+| `drills.upgrade --length 400`, from 4a366ebd and from e6ae0a1 | Both failed: the long jobs ended before the upgrade did |
+| The other 14 procedures | Not run, or stopped for lack of time |
+
+On 0afd77b3, changing to 74c73abe during the later runs, at a load near 110, `drills.upgrade` from e6ae0a1 passed. So did `upgrade-0.4.0`, `restore-0.5.0`, `move-one`, `move-three`, `grow`, `replace-gone`,
+`first-of-two-gone`, `cold-start-without` and `shut-out`. `halt-and-recover` and `restore-unsalvaged` failed for want of a draft.
+
+Those pools did make drafts, but another capture followed within seconds, and the drill never saw one. In one traced pool, the controller changed to saves alone after the first draft, so a save was due at once. A pool of 0.5.0 showed the same pattern.
