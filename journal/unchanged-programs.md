@@ -167,6 +167,16 @@ Each of these has defeated another system's snapshots. The tests are in `tests/s
 
 A job also counts as right if it is failed for a log that its own exit with 85 empties, and leaves what it does outside.
 
+At 0867bc94, with `--at-once 16` and a load of 290 to 450, two runs of 300 were stopped after 20 minutes. The jobs that had ended were judged by the drill's own functions. In each run, 15 more were under way. One of them, seed 83179, had logged nothing for about 90 s, and was not looked into.
+
+| Seeds from | As | Restores | Right |
+|---|---|---|---|
+| 83000 | root | 106 | 195 of 195 |
+| 83300 | An ordinary user | 202 | 264 of 264 |
+
+At 18304a89, 155 of 156 were right. Seed 82134 was saved only once, at a load of about 140, so its answer was not compared. That is not traced. It passed alone three times, and again among seeds 82100 to 82219, which were all right at 0e70a4cf.
+Another run of 36 gave no verdict, as `mpirun` crashed outside the pool for a user with no account.
+
 ## With nothing trimmed
 
 At 16b441f3, at a load of about 100, the suites got back all of asyncio, `socketserver` and `ioctl`, which skips itself without a terminal. The masks of the suites, of Dask and of Java were left off. That was before restores were compared with their dumps.
