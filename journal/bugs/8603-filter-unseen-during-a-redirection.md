@@ -1,6 +1,6 @@
 # 8603: a filter went unseen while a shell redirected its offer
 
-State: fixed.
+State: partly fixed.
 
 **Found by** a test of `check` that failed once on busy cores. A job of files behind `sed` was saved, and lost the lines that `sed` held. 24 repeats did not show it.
 
@@ -10,6 +10,8 @@ This was found by reading, and then forced. Eight loops under stress all met it.
 **Fix.** While a shell's stdout is a socket, the pipes that it has open to write at 10 to 19 count as output too. Taking all of a job's pipes would stop the saves of any that feeds a worker.
 
 **Wrong at first.** They counted during any redirection. Independent testing found that `sim >>log; tail -1 log` behind `awk` was then never saved.
+
+**Open.** So a filter still goes unseen if the shell sends the offering command's output to a file. That has an expected failure.
 
 **Cost.** A save may wait for the shell to put its stdout back.
 

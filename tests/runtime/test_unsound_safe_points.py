@@ -46,6 +46,16 @@ async def test_also_while_the_shell_has_put_its_stdout_aside(start, monkeypatch,
         await job.sandbox.freeze()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8603: it looks like the next case")
+async def test_also_while_it_has_put_it_aside_for_a_file(start, monkeypatch):
+    monkeypatch.setattr(sandbox, "REST_SECONDS", 0.1)
+    offer = "{ cat $TIDEPOOL_SAFE_POINT; } >/dev/null"
+    job = await start(f"(echo line; sleep 0.3; {offer}; echo) | sed s/a/b/")
+    await job.reach_safe_point()
+    with pytest.raises(Declined):
+        await job.sandbox.freeze()
+
+
 async def test_a_filter_that_its_redirected_output_does_not_reach_declines_nothing(start):
     job = await start(f"({{ echo line; {OFFER}; }} >>log; echo summary) | sed s/a/b/")
     await job.reach_safe_point()
