@@ -1,6 +1,6 @@
 # 105: an unexpected error about one job ended the whole node
 
-State: fixed.
+State: partly fixed.
 
 **Found by.** Independent testing, as what turned 103 and 104 into outages: the job went to the next node at no cost to its retries, and
 ended that one too.

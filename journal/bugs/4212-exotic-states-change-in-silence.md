@@ -1,6 +1,6 @@
 # 4212: Exotic states lost bytes or changed in silence
 
-State: fixed. Some forms of two states are declined.
+State: partly fixed. Some forms of two states are declined.
 
 Found by independent testing of snapshots, deltas and software, and with outside programs.
 

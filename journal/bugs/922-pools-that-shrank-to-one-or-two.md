@@ -1,6 +1,6 @@
 # 922: a pool that was down to one or two brokers lacked what its size promises
 
-State: fixed. That the second of two goes on alone is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: partly fixed. That the second of two goes on alone is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** independent testing of the operator's procedures. A move leaves the ledger in etcd for good. One flipped bit then lost the whole ledger, `recover` did nothing after a wipe, and with a second broker added the pool stopped whenever that one did.
 
