@@ -578,6 +578,14 @@ HELD_BY_A_LIBRARY = pytest.param(
     id="held by another library",
     marks=pytest.mark.xfail(strict=True, reason="7614: the library keeps what the import made"),
 )
+BEGUN_ON_IMPORT = pytest.param(
+    """Path("primed.py").write_text("ids = (n for n in range(9)); next(ids)")
+import primed
+next(primed.ids)
+same(lambda: next(primed.ids))""",
+    id="generator that its import begins",
+    marks=pytest.mark.xfail(strict=True, reason="8506: it stays the job's own"),
+)
 AS_ON_IMPORT = pytest.param(
     'own.store.get(); own.store.is_exact = True; same(lambda: hasattr(own.store, "is_exact"))',
     id="flag beside a connection",
@@ -628,6 +636,7 @@ def same(call): assert (got := pool.submit(call).result()) == call(), got
         BESIDE_THE_SCRIPT,
         HELD_BY_A_LIBRARY,
         AS_ON_IMPORT,
+        BEGUN_ON_IMPORT,
         EDITED_EARLY,
         RENAMED,
         KEPT_LATE,
