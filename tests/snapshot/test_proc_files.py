@@ -50,12 +50,19 @@ async def test_that_of_a_living_thread_comes_back(moved, path):
     assert await moved(OPENS % path + then) == "True\n"
 
 
-@pytest.mark.xfail(strict=True, raises=Declined, reason="4114: only its own process can lend the number")
 async def test_fdinfo_of_what_another_process_has_closed_is_saved(start):
     program = """import subprocess
-child = subprocess.Popen(["bash", "-c", "exec 50</; echo; read; exec 50<&-; echo; read"], stdin=-1, stdout=-1)
-child.stdout.readline(); file = open(f"/proc/{child.pid}/fdinfo/50")
-os.write(child.stdin.fileno(), b"\\n"); child.stdout.readline(); move()"""
+script = "exec 3</ 50</ 120</; echo; read; exec 3<&- 50<&- 120<&-; echo; read;"
+script += "ls /proc/$$/fd; exec 120</; echo; read"
+child = subprocess.Popen(["bash", "-c", script], stdin=-1, stdout=-1)
+child.stdout.readline(); files = [open(f"/proc/{child.pid}/fdinfo/{each}") for each in (3, 50, 120)]
+os.write(child.stdin.fileno(), b"\\n"); child.stdout.readline(); move(); move()
+os.write(child.stdin.fileno(), b"\\n")
+print(*map(int, iter(child.stdout.readline, b"\\n")), files[2].read(3))
+child.kill()"""
     job = await start(python=program)
-    assert await job.at_move()
-    await job.rehearse()
+    while await job.at_move():
+        await job.rehearse()
+        await job.restore(await job.save())
+        job.go_on()
+    assert (result := await job.finish()).stdout == "0 1 2 pos\n", result

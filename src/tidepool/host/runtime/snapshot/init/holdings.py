@@ -5,7 +5,7 @@ import select
 import stat
 
 from tidepool.host.runtime.snapshot.init.borrowing import Borrowed
-from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process
+from tidepool.host.runtime.snapshot.init.job import Descriptor, Job, Process, write
 from tidepool.host.runtime.snapshot.init.part import Part, lasting, passing
 from tidepool.host.runtime.snapshot.init.terminals import is_terminal
 
@@ -35,6 +35,20 @@ class Holdings(Part):
             modes = {int(each.info["flags"], 8) & os.O_ACCMODE for each in ends}
             if modes == {os.O_RDONLY} and len(set(map(_has_hung_up, ends))) > 1:
                 raise passing(f"The FIFO {ends[0].target} has ended for only some of its readers")
+
+
+class ClosedNumbers(Part):
+    """Those whose `fdinfo` another process has open, for engine/edits/closed_descriptors.h."""
+
+    def check(self, job: Job) -> None:
+        closed = set()
+        for each in (each for process in job.processes for each in process.descriptors):
+            parts = (path := each.target.partition(" ")[0]).split("/")
+            is_info = path.startswith("/proc/") and parts[-2] == "fdinfo"
+            if is_info and parts[2] != str(each.pid) and not os.path.exists(path):
+                closed.add((int(parts[2]), int(parts[-1])))
+        if closed:
+            write(f"{job.image}/closed-numbers", "".join(f"{pid} {at}\n" for pid, at in sorted(closed)))
 
 
 def _check_descriptor(process: Process, each: Descriptor) -> None:

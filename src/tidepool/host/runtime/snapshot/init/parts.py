@@ -4,7 +4,7 @@ from tidepool.host.runtime.snapshot.init.client_names import ClientNames
 from tidepool.host.runtime.snapshot.init.confinement import Confinement
 from tidepool.host.runtime.snapshot.init.description import Description
 from tidepool.host.runtime.snapshot.init.extended_attributes import ExtendedAttributes
-from tidepool.host.runtime.snapshot.init.holdings import Holdings
+from tidepool.host.runtime.snapshot.init.holdings import ClosedNumbers, Holdings
 from tidepool.host.runtime.snapshot.init.ipc import Ipc
 from tidepool.host.runtime.snapshot.init.locks import MappedLocks
 from tidepool.host.runtime.snapshot.init.nameless import Nameless
@@ -26,6 +26,7 @@ def all_parts(oom_score: int, nice: int, output: "list[int]") -> "list[Part]":
         CoreFilters(),
         Confinement(oom_score, nice),
         Holdings(),
+        ClosedNumbers(),
         Terminals(),
         NextIds(),
         Ipc(),
